@@ -22,6 +22,25 @@ constexpr const char* kCatalogSettingsSql =
 constexpr const char* kPositionSql =
     "SELECT pg_catalog.pg_last_wal_replay_lsn(), pg_catalog.pg_last_wal_receive_lsn()";
 
+// PostgreSQL reads rows as of the snapshot, but finds tables, partitions and views as they are now. This
+// finds a relation that the transaction has used, and whose definition or name a commit has changed since the
+// snapshot. The snapshot then shows a row of the catalog that has been deleted.
+constexpr const char* kRedefinedSql = R"(
+  SELECT name
+  FROM pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot()) oldest,
+       (SELECT relation, relation::pg_catalog.regclass::pg_catalog.text AS name FROM pg_catalog.pg_lock_status()
+        WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND relation OPERATOR(pg_catalog.>=) 16384) used,
+       pg_catalog.parse_ident(name) parts,
+       pg_catalog.unnest(ARRAY(
+         SELECT xmax FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) relation UNION ALL
+         SELECT xmax FROM pg_catalog.pg_class
+         WHERE relname OPERATOR(pg_catalog.=) parts[pg_catalog.cardinality(parts)]::pg_catalog.name COLLATE pg_catalog."C" UNION ALL
+         SELECT xmax FROM pg_catalog.pg_inherits WHERE inhparent OPERATOR(pg_catalog.=) relation UNION ALL
+         SELECT xmax FROM pg_catalog.pg_rewrite WHERE ev_class OPERATOR(pg_catalog.=) relation)) deleter,
+       pg_catalog.int8mi(pg_catalog.age(oldest::pg_catalog.xid), pg_catalog.age(deleter)) later
+  WHERE CASE WHEN later OPERATOR(pg_catalog.>=) 0 THEN 'committed' OPERATOR(pg_catalog.=) pg_catalog.txid_status(
+          oldest::pg_catalog.text::pg_catalog.int8 OPERATOR(pg_catalog.+) later) END)";
+
 // A pg_lsn or a timestamp of the first row. Null is 0.
 uint64 Uint64At(const PGresult* result, int column) {
   uint64 value = 0;
@@ -62,18 +81,31 @@ void Attempt::Start(const Question& question, const MirrorAddress& mirror, uint6
   liveness_.Heard();
   step_ = Step::kLogin;
 
-  Historian& historian = *question.historian;
-  if (historian.connection.Resume(mirror, historian.login)) return Send();
+  if (const Answer* earlier = question.EarlierAnswer()) return ContinueTransaction(*earlier);
+  connection_ = &question.historian->connections.Take();
+  if (connection_->Resume(mirror, question.historian->login)) return Send();
   if (!TryNextKey()) Fail(Outcome::kRefused, "the hub has no key for this historian");
+}
+
+// The data is that of the earlier answer, and so are its state and position.
+void Attempt::ContinueTransaction(const Answer& earlier) {
+  answer_ = earlier;
+  answer_.rows = 0;
+  connection_ = std::exchange(question_->reading->connection, nullptr);
+  if (connection_ == nullptr)
+    return Fail(Outcome::kInterrupted, "this statement's transaction there has ended");
+  if (!connection_->IsFor(*mirror_, question_->historian->login))
+    return Fail(Outcome::kInterrupted, "the reader's login has changed during this statement");
+  Send();
 }
 
 // Begins a login, unless no key is left.
 bool Attempt::TryNextKey() {
-  Historian& historian = *question_->historian;
+  const Historian& historian = *question_->historian;
   const std::optional<HubKey> key = ReadHubKey(historian.login.key_file, keys_tried_++);
   if (!key) return false;
   events_ = POLLOUT;
-  historian.connection.Open(*mirror_, historian.login, *key);
+  connection_->Open(*mirror_, historian.login, *key);
   if (PQstatus(connection()) == CONNECTION_BAD)
     Fail(Outcome::kUnreachable, FirstLine(PQerrorMessage(connection())));
   return true;
@@ -99,7 +131,10 @@ void Attempt::Abandon() {
   PQclear(result_);
   result_ = nullptr;
   liveness_.EndProbe();
-  if (running()) question_->historian->connection.Close();
+  if (Connection* connection = std::exchange(connection_, nullptr)) {
+    connection->Close();
+    question_->historian->connections.GiveBack(*connection);
+  }
   step_ = Step::kEnded;
 }
 
@@ -130,15 +165,20 @@ void Attempt::FailLogin() {
 
 void Attempt::Send() {
   PGconn* const to = connection();
-  step_ = Step::kState;
+  unread_commit_ = connection_->TakeUnreadCommit();
   const char* const state_sql =
       question_->reads_catalog ? psprintf("%s, %s", kStateSql, kCatalogSettingsSql) : kStateSql;
+  const auto send = [&](Step step, const char* sql) { return !Includes(step) || SendStatement(to, sql); };
   // The state is flushed by itself, so that no time is spent on a long query whose answer would be rejected.
-  const bool sent = SendStatement(to, state_sql) && PQsendFlushRequest(to) == 1 &&
+  // A snapshot that is kept comes in a later transaction, so that it is no older than the state's position.
+  const bool sent = send(Step::kState, state_sql) &&
+                    (Includes(Step::kStateSync) ? PQpipelineSync(to) : PQsendFlushRequest(to)) == 1 &&
+                    send(Step::kBegin, "BEGIN ISOLATION LEVEL REPEATABLE READ") &&
                     SendDescribe(to, question_->columns_sql) &&
                     SendStatement(to, question_->rows_sql, question_->parameters) &&
-                    SendStatement(to, question_->absence_sql) && SendStatement(to, kPositionSql) &&
-                    PQpipelineSync(to) == 1;
+                    SendStatement(to, question_->absence_sql) && send(Step::kRedefined, kRedefinedSql) &&
+                    send(Step::kPosition, kPositionSql) && PQpipelineSync(to) == 1;
+  NextStep();
   sent ? Flush() : FailAsLost();
 }
 
@@ -167,12 +207,37 @@ void Attempt::Receive() {
   }
 }
 
+bool Attempt::Includes(Step step) const {
+  const bool first = question_->EarlierAnswer() == nullptr;
+  switch (step) {
+    case Step::kLastCommit:
+    case Step::kLastSync:
+      return unread_commit_;
+    case Step::kState:
+    case Step::kPosition:
+      return first;
+    case Step::kStateSync:
+    case Step::kBegin:
+      return first && question_->keeps_snapshot;
+    case Step::kParse:
+    case Step::kColumns:
+      return question_->columns_sql != nullptr;
+    case Step::kRows:
+      return question_->rows_sql != nullptr;
+    case Step::kAbsence:
+      return question_->absence_sql != nullptr;
+    case Step::kRedefined:
+      return question_->keeps_snapshot;
+    default:
+      return true;
+  }
+}
+
 void Attempt::NextStep() {
   if (step_ == Step::kSync) return FailAsLost();
-  step_ = static_cast<Step>(static_cast<int>(step_) + 1);
-  if (step_ == Step::kParse && question_->columns_sql == nullptr) step_ = Step::kRows;
-  if (step_ == Step::kRows && question_->rows_sql == nullptr) step_ = Step::kAbsence;
-  if (step_ == Step::kAbsence && question_->absence_sql == nullptr) step_ = Step::kPosition;
+  do {
+    step_ = static_cast<Step>(static_cast<int>(step_) + 1);
+  } while (!Includes(step_));
   if (step_ == Step::kRows && PQsetSingleRowMode(connection()) != 1)
     elog(ERROR, "could not read a mirror's rows one by one");
 }
@@ -189,6 +254,13 @@ void Attempt::Take(const PGresult* result) {
     case Step::kAbsence:
       if (PQntuples(result) > 0) FailAsChanged(psprintf("\"%s\" is new there", PQgetvalue(result, 0, 0)));
       return;
+    case Step::kRedefined:
+      if (PQntuples(result) == 0) return;
+      return Fail(Outcome::kInterrupted,
+                  psprintf("the plant has redefined %s during this statement", PQgetvalue(result, 0, 0)));
+    case Step::kLastSync:
+    case Step::kStateSync:
+      return PQresultStatus(result) == PGRES_PIPELINE_SYNC ? NextStep() : FailAsLost();
     case Step::kPosition:
       answer_.position = Uint64At(result, 0);
       replaying_ = Uint64At(result, 1) != answer_.position;
@@ -264,8 +336,8 @@ void Attempt::TakeError(const PGresult* result) {
   if (step_ == Step::kParse && IsOneOf(code, {"42P01", "42703", "3F000", "42809", "42804"}))
     return FailAsChanged(message);
   // The classes that are the mirror's trouble: the connection, a conflict with replay, a lack of resources, a
-  // cancellation or shutdown, an I/O error, and damage.
-  if (IsOneOf(pnstrdup(code, 2), {"08", "40", "53", "57", "58", "XX"}))
+  // cancellation or shutdown, an I/O error, and damage. So are the limits on a transaction's time.
+  if (IsOneOf(pnstrdup(code, 2), {"08", "40", "53", "57", "58", "XX"}) || IsOneOf(code, {"25P03", "25P04"}))
     return Fail(Outcome::kInterrupted, message);
   if (step_ == Step::kState) return Fail(Outcome::kUnreachable, psprintf("it is no mirror: %s", message));
   Fail(Outcome::kError, message);
@@ -273,11 +345,18 @@ void Attempt::TakeError(const PGresult* result) {
 
 void Attempt::Complete() {
   Historian* const historian = question_->historian;
-  // A mirror that is not live may never get another record, so its siblings need not be beyond it.
-  historian->seen = {answer_.position, replaying_ && answer_.outcome == Outcome::kAnswered};
-  strlcpy(historian->seen.mirror.data(), answer_.mirror, historian->seen.mirror.size());
+  if (Includes(Step::kPosition)) {
+    // A mirror that is not live may never get another record, so its siblings need not be beyond it.
+    historian->seen = {answer_.position, replaying_ && answer_.outcome == Outcome::kAnswered};
+    strlcpy(historian->seen.mirror.data(), answer_.mirror, historian->seen.mirror.size());
+  }
   store_->CompleteBatch(batch_, historian);
-  historian->connection.Rest();
+  if (question_->keeps_snapshot) {
+    question_->reading->connection = connection_;
+  } else {
+    historian->connections.GiveBack(*connection_);
+  }
+  connection_ = nullptr;
   step_ = Step::kEnded;
 }
 

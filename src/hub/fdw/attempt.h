@@ -1,7 +1,7 @@
 // One attempt to put a question to one mirror. It never waits.
 //
-// All statements leave together in libpq's pipeline mode, so an answer takes one round trip, and leaves no
-// transaction open.
+// All statements leave together in libpq's pipeline mode, so an answer takes one round trip. It leaves a
+// transaction open only if the question keeps its snapshot.
 #pragma once
 
 #include "hub/fdw/liveness.h"
@@ -29,15 +29,32 @@ class Attempt {
 
  private:
   // What the attempt waits for, in order.
-  enum class Step { kLogin, kState, kParse, kColumns, kRows, kAbsence, kPosition, kSync, kEnded };
+  enum class Step {
+    kLogin,
+    kLastCommit,
+    kLastSync,
+    kState,
+    kStateSync,
+    kBegin,
+    kParse,
+    kColumns,
+    kRows,
+    kAbsence,
+    kRedefined,
+    kPosition,
+    kSync,
+    kEnded
+  };
 
-  PGconn* connection() const { return question_->historian->connection.get(); }
+  PGconn* connection() const { return connection_->get(); }
+  void ContinueTransaction(const Answer& earlier);
   bool TryNextKey();
   void ContinueLogin();
   void FailLogin();
   void Send();
   void Flush();
   void Receive();
+  bool Includes(Step step) const;
   void NextStep();
   void Take(const PGresult* result);
   void TakeState(const PGresult* result);
@@ -52,6 +69,8 @@ class Attempt {
   const Question* question_ = nullptr;
   const MirrorAddress* mirror_ = nullptr;
   RowStore* store_ = nullptr;
+  Connection* connection_ = nullptr;  // Null once the attempt has ended.
+  bool unread_commit_ = false;
   int keys_tried_ = 0;
   uint64 stale_from_ = kOnlyLive;
   Step step_ = Step::kEnded;

@@ -80,7 +80,11 @@ bool Connection::Resume(const MirrorAddress& mirror, const Login& login) {
   idle_until_ms_ = PG_INT64_MAX;  // From here on, the signal handler leaves it alone.
   const bool open = idle_socket_ != -1;
   idle_socket_ = -1;
-  return open && strcmp(identity_, Identity(mirror, login)) == 0;
+  return open && IsFor(mirror, login);
+}
+
+bool Connection::IsFor(const MirrorAddress& mirror, const Login& login) const {
+  return strcmp(identity_, Identity(mirror, login)) == 0;
 }
 
 void Connection::Open(const MirrorAddress& mirror, const Login& login, const HubKey& key) {
@@ -129,6 +133,13 @@ void Connection::Open(const MirrorAddress& mirror, const Login& login, const Hub
       connection_, [](void*, const char*) {}, nullptr);
 }
 
+void Connection::SendCommit() {
+  unread_commit_ = PQsendQueryParams(connection_, "COMMIT", 0, nullptr, nullptr, nullptr, nullptr, 1) == 1 &&
+                   PQpipelineSync(connection_) == 1 && PQflush(connection_) == 0 &&
+                   PQstatus(connection_) == CONNECTION_OK;
+  if (!unread_commit_) Close();
+}
+
 void Connection::Rest() {
   idle_until_ms_ = MonotonicMs() + settings.idle_connection_timeout_ms;
   idle_socket_ = PQsocket(connection_);
@@ -144,6 +155,7 @@ void Connection::Close() {
   if (identity_ != nullptr) pfree(identity_);
   connection_ = nullptr;
   identity_ = nullptr;
+  unread_commit_ = false;
 }
 
 // A signal handler cannot call libpq, so the descriptor and its memory are freed at the next use.
@@ -161,6 +173,31 @@ void Connection::ShutIdleSockets(int /*signal*/) {
     }
   }
   errno = saved_errno;
+}
+
+Connection& ConnectionPool::Take() {
+  Connection* found = nullptr;
+  for (Connection* each : Each<Connection>(connections_)) {
+    if (!each->taken_ && (found == nullptr || each->get() != nullptr)) found = each;
+  }
+  if (found == nullptr) {
+    MemoryContext caller = MemoryContextSwitchTo(TopMemoryContext);
+    found = New<Connection>();
+    connections_ = lappend(connections_, found);
+    MemoryContextSwitchTo(caller);
+  }
+  found->taken_ = true;
+  return *found;
+}
+
+void ConnectionPool::GiveBack(Connection& connection) {
+  if (connection.get() != nullptr) {
+    for (Connection* each : Each<Connection>(connections_)) {
+      if (!each->taken_) each->Close();
+    }
+    connection.Rest();
+  }
+  connection.taken_ = false;
 }
 
 }  // namespace pgdiode::hub

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <csignal>
+#include <utility>
 
 #include "hub/fdw/hub_keys.h"
 #include "hub/fdw/options.h"
@@ -25,16 +26,24 @@ class Connection {
  public:
   // Takes up the idle connection, if there is one to that mirror with that login.
   bool Resume(const MirrorAddress& mirror, const Login& login);
+  // Whether it was opened to that mirror with that login.
+  bool IsFor(const MirrorAddress& mirror, const Login& login) const;
   // Begins to connect, without waiting.
   void Open(const MirrorAddress& mirror, const Login& login, const HubKey& key);
-  // Leaves it open for pgdiode.idle_connection_timeout.
-  void Rest();
+  // Ends the open transaction without waiting, or else closes the connection.
+  void SendCommit();
+  // Whether the replies to SendCommit() are still to be read. The caller must then read them.
+  bool TakeUnreadCommit() { return std::exchange(unread_commit_, false); }
   // Never waits. The mirror ends a running statement within 100 ms.
   void Close();
 
   PGconn* get() const { return connection_; }
 
  private:
+  friend class ConnectionPool;
+
+  // Leaves it open for pgdiode.idle_connection_timeout.
+  void Rest();
   static void ShutIdleSockets(int signal);
 
   PGconn* connection_ = nullptr;
@@ -42,8 +51,22 @@ class Connection {
   // While this is not -1, the signal handler may shut the socket down. It then sets this to -1.
   volatile sig_atomic_t idle_socket_ = -1;
   volatile int64 idle_until_ms_ = 0;
+  bool unread_commit_ = false;
+  bool taken_ = false;
   bool listed_ = false;
   Connection* volatile next_ = nullptr;
+};
+
+// A session's connections to one historian. It needs several if statements overlap, as with a cursor.
+class ConnectionPool {
+ public:
+  // The idle connection, or else a closed one.
+  Connection& Take();
+  // At most one stays open. It must be in no transaction.
+  void GiveBack(Connection& connection);
+
+ private:
+  List* connections_ = NIL;
 };
 
 }  // namespace pgdiode::hub

@@ -39,6 +39,7 @@ class Inquiry {
                   .reason = psprintf("\"%s\" is mapped to no role of that plant",
                                      GetUserNameFromId(GetSessionUserId(), false))});
     }
+    if (const Answer* earlier = question.EarlierAnswer()) return Continue(*earlier);
     const List* const mirrors = settings.use_audit_mirrors ? historian.audit_mirrors : historian.mirrors;
     if (mirrors == NIL)
       return End({.historian = &historian,
@@ -83,6 +84,23 @@ class Inquiry {
     Answer failure;
   };
 
+  // A historian that the statement has left out stays out. Otherwise only one mirror has its snapshot.
+  void Continue(const Answer& earlier) {
+    if (!earlier.HasRows()) return End(earlier);
+    const Historian& historian = *question_->historian;
+    for (const MirrorAddress* mirror :
+         Each<MirrorAddress>(list_concat_copy(historian.mirrors, historian.audit_mirrors))) {
+      if (strcmp(mirror->label, earlier.mirror) != 0) continue;
+      candidates_ = NewArray<Candidate>(1);
+      candidates_[0].mirror = mirror;
+      return Proceed();
+    }
+    End({.historian = &historian,
+         .outcome = Outcome::kInterrupted,
+         .reason = "the hub no longer lists it",
+         .mirror = earlier.mirror});
+  }
+
   void Proceed() {
     while (answer_ == nullptr && !attempt_.running()) {
       if (asked_ != nullptr) {
@@ -97,7 +115,8 @@ class Inquiry {
 
   void NoteEndOfAttempt() {
     const Answer& answer = attempt_.answer();
-    if (answer.HasRows() || answer.outcome >= Outcome::kChanged) return End(answer);
+    if (answer.HasRows() || answer.outcome >= Outcome::kChanged || question_->EarlierAnswer() != nullptr)
+      return End(answer);
     asked_->failure = answer;
     asked_->worth_asking = MayPass(answer);
     if (answer.outcome == Outcome::kBehind && asked_->attempts > 1) {
@@ -149,7 +168,13 @@ class Inquiry {
   }
 
   void End(const Answer& answer) {
+    const Answer* const earlier = question_->EarlierAnswer();
     answer_ = New<Answer>(answer);
+    answer_->required = earlier != nullptr && earlier->HasRows();
+    if (answer_->required && !answer.HasRows() && answer.outcome != Outcome::kError && settings.allow_partial)
+      answer_->reason =
+          psprintf("%s. It cannot be left out, since this statement has used its rows", answer.reason);
+    answer_->attempts = 0;
     for (const Candidate& each : candidates_) answer_->attempts += each.attempts;
   }
 

@@ -9,7 +9,7 @@ namespace pgdiode::hub {
 struct Tolerance {
   // Whether `answer` leaves the others of any use.
   bool Allows(const Answer& answer) const {
-    return answer.HasRows() || (answer.outcome == Outcome::kError ? errors : partial);
+    return answer.HasRows() || (answer.outcome == Outcome::kError ? errors : partial && !answer.required);
   }
 
   bool stale;           // If no mirror of a historian is live, the freshest may answer.

@@ -18,12 +18,23 @@ const char* RequiredOption(Oid table, const char* name) {
   return value;
 }
 
+// A value as its type's output function writes it. A cast to text could be a function of the plant's own.
+// Only char(n) is cast, since its padding would count in text.
+const char* OutputSql(const char* value) {
+  return psprintf(
+      "CASE WHEN pg_catalog.pg_typeof(COALESCE(%1$s, NULL))::pg_catalog.oid OPERATOR(pg_catalog.=) %2$d THEN "
+      "%1$s::pg_catalog.text "
+      "WHEN pg_catalog.num_nulls(%1$s) OPERATOR(pg_catalog.=) 0 THEN pg_catalog.concat(%1$s) END",
+      value, BPCHAROID);
+}
+
 }  // namespace
 
-FleetTable::FleetTable(Oid table, const List* columns)
+FleetTable::FleetTable(Oid table, const List* columns, bool only)
     : schema_(RequiredOption(table, "schema_name")),
       name_(RequiredOption(table, "table_name")),
       name_sql_(psprintf("%s.%s", Quoted(schema_), Quoted(name_))),
+      only_(only),
       absent_at_(ListOption(GetForeignTable(table)->options, "absent_at")),
       encodings_(table),
       columns_(NewArray<Column>(list_length(columns))) {
@@ -37,8 +48,7 @@ FleetTable::Column FleetTable::ColumnOf(Oid table, AttrNumber number) {
   const char* const hub_name = get_attname(table, number, false);
   const char* const renamed = TextOption(options, "column_name");
   const char* const name = renamed == nullptr ? hub_name : renamed;
-  Column column{
-      .plant_name = name, .plant_name_sql = Quoted(name), .absent_at = ListOption(options, "absent_at")};
+  Column column{.plant_name = name, .value_sql = Quoted(name), .absent_at = ListOption(options, "absent_at")};
   const auto expect = [&](const ExpectedColumn& expected) {
     column.expected = lappend(column.expected, New<ExpectedColumn>(expected));
   };
@@ -48,7 +58,7 @@ FleetTable::Column FleetTable::ColumnOf(Oid table, AttrNumber number) {
   get_atttypetypmodcoll(table, number, &type, &typmod, &collation);
 
   if (const Oid composite = CompositeIn(type); OidIsValid(composite)) {
-    column.described_sql = psprintf("(%s%s).*", column.plant_name_sql, composite == type ? "" : "[1]");
+    column.described_sql = psprintf("(%s%s).*", column.value_sql, composite == type ? "" : "[1]");
     column.conversion_sql = psprintf(" AS %s", Quoted(hub_name));
     TupleDesc fields = FieldsOf(composite);
     for (int i = 0; i < fields->natts; ++i) {
@@ -57,7 +67,8 @@ FleetTable::Column FleetTable::ColumnOf(Oid table, AttrNumber number) {
     }
     return column;
   }
-  column.described_sql = column.plant_name_sql;
+  column.described_sql = column.value_sql;
+  if (!IsPortable(type)) column.value_sql = OutputSql(column.value_sql);
   // The plant's collation may be nondeterministic, which a database's own never is.
   const char* const collate = IsPortable(type) ? "" : R"( COLLATE pg_catalog."default")";
   column.conversion_sql = psprintf("::%s%s AS %s", TypeSql(HubType(type)), collate, Quoted(hub_name));
@@ -86,14 +97,14 @@ Question FleetTable::QuestionFor(Historian* historian, const char* select_list, 
       present.Add(column.described_sql);
       question.columns = list_concat(question.columns, column.expected);
     }
-    converted.Add(psprintf("%s%s", lacking ? "NULL" : column.plant_name_sql, column.conversion_sql));
+    converted.Add(psprintf("%s%s", lacking ? "NULL" : column.value_sql, column.conversion_sql));
   }
   if (!absent.empty()) question.absence_sql = AbsenceSql(absent.sql());
   question.encodings = encodings_.names();
   // Without an alias, the name of a dropped column could be taken for the table's whole row.
   question.columns_sql = psprintf("SELECT %s FROM %s AS \"pgdiode table\"", present.sql(), name_sql_);
-  question.rows_sql =
-      psprintf("SELECT %s FROM (SELECT %s FROM %s) t%s", select_list, converted.sql(), name_sql_, clauses);
+  question.rows_sql = psprintf("SELECT %s FROM (SELECT %s FROM %s%s) t%s", select_list, converted.sql(),
+                               only_ ? "ONLY " : "", name_sql_, clauses);
   return question;
 }
 

@@ -12,8 +12,8 @@ constexpr AttrNumber kHistorianColumn = 1;
 class FleetTable {
  public:
   // `columns` has the numbers of those that a query uses. No other is named, since the reader may have no
-  // right to it.
-  FleetTable(Oid table, const List* columns);
+  // right to it. With `only`, the rows of the table's children are left out.
+  FleetTable(Oid table, const List* columns, bool only);
 
   // Asks for `SELECT select_list FROM (the table) t clauses`. A null `historian` is one that lacks nothing.
   Question QuestionFor(Historian* historian, const char* select_list, const char* clauses) const;
@@ -23,7 +23,7 @@ class FleetTable {
  private:
   struct Column {
     const char* plant_name;
-    const char* plant_name_sql;
+    const char* value_sql;
     const char* described_sql;   // The column, or else its fields.
     List* expected;              // An ExpectedColumn for each of those.
     const char* conversion_sql;  // Follows the value, and gives it the hub's type and name.
@@ -36,6 +36,7 @@ class FleetTable {
   const char* schema_;
   const char* name_;
   const char* name_sql_;
+  bool only_;
   const List* absent_at_;
   PlantEncodings encodings_;
   std::span<Column> columns_;

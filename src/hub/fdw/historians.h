@@ -30,7 +30,7 @@ struct Historian {
   List* audit_mirrors = NIL;
   Login login;
 
-  Connection connection;
+  ConnectionPool connections;
   Seen seen;
   mutable Warned warned;
 };

@@ -6,6 +6,7 @@ GRANT USAGE ON SCHEMA pgdiode TO PUBLIC;
 
 CREATE FUNCTION pgdiode.handler() RETURNS fdw_handler LANGUAGE c AS 'pgdiode_hub', 'pgdiode_handler';
 CREATE FUNCTION pgdiode.validator(text[], oid) RETURNS void LANGUAGE c STRICT AS 'pgdiode_hub', 'pgdiode_validator';
+REVOKE ALL ON FUNCTION pgdiode.handler, pgdiode.validator FROM PUBLIC;
 CREATE FOREIGN DATA WRAPPER pgdiode HANDLER pgdiode.handler VALIDATOR pgdiode.validator;
 CREATE SERVER "all historians" FOREIGN DATA WRAPPER pgdiode;
 

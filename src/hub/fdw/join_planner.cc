@@ -1,6 +1,8 @@
 #include "hub/fdw/join_planner.h"
 
 #include "hub/fdw/planner.h"
+#include "hub/fdw/plant_views.h"
+#include "hub/fdw/readings.h"
 
 extern "C" {
 #include <catalog/pg_class.h>
@@ -108,6 +110,15 @@ Path* KeyedPath(PlannerInfo* root, const RelOptInfo& join, JoinType type, RelOpt
   return ScanPath(root, fleet, writer.Finish(), As<Path>(source));
 }
 
+// On a nested loop's inner side, the outer side's columns become parameters, so the keys' plan would read the
+// loop's row in place of its own. PostgreSQL makes nested loops from the outer side's lists of paths, and
+// hash joins and sorted merge joins from its cheapest paths.
+RelOptInfo* WithoutNestedLoops(const RelOptInfo& outer) {
+  auto* const copy = New<RelOptInfo>(outer);
+  copy->pathlist = copy->partial_pathlist = NIL;
+  return copy;
+}
+
 void AddJoinPaths(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelOptInfo* inner, JoinType type,
                   JoinPathExtraData* extra) {
   if (next_join_hook != nullptr) next_join_hook(root, join, outer, inner, type, extra);
@@ -122,14 +133,16 @@ void AddJoinPaths(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelOpt
     keyed->fdw_private = nullptr;  // This hook is called again, and must then do nothing.
     keyed->pathlist = lappend(NIL, path);
     set_cheapest(keyed);
-    add_paths_to_joinrel(root, join, fleet_is_inner ? outer : keyed, fleet_is_inner ? keyed : inner, type,
-                         extra->sjinfo, extra->restrictlist);
+    add_paths_to_joinrel(root, join, fleet_is_inner ? WithoutNestedLoops(*outer) : keyed,
+                         fleet_is_inner ? keyed : inner, type, extra->sjinfo, extra->restrictlist);
   }
 }
 
 }  // namespace
 
 void InstallJoinPlanner() {
+  InstallPlantViews();
+  InstallReadings();
   next_join_hook = set_join_pathlist_hook;
   set_join_pathlist_hook = AddJoinPaths;
 }

@@ -1,6 +1,7 @@
 #include "hub/fdw/planner.h"
 
 #include "hub/fdw/fleet_table.h"
+#include "hub/fdw/plant_views.h"
 
 extern "C" {
 #include <access/sysattr.h>
@@ -29,12 +30,12 @@ constexpr Cost kScanCost = 10'000;
 constexpr Cost kUnsentCost = 10'000;
 
 // A condition on `historian` alone that `clause` implies, or null. It is `clause` itself if that is one.
-Node* HistorianTest(Node* clause, Index varno) {
-  if (DependsOnlyOnHistorian(clause, varno)) return clause;
+Node* HistorianTest(Node* clause, const FleetRelation& relation) {
+  if (DependsOnlyOnHistorian(clause, relation)) return clause;
   if ((!is_andclause(clause) && !is_orclause(clause)) || contain_subplans(clause)) return nullptr;
   List* tests = NIL;
   for (Node* part : Each<Node>(As<BoolExpr>(clause)->args)) {
-    if (Node* test = HistorianTest(part, varno)) {
+    if (Node* test = HistorianTest(part, relation)) {
       tests = lappend(tests, test);
     } else if (is_orclause(clause)) {
       return nullptr;
@@ -54,17 +55,27 @@ bool NamesWholeRow(const PlannerInfo& root, const RelOptInfo& rel) {
   return bms_is_member(InvalidAttrNumber - FirstLowInvalidHeapAttributeNumber, named);
 }
 
+// contain_volatile_functions() does not look inside a SubPlan. Those of this query level are planned by now.
+bool HasVolatileSubplan(const PlannerInfo& root) {
+  for (const PlannerInfo* subquery : Each<PlannerInfo>(root.glob->subroots)) {
+    if (subquery != nullptr && contain_volatile_functions(As(subquery->parse))) return true;
+  }
+  return false;
+}
+
 void EstimateSize(PlannerInfo* root, RelOptInfo* rel, Oid table) {
   if (get_atttype(table, kHistorianColumn) != TEXTOID) {
     ereport(ERROR, errcode(ERRCODE_FDW_INVALID_DATA_TYPE),
             errmsg("the first column of \"%s\" must be the historian, of type text", get_rel_name(table)));
   }
-  auto* const relation = New<FleetRelation>(FleetRelation{table, rel->relid, NamesWholeRow(*root, *rel)});
+  auto* const relation = New<FleetRelation>(
+      FleetRelation{table, rel->relid, NamesWholeRow(*root, *rel),
+                    ExcludesChildren(*root->simple_rte_array[rel->relid]), HasVolatileSubplan(*root)});
 
   for (RestrictInfo* condition : Each<RestrictInfo>(rel->baserestrictinfo)) {
     if (condition->pseudoconstant) continue;  // PostgreSQL tests it above the scan.
     Node* const clause = As(condition->clause);
-    Node* const test = HistorianTest(clause, rel->relid);
+    Node* const test = HistorianTest(clause, *relation);
     if (test != nullptr) relation->historian_tests = lappend(relation->historian_tests, test);
     if (test == clause) continue;
     List*& place =

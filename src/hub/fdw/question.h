@@ -14,8 +14,20 @@ struct ExpectedColumn {
   const char* field = nullptr;
 };
 
+struct Answer;
+
+// What one statement of the hub's has read of one historian.
+struct Reading {
+  Historian* historian = nullptr;
+  const Answer* first = nullptr;     // To the first scan that asked.
+  Connection* connection = nullptr;  // Its open transaction has that answer's snapshot.
+};
+
 // Any of the statements may be null. They run in one transaction, so the table cannot change between them.
 struct Question {
+  // The historian's answer to an earlier scan of the same statement, or null.
+  const Answer* EarlierAnswer() const { return reading == nullptr ? nullptr : reading->first; }
+
   Historian* historian = nullptr;
   const char* table = "";  // For messages.
   // Returns the name of anything that the hub believes this plant to lack, and that it has.
@@ -27,6 +39,8 @@ struct Question {
   bool reads_catalog = false;   // The search path is then pg_catalog, and not the plant's.
   const char* rows_sql = nullptr;
   Parameters parameters;
+  Reading* reading = nullptr;
+  bool keeps_snapshot = false;  // The transaction is left open in `reading`, for later scans.
 };
 
 // From the best to the worst.
@@ -44,6 +58,14 @@ enum class Outcome {
 
 struct Answer {
   bool HasRows() const { return outcome <= Outcome::kAnsweredStale; }
+  // With its strings in the current memory context.
+  Answer Copy() const {
+    Answer copy = *this;
+    for (const char** words : {&copy.reason, &copy.mirror, &copy.state}) {
+      if (*words != nullptr) *words = pstrdup(*words);
+    }
+    return copy;
+  }
 
   const Historian* historian = nullptr;
   Outcome outcome = Outcome::kUnreachable;
@@ -55,6 +77,7 @@ struct Answer {
   uint64 position = 0;
   int64 rows = 0;
   int attempts = 0;
+  bool required = false;  // The statement has used the historian's rows, so it cannot leave it out.
 };
 
 }  // namespace pgdiode::hub

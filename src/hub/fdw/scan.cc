@@ -2,11 +2,13 @@
 
 #include "hub/fdw/fleet_table.h"
 #include "hub/fdw/join_keys.h"
+#include "hub/fdw/readings.h"
 #include "hub/fdw/report.h"
 #include "hub/fdw/settings.h"
 #include "hub/fdw/statement.h"
 
 extern "C" {
+#include <access/parallel.h>
 #include <access/xact.h>
 #include <commands/explain.h>
 #if PG_VERSION_NUM >= 180000
@@ -30,7 +32,7 @@ class FleetScan {
   explicit FleetScan(ForeignScanState* node)
       : node_(node),
         statement_(Statement::FromNodes(plan().fdw_private)),
-        table_(statement_.table, statement_.columns),
+        table_(statement_.table, statement_.columns, statement_.only),
         historian_test_(ExecInitQual(lappend(NIL, linitial(plan().fdw_exprs)), &node->ss.ps)),
         parameters_(ExecInitExprList(list_copy_tail(plan().fdw_exprs, 1), &node->ss.ps)),
         memory_(NewMemoryContext(CurrentMemoryContext, "pgdiode scan")) {}
@@ -88,7 +90,7 @@ class FleetScan {
     return ExecQual(historian_test_, context());
   }
 
-  Parameters EvaluateParameters(ZoneYears years) const {
+  Parameters EvaluateParameters() const {
     const Parameters parameters = Parameters::OfCount(kFixedParameters + list_length(parameters_));
     int place = kFixedParameters;
     for (ExprState* expression : Each<ExprState>(parameters_)) {
@@ -96,13 +98,26 @@ class FleetScan {
       const Datum value = ExecEvalExprSwitchContext(expression, context(), &is_null);
       parameters.Set(place++, exprType(As(expression->expr)), value, is_null);
     }
-    for (const DefElem* zone : Each<DefElem>(statement_.zones))
-      ZoneRules(intVal(zone->arg)).SetParameters(zone->defname, years, parameters);
     return parameters;
   }
 
+  void SetZoneRules(std::span<const Question> questions, ZoneYears years) const {
+    if (questions.empty()) return;
+    const Parameters& first = questions[0].parameters;
+    for (const DefElem* zone : Each<DefElem>(statement_.zones)) {
+      const int place = intVal(zone->arg);
+      ZoneRules(place).SetParameters(zone->defname, years, first);
+      for (const Question& question : questions.subspan(1)) {
+        for (size_t i = place; i < place + ZoneRules::kParameterTypes.size(); ++i) {
+          question.parameters.values[i] = first.values[i];
+          question.parameters.lengths[i] = first.lengths[i];
+        }
+      }
+    }
+  }
+
   // Conditions, parameters and keys may run other scans, so all are evaluated before any mirror is asked.
-  std::span<Question> WriteQuestions(ZoneYears years) const {
+  std::span<Question> WriteQuestions() const {
     std::span<Historian*> historians = Historians();
     size_t chosen = 0;
     for (Historian* historian : historians) {
@@ -110,7 +125,7 @@ class FleetScan {
     }
     if (chosen == 0) return {};  // A parameter may fail where the conditions do not hold.
     historians = historians.first(chosen);
-    const Parameters parameters = EvaluateParameters(years);
+    const Parameters parameters = EvaluateParameters();
     const JoinKeys* const keys =
         statement_.keys == NIL
             ? nullptr
@@ -135,11 +150,20 @@ class FleetScan {
     }
     const Tolerance tolerance{settings.allow_stale, settings.allow_partial};
     auto* const rows = New<RowStore>(types);
-    const List* answers = AskAll(WriteQuestions(ZoneYears::k1800To2099), tolerance, *rows);
-    if (LackOfOffsets(answers) != nullptr) {
+    Readings& readings = Readings::Of(*node_->ss.ps.state);
+    const std::span<Question> questions = WriteQuestions();
+    readings.Attach(questions, *node_);
+    // A lack of offsets ends the mirrors' transactions, which only a statement's first scan can afford.
+    const bool first = !readings.AnyRecorded();
+    SetZoneRules(questions, first ? ZoneYears::k1800To2099 : ZoneYears::kAllTo10000);
+    const List* answers = AskAll(questions, tolerance, *rows);
+    if (first && LackOfOffsets(answers) != nullptr) {
       rows->Clear();
-      answers = AskAll(WriteQuestions(ZoneYears::kAllTo10000), tolerance, *rows);
+      readings.EndTransactions();
+      SetZoneRules(questions, ZoneYears::kAllTo10000);
+      answers = AskAll(questions, tolerance, *rows);
     }
+    readings.Record(answers);
     if (const Answer* lacking = LackOfOffsets(answers)) {
       ereport(ERROR, errcode(ERRCODE_DATETIME_VALUE_OUT_OF_RANGE),
               errmsg("historian \"%s\" cannot work out summer time after the year 10000",
@@ -167,9 +191,16 @@ void BeginScan(ForeignScanState* node, int flags) {
   if (IsolationUsesXactSnapshot()) {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
             errmsg("the plants' tables cannot be read under REPEATABLE READ or SERIALIZABLE"),
-            errdetail("Historians share no snapshot, and each scan sees their latest data."),
+            errdetail("Historians share no snapshot, and each statement sees their latest data."),
             errhint("Use READ COMMITTED. To read the same rows twice, copy them to a temporary table."));
   }
+  if (IsParallelWorker()) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("the plants' tables cannot be read by a parallel worker"),
+            errdetail("It would not see the same moment as the rest of the statement."),
+            errhint("Mark the function that reads them PARALLEL RESTRICTED."));
+  }
+  Readings::Of(*node->ss.ps.state).CountScan();
   BeginReport();
 }
 

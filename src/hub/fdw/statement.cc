@@ -5,24 +5,26 @@
 extern "C" {
 #include <access/sysattr.h>
 #include <catalog/pg_operator.h>
+#include <optimizer/clauses.h>
 #include <optimizer/optimizer.h>
 #include <utils/typcache.h>
 }
 
 namespace pgdiode::hub {
 
-bool DependsOnlyOnHistorian(Node* node, Index varno) {
+bool DependsOnlyOnHistorian(Node* node, const FleetRelation& relation) {
   Bitmapset* used = nullptr;
-  pull_varattnos(node, varno, &used);
+  pull_varattnos(node, relation.varno, &used);
   return bms_is_subset(used, bms_make_singleton(kHistorianColumn - FirstLowInvalidHeapAttributeNumber)) &&
-         !IsA(node, Aggref) && !contain_volatile_functions(node) && !expression_returns_set(node);
+         !IsA(node, Aggref) && !IsA(node, GroupingFunc) && !contain_volatile_functions(node) &&
+         !(relation.volatile_subplans && contain_subplans(node)) && !expression_returns_set(node);
 }
 
 List* Statement::ToNodes() const {
   List* nodes = NIL;
-  for (void* node :
-       std::initializer_list<void*>{makeString(pstrdup(select_list)), makeString(pstrdup(clauses)),
-                                    lappend_oid(NIL, table), zones, columns, targets, conversions, keys}) {
+  for (void* node : std::initializer_list<void*>{makeString(pstrdup(select_list)),
+                                                 makeString(pstrdup(clauses)), lappend_oid(NIL, table), zones,
+                                                 columns, targets, conversions, keys, makeBoolean(only)}) {
     nodes = lappend(nodes, node);
   }
   return nodes;
@@ -37,7 +39,8 @@ Statement Statement::FromNodes(const List* nodes) {
           list(4),
           list(5),
           list(6),
-          list(7)};
+          list(7),
+          boolVal(list_nth(nodes, 8))};
 }
 
 StatementWriter::StatementWriter(const FleetRelation& relation)
@@ -85,7 +88,7 @@ void StatementWriter::SelectGroups(const List* values) {
     // The hub must compute these. PostgreSQL would make an equal parameter or test of the historian read the
     // scan's
     // column, and those are evaluated before there is a row.
-    if (DependsOnlyOnHistorian(value, relation_.varno) || list_member(scan_values_, value)) continue;
+    if (DependsOnlyOnHistorian(value, relation_) || list_member(scan_values_, value)) continue;
     scan_values_ = lappend(scan_values_, value);
     if (IsA(value, Aggref)) {
       const PartialAggregate partial = DeparseAggregate(*As<Aggref>(value), deparser_);
@@ -104,7 +107,7 @@ void StatementWriter::KeepFirstRows(const Query& query) {
   SqlList order;
   for (SortGroupClause* key : Each<SortGroupClause>(query.sortClause)) {
     Node* const value = get_sortgroupclause_expr(key, query.targetList);
-    if (DependsOnlyOnHistorian(value, relation_.varno)) continue;
+    if (DependsOnlyOnHistorian(value, relation_)) continue;
     const TypeCacheEntry* const type =
         lookup_type_cache(exprType(value), TYPECACHE_LT_OPR | TYPECACHE_GT_OPR);
     const char* const direction = key->sortop == type->lt_opr   ? "ASC"
@@ -142,7 +145,9 @@ PlannedStatement* StatementWriter::Finish() {
   statement_.select_list = select_list_.sql();
   statement_.clauses = Compose("%s%s", conditions_.Clause("WHERE"), last_clauses_);
   if (statement_.select_list == nullptr || statement_.clauses == nullptr) return nullptr;
+  if (list_length(statement_.targets) >= MaxTupleAttributeNumber) return nullptr;  // RowStore adds a column.
   statement_.table = relation_.table;
+  statement_.only = relation_.only;
   statement_.zones = deparser_.zones();
   statement_.columns = deparser_.columns();
   return New<PlannedStatement>(

@@ -14,14 +14,16 @@ namespace pgdiode::hub {
 struct FleetRelation {
   Oid table = InvalidOid;
   Index varno = 0;
-  bool names_whole_row = false;  // The query itself does so, and not only PostgreSQL's plan for it.
+  bool names_whole_row = false;    // The query itself does so, and not only PostgreSQL's plan for it.
+  bool only = false;               // The plants' children of the table are left out.
+  bool volatile_subplans = false;  // A subquery in an expression may give another result each time.
   List* on_mirrors = NIL;
   List* on_hub = NIL;
   List* historian_tests = NIL;  // Expressions that choose whom to ask. They use no column but `historian`.
 };
 
-// Whether `node` has one value in all of a historian's rows, given that it refers to no table but `varno`.
-bool DependsOnlyOnHistorian(Node* node, Index varno);
+// Whether `node` has one value in all of a historian's rows, given that it refers to no other table.
+bool DependsOnlyOnHistorian(Node* node, const FleetRelation& relation);
 
 // In Statement::keys, the key that is compared with the column `historian`.
 constexpr int kHistorianKey = -1;
@@ -40,6 +42,7 @@ struct Statement {
   List* targets = NIL;      // For each item of the select list, its column in the scan's rows.
   List* conversions = NIL;  // For each item, its Conversion.
   List* keys = NIL;         // For each column of the scan's outer plan, the parameter that lists its values.
+  bool only = false;        // As FleetRelation::only.
 };
 
 // A finished statement, with what else a plan needs. It is the only item of a ForeignPath's fdw_private.

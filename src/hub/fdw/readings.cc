@@ -1,0 +1,178 @@
+#include "hub/fdw/readings.h"
+
+#include <utility>
+
+extern "C" {
+#include <executor/executor.h>
+#include <utils/resowner.h>
+}
+
+namespace pgdiode::hub {
+namespace {
+
+// A query between ExecutorStart() and ExecutorEnd(), whether or not it has scans of its own.
+struct OpenQuery {
+  const QueryDesc* query;
+  Snapshot snapshot;
+  ResourceOwner owner;  // It holds the snapshot, and is released if the query fails.
+  bool finished = false;
+  Readings* readings = nullptr;  // Shared by all that have the snapshot. Null until one of them has a scan.
+  OpenQuery* next = nullptr;
+};
+
+OpenQuery* open_queries = nullptr;  // The newest first.
+
+ExecutorStart_hook_type next_start_hook = standard_ExecutorStart;
+ExecutorRun_hook_type next_run_hook = standard_ExecutorRun;
+ExecutorEnd_hook_type next_end_hook = standard_ExecutorEnd;
+
+Readings* ReadingsWith(Snapshot snapshot) {
+  for (const OpenQuery* each = open_queries; each != nullptr; each = each->next) {
+    if (each->snapshot == snapshot) return each->readings;
+  }
+  return nullptr;
+}
+
+int UnfinishedQueriesWith(Snapshot snapshot) {
+  int count = 0;
+  for (const OpenQuery* each = open_queries; each != nullptr; each = each->next)
+    count += each->snapshot == snapshot && !each->finished ? 1 : 0;
+  return count;
+}
+
+template <typename Test>
+void ForgetQueriesIf(const Test& test) {
+  for (OpenQuery** link = &open_queries; *link != nullptr;) {
+    OpenQuery* const open = *link;
+    if (!test(*open)) {
+      link = &open->next;
+      continue;
+    }
+    *link = open->next;
+    if (open->readings != nullptr && ReadingsWith(open->snapshot) == nullptr) open->readings->Destroy();
+    pfree(open);
+  }
+}
+
+void NoteQueryStart(QueryDesc* query, int flags) {
+  MemoryContext caller = MemoryContextSwitchTo(TopMemoryContext);
+  open_queries = New<OpenQuery>(OpenQuery{.query = query,
+                                          .snapshot = query->snapshot,
+                                          .owner = CurrentResourceOwner,
+                                          .readings = ReadingsWith(query->snapshot),
+                                          .next = open_queries});
+  MemoryContextSwitchTo(caller);
+  next_start_hook(query, flags);
+}
+
+// Within a transaction, a client's query stays open after its last row until the client sends another. The
+// mirrors must not wait for that.
+template <typename... Rest>
+void NoteQueryRun(QueryDesc* query, ScanDirection direction, uint64 count, Rest... rest) {
+  next_run_hook(query, direction, count, rest...);
+  const bool at_end =
+      ScanDirectionIsForward(direction) && (count == 0 || query->estate->es_processed < count);
+  const bool may_run_again = (query->estate->es_top_eflags & (EXEC_FLAG_REWIND | EXEC_FLAG_BACKWARD)) != 0 ||
+                             query->plannedstmt->hasModifyingCTE;
+  if (!at_end || may_run_again) return;
+  for (OpenQuery* each = open_queries; each != nullptr; each = each->next) {
+    if (each->query != query) continue;
+    each->finished = true;
+    if (each->readings != nullptr && UnfinishedQueriesWith(each->snapshot) == 0)
+      each->readings->EndTransactions();
+  }
+}
+
+void NoteQueryEnd(QueryDesc* query) {
+  next_end_hook(query);
+  ForgetQueriesIf([&](const OpenQuery& open) { return open.query == query; });
+}
+
+void NoteOwnerRelease(ResourceReleasePhase /*phase*/, bool /*commit*/, bool /*top_level*/, void* /*unused*/) {
+  ForgetQueriesIf([](const OpenQuery& open) { return open.owner == CurrentResourceOwner; });
+}
+
+void EndTransaction(Reading& reading) {
+  if (Connection* connection = std::exchange(reading.connection, nullptr)) {
+    connection->SendCommit();
+    reading.historian->connections.GiveBack(*connection);
+  }
+}
+
+}  // namespace
+
+void InstallReadings() {
+  if (ExecutorStart_hook != nullptr) next_start_hook = ExecutorStart_hook;
+  if (ExecutorRun_hook != nullptr) next_run_hook = ExecutorRun_hook;
+  if (ExecutorEnd_hook != nullptr) next_end_hook = ExecutorEnd_hook;
+  ExecutorStart_hook = NoteQueryStart;
+  ExecutorRun_hook = NoteQueryRun;
+  ExecutorEnd_hook = NoteQueryEnd;
+  RegisterResourceReleaseCallback(NoteOwnerRelease, nullptr);
+}
+
+Readings& Readings::Of(const EState& executor) {
+  if (Readings* known = ReadingsWith(executor.es_snapshot)) return *known;
+  if (UnfinishedQueriesWith(executor.es_snapshot) == 0) elog(ERROR, "a scan belongs to no statement");
+  MemoryContext memory = NewMemoryContext(TopMemoryContext, "pgdiode readings");
+  MemoryContext caller = MemoryContextSwitchTo(memory);
+  auto* const readings = New<Readings>(memory);
+  MemoryContextSwitchTo(caller);
+  for (OpenQuery* each = open_queries; each != nullptr; each = each->next) {
+    if (each->snapshot == executor.es_snapshot) each->readings = readings;
+  }
+  return *readings;
+}
+
+// Whether the statement is one plain query, whose only scan runs once. A plan's invalItems list the functions
+// that are not built in, which may scan too.
+bool Readings::IsLastFetch(const ForeignScanState& scan) const {
+  const EState& executor = *scan.ss.ps.state;
+  const PlannedStmt& plan = *executor.es_plannedstmt;
+  return scans_ == 1 && UnfinishedQueriesWith(executor.es_snapshot) == 1 &&
+         bms_is_empty(scan.ss.ps.plan->allParam) && plan.commandType == CMD_SELECT && !plan.hasModifyingCTE &&
+         plan.rowMarks == NIL && plan.invalItems == NIL;
+}
+
+Reading* Readings::Find(const Historian* historian) const {
+  for (Reading* reading : Each<Reading>(readings_)) {
+    if (reading->historian == historian) return reading;
+  }
+  return nullptr;
+}
+
+void Readings::Attach(std::span<Question> questions, const ForeignScanState& scan) {
+  MemoryContext caller = MemoryContextSwitchTo(memory_);
+  for (Question& question : questions) {
+    question.keeps_snapshot = any_recorded_ || !IsLastFetch(scan);
+    question.reading = Find(question.historian);
+    if (question.reading == nullptr) {
+      question.reading = New<Reading>(Reading{question.historian});
+      readings_ = lappend(readings_, question.reading);
+    } else if (question.reading->first == nullptr) {
+      EndTransaction(*question.reading);  // No scan has used its answer.
+    }
+  }
+  MemoryContextSwitchTo(caller);
+}
+
+void Readings::Record(const List* answers) {
+  MemoryContext caller = MemoryContextSwitchTo(memory_);
+  for (const Answer* answer : Each<Answer>(answers)) {
+    Reading* const reading = Find(answer->historian);
+    if (reading->first == nullptr) reading->first = New<Answer>(answer->Copy());
+    any_recorded_ = true;
+  }
+  MemoryContextSwitchTo(caller);
+}
+
+void Readings::EndTransactions() {
+  for (Reading* reading : Each<Reading>(readings_)) EndTransaction(*reading);
+}
+
+void Readings::Destroy() {
+  EndTransactions();
+  MemoryContextDelete(memory_);
+}
+
+}  // namespace pgdiode::hub

@@ -1,0 +1,47 @@
+// Makes each historian appear at one committed position throughout a statement of the hub's.
+//
+// A statement is all the queries that run with one of the hub's snapshots. So a STABLE function belongs to
+// the statement that calls it, and each query of a VOLATILE function is a statement by itself, as on a plant.
+#pragma once
+
+#include "hub/fdw/question.h"
+
+extern "C" {
+#include <nodes/execnodes.h>
+}
+
+namespace pgdiode::hub {
+
+// Watches queries start and end.
+void InstallReadings();
+
+// What one statement has read of the historians.
+class Readings {
+ public:
+  // Those of the statement that `executor` is part of.
+  static Readings& Of(const EState& executor);
+
+  explicit Readings(MemoryContext memory) : memory_(memory) {}
+
+  void CountScan() { ++scans_; }
+  // Sets each question's `reading` and `keeps_snapshot`.
+  void Attach(std::span<Question> questions, const ForeignScanState& scan);
+  // Notes the answers that a scan goes by. A list of Answer.
+  void Record(const List* answers);
+  bool AnyRecorded() const { return any_recorded_; }
+  // Ends the transactions on the mirrors. It neither waits nor raises an error.
+  void EndTransactions();
+  // Does so too, and frees this object.
+  void Destroy();
+
+ private:
+  Reading* Find(const Historian* historian) const;
+  bool IsLastFetch(const ForeignScanState& scan) const;
+
+  MemoryContext memory_;
+  List* readings_ = NIL;
+  int64 scans_ = 0;
+  bool any_recorded_ = false;
+};
+
+}  // namespace pgdiode::hub

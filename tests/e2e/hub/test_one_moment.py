@@ -1,0 +1,194 @@
+"""Within one statement, a hub sees a historian at one committed position.
+
+Each commit adds a row to `readings` and one to `alarms`. A statement is held at `gate()` between its scans.
+"""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from hub_tools import HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows, wait_until_live
+
+from lab import wait_for
+from lab.daemon import end
+from lab.hub import major_of
+
+pytestmark = needs_hub
+
+_ADD = "INSERT INTO readings VALUES (1); INSERT INTO alarms VALUES (1)"
+_PLANT = f"""
+CREATE TABLE readings (n int, ts timestamptz DEFAULT '2500-07-01Z');
+CREATE TABLE alarms (LIKE readings INCLUDING DEFAULTS);
+{_ADD};
+CREATE TABLE events (n int) PARTITION BY LIST (n);
+CREATE TABLE events_1 PARTITION OF events FOR VALUES IN (1);
+CREATE TABLE events_2 PARTITION OF events FOR VALUES IN (2);
+CREATE TABLE events_3 AS SELECT 3 AS n;
+CREATE TABLE events_5 PARTITION OF events FOR VALUES IN (5);
+INSERT INTO events VALUES (1), (2), (5);
+CREATE TABLE swapped AS SELECT 1 AS n;
+CREATE VIEW shown AS SELECT 1 AS n;
+"""
+_FUNCTIONS = """
+CREATE FUNCTION gate() RETURNS int LANGUAGE plpgsql
+  AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN 0; END';
+CREATE FUNCTION count_of(t regclass) RETURNS bigint STABLE LANGUAGE plpgsql
+  AS $$ DECLARE n bigint; BEGIN EXECUTE 'SELECT count(*) FROM ' || t INTO n; RETURN n; END $$;
+CREATE FUNCTION stable_alarms() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM alarms';
+CREATE FUNCTION latest_alarms() RETURNS bigint VOLATILE LANGUAGE sql AS 'SELECT count(*) FROM alarms';
+"""
+_READINGS, _ALARMS = "(SELECT count(*) FROM readings)", "(SELECT count(*) FROM alarms)"
+_DIFFERENCE = f"SELECT {_READINGS} + gate() - {_ALARMS}"
+_RESCANS = "SELECT (SELECT count(*) FROM alarms WHERE n <= g) FROM generate_series(1, 3) g"
+_FAR_AHEAD = "(SELECT count(*) FROM {} WHERE ts AT TIME ZONE 'Europe/Oslo' = '2500-07-01 02:00')"
+
+
+@pytest.fixture(scope="module")
+def lab(create_plant):
+    lab = create_plant(mirrors=2, audit_mirrors=1)
+    lab.historian.primary.sql(_PLANT)
+    # The plant must remove no old rows, or replay would wait for the statements that these tests hold open.
+    with lab.historian.primary.connect() as keeper:
+        keeper.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")
+        yield lab
+
+
+@pytest.fixture(scope="module", params=HUB_SERVERS, ids=lambda server: f"hub{major_of(server)}")
+def hub(request, lab):
+    with hub_over({"north": lab}, request.param, allow_stale=True) as hub:
+        (hub.sql_dir / "functions.sql").write_text(_FUNCTIONS)
+        hub.reload()
+        yield hub
+
+
+@pytest.fixture
+def alice(hub, lab):
+    """She reads the audit mirror, since a live one cancels old queries on a busy machine."""
+    lab.historian.sync()
+    with hub.session() as session:
+        session.execute("SET pgdiode.use_audit_mirrors = on")
+        yield session
+
+
+@contextlib.contextmanager
+def held_at_the_gate(hub, session, query):
+    with ThreadPoolExecutor(1) as pool, hub.session() as holder:
+        holder.execute("SELECT pg_advisory_lock(1)")
+        answer = pool.submit(rows, session, query)
+        waiting = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
+        wait_for(lambda: answer.done() or holder.execute(waiting).rowcount, "the statement to reach the gate")
+        yield answer
+
+
+def wait_for_transactions(lab, count):
+    """On the audit mirror."""
+    query = "SELECT count(DISTINCT pid) FROM pg_locks WHERE relation = 'alarms'::regclass"
+    wait_for(lambda: lab.historian.mirrors[-1].value(query) == count, f"{count} open transactions")
+
+
+def test_a_commit_between_two_scans_shows_in_neither(hub, lab, alice):
+    for query in (
+        _DIFFERENCE,
+        "SELECT max(c) - min(c) FROM (SELECT (SELECT count(*) FROM alarms WHERE n <= g) + gate()"
+        " FROM generate_series(1, 2) g) rescans (c)",
+        "SELECT count_of('readings') + gate() - count_of('alarms')",
+        "SELECT count(*) + gate() - stable_alarms() FROM readings",
+        f"SELECT {_FAR_AHEAD.format('readings')} + gate() - {_ALARMS}",
+        f"SELECT {_READINGS} + gate() - {_FAR_AHEAD.format('alarms')}",
+    ):
+        with held_at_the_gate(hub, alice, query) as answer:
+            change(lab, _ADD)
+        assert answer.result() == [(0,)], query
+
+
+def test_a_volatile_function_sees_later_commits_as_on_a_plant(hub, lab, alice):
+    query = f"SELECT {_READINGS}, gate() + latest_alarms(), {_ALARMS}"
+    with held_at_the_gate(hub, alice, query) as answer:
+        change(lab, _ADD)
+    ((before, latest, after),) = answer.result()
+    assert before == after == latest - 1
+
+
+def test_each_cursor_keeps_its_moment_while_other_statements_go_on(lab, alice):
+    ((count,),) = rows(alice, _ALARMS)
+    alice.execute("BEGIN")
+    for added, name in enumerate(("older", "newer")):
+        alice.execute(f"DECLARE {name} SCROLL CURSOR FOR {_RESCANS}")
+        assert rows(alice, f"FETCH {name}") == [(count + added,)]
+        change(lab, _ADD)
+    with fails("22012", "division by zero"), alice.transaction():
+        alice.execute(f"SELECT 1 / ({_READINGS} - {_ALARMS})")
+    assert rows(alice, _ALARMS) == [(count + 2,)]
+    wait_for_transactions(lab, 2)
+    assert rows(alice, "FETCH ALL newer") == [(count + 1,)] * 2
+    assert rows(alice, "FETCH ALL older") == [(count,)] * 2
+    assert rows(alice, "FETCH FIRST older") == [(count,)]
+    alice.execute("CLOSE older")
+    wait_for_transactions(lab, 1)
+    alice.execute("ROLLBACK")
+    wait_for_transactions(lab, 0)
+
+
+def test_no_transaction_stays_on_a_mirror_that_no_scan_can_need(lab, alice):
+    alice.execute("BEGIN; DECLARE plain CURSOR FOR TABLE alarms; FETCH plain")
+    assert rows(alice, f"{_DIFFERENCE} + %s", 0) == [(0,)]  # With a parameter, its portal stays open.
+    wait_for_transactions(lab, 0)
+    assert rows(alice, _DIFFERENCE) == [(0,)]
+    assert last_query(alice, "attempts") == {"north": 2}
+
+
+def test_no_sibling_answers_the_rest_of_a_statement(hub, lab):
+    mirrors = {mirror.address(2): mirror for mirror in lab.historian.mirrors}
+    with hub.session() as session:
+        session.execute("SET pgdiode.allow_partial = on")
+        session.execute(f"BEGIN; DECLARE counts CURSOR FOR {_RESCANS}; FETCH counts")
+        used = mirrors[last_query(session, "mirror")["north"]]
+        end(used.processes())
+        try:
+            with fails("40001", 'historian "north" could not finish.*cannot be left out'):
+                session.execute("FETCH counts")
+            session.execute("ROLLBACK")
+            assert rows(session, _ALARMS) == [(lab.historian.primary.value(_ALARMS),)]
+        finally:
+            used.start()
+            wait_until_live(used)
+
+
+def test_a_change_of_the_catalog_that_has_not_committed_fails_nothing(hub, lab, alice):
+    with lab.historian.primary.connect() as plant:
+        with held_at_the_gate(hub, alice, _DIFFERENCE) as answer:
+            plant.execute("BEGIN; GRANT SELECT ON alarms TO PUBLIC; ROLLBACK")
+            plant.execute("BEGIN; GRANT SELECT ON readings TO PUBLIC")
+            change(lab, _ADD)
+        plant.execute("ROLLBACK")
+    assert answer.result() == [(0,)]
+
+
+@pytest.mark.parametrize(
+    "table, redefine, undo",
+    [
+        (
+            "events",
+            "DROP TABLE events_1; INSERT INTO events VALUES (2)",
+            "CREATE TABLE events_1 PARTITION OF events FOR VALUES IN (1); INSERT INTO events VALUES (1)",
+        ),
+        (
+            "events",
+            "ALTER TABLE events ATTACH PARTITION events_3 FOR VALUES IN (3)",
+            "ALTER TABLE events DETACH PARTITION events_3",
+        ),
+        ("swapped", "DROP TABLE swapped; CREATE TABLE swapped AS SELECT 1 AS n", "SELECT"),
+        ("shown", "CREATE OR REPLACE VIEW shown AS SELECT 2 AS n", "SELECT"),
+    ],
+    ids=["dropped_partition", "attached_partition", "swapped_table", "replaced_view"],
+)
+def test_a_definition_that_is_newer_than_the_moment_fails_the_statement(hub, lab, table, redefine, undo):
+    query = f"SELECT {_READINGS} + gate() - (SELECT count(*) FROM {table})"
+    with hub.session() as session:
+        with held_at_the_gate(hub, session, query) as answer:
+            change(lab, f"{_ADD}; {redefine}")
+        change(lab, undo)
+        with fails("40001", 'historian "north" could not finish'):
+            answer.result()
+        session.execute("SET pgdiode.use_audit_mirrors = on")
+        assert rows(session, query) == [(lab.historian.primary.value(query.replace("gate()", "0")),)]
