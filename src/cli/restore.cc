@@ -58,6 +58,9 @@ Action DeclareRestore(CLI::App& app) {
   auto* out = app.add_option("--out", "Write a plain data directory there, and serve nothing")
                   ->type_name("DIR")
                   ->excludes(listen);
+  auto* unproven = app.add_flag("--unproven")
+                       ->description("Also use the snapshots of pgdiode 0.5.0, which can give wrong rows")
+                       ->needs(options.at);
   auto* for_plant = app.add_flag("--for-plant")->description("Rebuild a lost primary in --out (plant side)");
   const Action restore_for_plant = DeclareRestoreForPlant(app, for_plant);
   return [=]() -> Result<> {
@@ -74,8 +77,13 @@ Action DeclareRestore(CLI::App& app) {
       use = "for readers at " + address.Text();
       for (const std::string& name : setup.server.allowed) use += ", allowing " + name;
     }
-    const PinnedMoment moment = TRY(options.Pin(setup));
+    const PinnedMoment moment = TRY(options.Pin(setup, unproven->as<bool>() ? Trust::kAny : Trust::kProven));
     const RestorePlan& plan = moment.plan;
+    if (!plan.proven) {
+      spdlog::warn(
+          "this restore uses an unproven snapshot, so rows may be old or missing, and indexes wrong");
+      use += ", from an unproven snapshot";
+    }
     if (setup.logbook) {
       setup.logbook->Note("restore", fmt::format("restoring {} {}", Moment(plan), use));
       TRY(setup.logbook->Flush());

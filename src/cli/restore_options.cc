@@ -65,10 +65,10 @@ Result<RestoreSetup> RestoreOptions::Load() const {
   return setup;
 }
 
-Result<PinnedMoment> RestoreOptions::Pin(const RestoreSetup& setup) const {
+Result<PinnedMoment> RestoreOptions::Pin(const RestoreSetup& setup, Trust trust) const {
   std::optional<RestoreTarget> target;
   if (*at) target = {TRY(ParseRestoreTarget(Value(at), WallNow())), *period_ ? period_->as<uint32_t>() : 0};
-  return PinMoment(setup.vault_directory, setup.keys, target);
+  return PinMoment(setup.vault_directory, setup.keys, target, trust);
 }
 
 std::stop_token StopOnSignal() {

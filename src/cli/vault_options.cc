@@ -16,6 +16,31 @@ Json ToJson(const VaultSpan& span) {
           {"to_lsn", FormatLsn(span.to_lsn)}};
 }
 
+// The beginnings of `all` that no proven span has. A span that has a proven part ends with it.
+std::vector<VaultSpan> UnprovenSpans(const std::vector<VaultSpan>& all,
+                                     const std::vector<VaultSpan>& proven) {
+  std::vector<VaultSpan> unproven;
+  for (const VaultSpan& span : all) {
+    const auto part = std::ranges::find_if(proven, [&](const VaultSpan& other) {
+      return other.period == span.period && span.from_lsn <= other.from_lsn &&
+             other.from_lsn <= span.to_lsn && span.from <= other.from && other.from <= span.to;
+    });
+    if (part == proven.end()) {
+      unproven.push_back(span);
+    } else if (span.from_lsn < part->from_lsn) {
+      unproven.push_back({span.period, span.from, part->from, span.from_lsn, part->from_lsn});
+    }
+  }
+  return unproven;
+}
+
+void PrintSpans(const Json& spans, std::string_view remark) {
+  for (const Json& span : spans) {
+    fmt::print("  {} to {}  ({} to {}){}\n", TextAt(span, "from"), TextAt(span, "to"),
+               TextAt(span, "from_lsn"), TextAt(span, "to_lsn"), remark);
+  }
+}
+
 }  // namespace
 
 VaultOptions::VaultOptions(CLI::App& app, CLI::Option* config)
@@ -51,6 +76,8 @@ bool IsVault(const vault::Store& store) {
 }
 
 Result<Json> DescribeVault(const vault::Store& store) {
+  const auto all_spans =
+      TRY(TRY(Vault::Open(*store.disk, store.directory, store.keys, Trust::kAny))->Spans());
   const auto spans = TRY(TRY(Vault::Open(*store.disk, store.directory, store.keys))->Spans());
   Json periods = Json::array();
   uint64_t total = 0;
@@ -64,11 +91,15 @@ Result<Json> DescribeVault(const vault::Store& store) {
                                            {"snapshots", std::ssize(snapshots) - copies},
                                            {"signed_copies", copies},
                                            {"missing_snapshots", Json::array()},
-                                           {"spans", Json::array()}});
+                                           {"spans", Json::array()},
+                                           {"unproven_spans", Json::array()}});
     for (const SnapshotId& id : TRY(period.MissingSnapshots()))
       json["missing_snapshots"].push_back(period.PathOf(vault::SnapshotName(id)).string());
     for (const VaultSpan& span : spans) {
       if (span.period == period.number()) json["spans"].push_back(ToJson(span));
+    }
+    for (const VaultSpan& span : UnprovenSpans(all_spans, spans)) {
+      if (span.period == period.number()) json["unproven_spans"].push_back(ToJson(span));
     }
   }
   return Json{{"historian", store.keys.verifier.historian()}, {"bytes", total}, {"periods", periods}};
@@ -80,13 +111,12 @@ void PrintPeriods(const Json& description) {
   for (const Json& period : description["periods"]) {
     fmt::print("Period {}: {}, snapshots: {}, signed base copies: {}\n", period["period"].dump(),
                FormatBytes(period["bytes"]), period["snapshots"].dump(), period["signed_copies"].dump());
-    for (const Json& span : period["spans"]) {
-      fmt::print("  {} to {}  ({} to {})\n", TextAt(span, "from"), TextAt(span, "to"),
-                 TextAt(span, "from_lsn"), TextAt(span, "to_lsn"));
-    }
+    PrintSpans(period["unproven_spans"], "  only with --unproven");
+    PrintSpans(period["spans"], "");
     for (const Json& path : period["missing_snapshots"])
       fmt::print("  {} is missing.\n", path.get<std::string>());
-    if (period["spans"].empty()) fmt::print("  No time in it can be restored.\n");
+    if (period["spans"].empty() && period["unproven_spans"].empty())
+      fmt::print("  No time in it can be restored.\n");
   }
 }
 

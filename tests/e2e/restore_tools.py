@@ -1,9 +1,13 @@
 """Steps that the tests of restores share."""
 
+import contextlib
+import shutil
+
 import psycopg
 
 from lab import wait_for
 from lab.past import PastServer
+from lab.sql import Database
 
 KEEPS_PAST = {"mirror": {"past.keep_days": 1}}
 
@@ -24,6 +28,43 @@ def wait_until_kept(historian):
 
 def restore(historian, at, *arguments):
     return PastServer.restore(historian.mirrors[0], at, *arguments, timeout=120)
+
+
+@contextlib.contextmanager
+def stock_server(historian, directory):
+    """Runs the plant's PostgreSQL on a data directory, with only a socket in that directory."""
+    site, control = historian.primary.site, [
+        historian.primary.bin_dir / "pg_ctl",
+        "-D",
+        directory,
+        "-t",
+        "300",
+    ]
+    (directory / "pg_hba.conf").write_text("local all all trust\n")
+    flags = f"-k {directory} -p 5432 -c listen_addresses= -c shared_buffers=8MB -c autovacuum=off"
+    server = Database()
+    server.dsn = f"host={directory} port=5432 user=postgres dbname=postgres"
+    try:
+        site.run([*control, "-l", directory / "log", "-o", flags, "start"])
+        yield server
+    finally:
+        site.run([*control, "-m", "immediate", "stop"], check=False)
+
+
+def each_restore(historian, at, *arguments):
+    """Yields the superuser of a server of the past, and then that of a directory from `--out`."""
+    with restore(historian, at, *arguments) as past:
+        yield past.operator
+    out = historian.primary.site.home / "out"
+    historian.mirrors[0].run("restore", f"--at={at}", f"--out={out}", *arguments)
+    with stock_server(historian, out) as server:
+        yield server
+    shutil.rmtree(out)
+
+
+def restored_answers(historian, at, query, *arguments, database="postgres"):
+    with contextlib.closing(each_restore(historian, at, *arguments)) as servers:
+        return [answer(server, query, database=database) for server in servers]
 
 
 def answer(server, query, user="reader", password=None, database="postgres"):

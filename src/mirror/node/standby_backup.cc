@@ -56,6 +56,8 @@ Result<StandbyBackup::End> StandbyBackup::Stop() {
   return end;
 }
 
+Result<Lsn> StandbyBackup::Replayed() { return ParseLsn(TRY(Run("SELECT pg_last_wal_replay_lsn()")).at(0)); }
+
 Result<Row> StandbyBackup::Run(const std::string& sql) {
   TRY(session_.Send(sql));
   for (Row row;;) {

@@ -21,6 +21,8 @@ class StandbyBackup {
   };
   // Fails if full_page_writes was off in any of the WAL since the start.
   Result<End> Stop();
+  // The end of the last record that the standby has replayed.
+  Result<Lsn> Replayed();
 
  private:
   StandbyBackup(Connection session, Path pgdata, Duration patience)

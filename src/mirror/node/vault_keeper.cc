@@ -38,6 +38,7 @@ VaultKeeper::VaultKeeper(const MirrorConfig& config, PastConfig past)
              [this](const std::string& name, const Sha256::Value& sum) {
                troubles_.Note("the vault's files are not listed", sums_.Add(name, sum));
              }},
+      witness_(config.data_dir, *config.logbook),
       expiry_(store_) {
   std::ignore = RealDisk().Remove(config.data_dir / kOutcomeName);  // Nobody will answer an earlier request.
 }
@@ -51,8 +52,16 @@ VaultKeeper::~VaultKeeper() {
 
 Result<> VaultKeeper::Open() {
   const auto opening = TRY(disk_.Lock(opening_));
-  if (lock_ && disk_.Exists(past_.directory / vault::kLockName)) return {};
-  TRY(disk_.MakeDirectories(past_.directory));
+  const bool locked = lock_ && disk_.Exists(past_.directory / vault::kLockName);
+  if (!locked) TRY(disk_.MakeDirectories(past_.directory));
+  const std::vector<vault::Period> periods = TRY(vault::Period::List(store_));
+  const std::optional<Recording> recording = state_.Get().recording;
+  troubles_.Note("the vault may not be whole",
+                 witness_.Check(periods, recording ? recording->period.name() : ""));
+  // A disk that is mounted late, or files that are put back, bring another lock and another age.
+  std::vector<std::string> names;
+  std::ranges::transform(periods, std::back_inserter(names), &vault::Period::name);
+  if (locked && names == measured_) return {};
   lock_.reset();
   const auto lock = TRY(disk_.Open(past_.directory / vault::kLockName, Disk::Mode::kWrite));
   if (!TRY(lock->TryLock(File::Lock::kExclusive))) {
@@ -61,13 +70,16 @@ Result<> VaultKeeper::Open() {
   }
   Duration age{};
   uint64_t bytes = 0;
-  for (const vault::Period& period : TRY(vault::Period::List(store_))) {
-    age = std::max(age, TRY(vault::PeriodWal::Open(period))->total().value_or(vault::WalSummary()).age);
+  for (const vault::Period& period : periods) {
+    age = std::max(age, TRY(vault::PeriodAge(period)));
     bytes += TRY(vault::PeriodBytes(period));
   }
-  born_ = Now() - age;
+  // The same vault is a little older than its files say.
+  const bool same = std::ranges::find_first_of(names, measured_) != names.end();
+  born_ = Now() - (same ? std::max(age, now().age) : age);
   space_.Set(bytes);
   lock_ = lock;
+  measured_ = std::move(names);
   return {};
 }
 
@@ -151,7 +163,8 @@ void VaultKeeper::Maintain(Lifecycle& lifecycle, const std::stop_token& stop) {
 
 Result<> VaultKeeper::Expire() {
   TRY(Open());
-  Result<> expired = expiry_.Run(now().age - past_.keep);
+  Result<> expired = expiry_.Run(now().age - past_.keep, WriterOptions().damaged);
+  if (expired) troubles_.Note("part of the vault cannot be read", expiry_.readable());
   TRY(Survey());
   return expired;
 }
@@ -173,6 +186,7 @@ Result<> VaultKeeper::Survey() {
   if (snapshot) {
     const vault::Snapshot newest = vault::Snapshot::Load(last, snapshot->id).value_or(vault::Snapshot());
     snapshot->age = newest.summary.age;
+    snapshot->proven = vault::IsProven(last, snapshot->id).value_or(false);
     uint64_t database_bytes = 0;
     for (const auto& [path, file] : newest.index.files) database_bytes += file.stamp.bytes;
     space_.LeaveRoom(config_.data_dir, database_bytes);  // For a rebuild.
@@ -227,6 +241,8 @@ bool VaultKeeper::SnapshotIfDue(Lifecycle& lifecycle, const std::stop_token& sto
   const bool ready = state.recording && state.recording->period.name() == state.surveyed;
   const auto is_due = [&] {
     if (!state.snapshot || state.healing) return true;
+    // Until there is more WAL, a new one would have the same name.
+    if (!state.snapshot->proven) return state.recording->end > state.snapshot->id.consistent_at;
     const Lsn since = std::min(state.snapshot->id.consistent_at, state.recording->end);
     return vault::SnapshotIsDue(past_, now().age - state.snapshot->age, state.recording->end - since);
   };
@@ -240,7 +256,8 @@ bool VaultKeeper::SnapshotIfDue(Lifecycle& lifecycle, const std::stop_token& sto
     return false;
   }
   const Instant began = Now();
-  const Result<std::string> outcome = TakeSnapshot(*loan, state, stop);
+  Result<std::string> outcome = TakeSnapshot(*loan, state, stop);
+  if (!outcome && outcome.error().code == kCopiedFiles) outcome = TakeSnapshot(*loan, state, stop);
   if (requested) Answer(state.requests, outcome);
   // A restart of the standby ends a snapshot, and is no trouble of the vault's.
   const bool first_failure = !outcome && !snapshot_failed_;
@@ -262,7 +279,8 @@ Result<std::string> VaultKeeper::TakeSnapshot(const Replica::Loan& loan, const S
   const vault::StoppableDisk::Deadline deadline(either.get_token());
   TRY(space_.Check(kLeastRoom));
   const vault::Period& period = state.recording->period;
-  const SnapshotId last = state.snapshot && !state.healing ? state.snapshot->id : SnapshotId();
+  const SnapshotId last =
+      state.snapshot && state.snapshot->proven && !state.healing ? state.snapshot->id : SnapshotId();
   const Lsn after = last.signed_copy ? last.consistent_at - 1 : last.start;
   const std::pair start(state.databases, loan.replica.standby().Status().starts);
   const SnapshotOrder order{period, after, WriterOptions(), taken_in_ == start ? taken_ : SnapshotId(),
@@ -280,16 +298,18 @@ Result<std::string> VaultKeeper::TakeSnapshot(const Replica::Loan& loan, const S
 }
 
 Result<> VaultKeeper::AwaitWal(const vault::Period& period, Lsn end, const std::stop_token& stop) const {
+  const Instant began = Now();
   do {
     const State state = state_.Get();
     if (state.full) return Fail(*state.full);
     if (!state.recording || state.recording->period.name() != period.name()) break;
-    if (state.recording->end >= end) return {};
+    if (state.recording->end > end || (state.recording->end == end && state.caught_up_at >= began)) return {};
   } while (Sleep(50ms, stop));
   return Fail("its WAL could not be stored");
 }
 
-Result<> VaultKeeper::Publish(const Recording& recording, const vault::NewSnapshot& snapshot) {
+Result<> VaultKeeper::Publish(const Recording& recording, vault::NewSnapshot snapshot) {
+  snapshot.snapshot.summary.age = now().age;  // It serves no moment at which it was still being taken.
   TRY(snapshot.snapshot.Publish(recording.period, snapshot.id));
   spdlog::info("the vault has stored {} of {}",
                snapshot.id.signed_copy ? "the plant's base copy" : "a snapshot",

@@ -3,6 +3,7 @@
 #include "base/text/json.h"
 #include "mirror/lifecycle.h"
 #include "mirror/node/vault_sums.h"
+#include "mirror/node/vault_witness.h"
 #include "ops/node/config.h"
 #include "past/vault/expiry.h"
 #include "past/vault/signed_copy.h"
@@ -44,6 +45,7 @@ class VaultKeeper {
   struct Newest {
     SnapshotId id;
     Duration age{};
+    bool proven = false;
   };
   struct State {
     std::optional<Recording> recording;
@@ -77,7 +79,7 @@ class VaultKeeper {
   Result<std::string> TakeSnapshot(const Replica::Loan& loan, const State& state,
                                    const std::stop_token& stop);
   Result<> AwaitWal(const vault::Period& period, Lsn end, const std::stop_token& stop) const;
-  Result<> Publish(const Recording& recording, const vault::NewSnapshot& snapshot);
+  Result<> Publish(const Recording& recording, vault::NewSnapshot snapshot);
   void Answer(uint64_t requests, const Result<std::string>& outcome);
   Result<> ScrubOnce(const std::stop_token& stop);
 
@@ -88,7 +90,9 @@ class VaultKeeper {
   VaultSums sums_;
   const vault::Store store_;
   Troubles troubles_;
-  std::mutex opening_;                 // Guards lock_.
+  std::mutex opening_;  // Guards the next three.
+  VaultWitness witness_;
+  std::vector<std::string> measured_;  // The periods from which the age was taken.
   std::shared_ptr<File> lock_;         // Keeps other mirrors out of the directory.
   std::atomic<Instant> born_ = Now();  // When the vault's age was zero.
   std::mutex recorder_;                // Held by the one RecordWal() that writes.

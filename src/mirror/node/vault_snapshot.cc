@@ -15,13 +15,15 @@ namespace {
 constexpr Duration kRestartpointPatience = 30min;
 constexpr int kLooks = 3;
 
-// The last snapshot of the standby, or else the last signed copy. A snapshot that built on every new copy
-// would keep them all from expiring.
+// The last proven snapshot of the standby, or else the last signed copy. A snapshot that built on every new
+// copy would keep them all from expiring.
 Result<vault::NewSnapshot> LoadParent(const vault::Period& period) {
   std::vector<SnapshotId> ids = TRY(period.Snapshots());
   std::stable_partition(ids.begin(), ids.end(), std::mem_fn(&SnapshotId::signed_copy));
   for (const SnapshotId& id : boost::adaptors::reverse(ids)) {
-    auto snapshot = vault::Snapshot::Load(period, id);
+    const Result<bool> proven = vault::IsProven(period, id);
+    if (proven && !*proven) continue;
+    auto snapshot = proven ? vault::Snapshot::Load(period, id) : Fail(proven.error());
     if (snapshot || snapshot.error().code != kVaultDamaged)
       return vault::NewSnapshot{id, TRY(std::move(snapshot))};
   }
@@ -87,6 +89,28 @@ std::optional<vault::ChangedPieces> FindChanges(Replica& replica, const Snapshot
   return changed ? std::optional(std::move(*changed)) : std::nullopt;
 }
 
+// Returns how far replay must get before the files are a database. `replayed` is how far the standby had got
+// once they were read. PostgreSQL's own end of the backup covers only pages, and not the files that replay
+// removes with a database. Fails if the files break the rule of FileCopies.
+Result<Lsn> FindEnd(const SnapshotOrder& order, Lsn start, Lsn replayed, const std::stop_token& stop) {
+  TRY(order.await_wal(replayed));
+  const auto wal = TRY(vault::PeriodWal::Open(order.period));
+  const Lsn limit = std::clamp(ReachFrom(wal->held(), replayed - 1), replayed, replayed + CopyPiece::kBytes);
+  Lsn end = replayed;
+  Lsn last_end = start;
+  bool copies = false;
+  const auto note = [&](const WalRecord& record, ByteView /*whole*/) {
+    // The standby may have been in the middle of the record after `replayed`.
+    if (std::exchange(last_end, record.end) > replayed || record.rmid != pg::kRmDbaseId) return;
+    end = std::max(end, record.end);
+    copies |= CopiesFiles(record.rmid, record.info);
+  };
+  TRY(wal->ForEachRecord(start, limit, note, stop));
+  if (!copies) return end;
+  return Fail(Error{"the plant created or moved a database by copying its files while the snapshot was taken",
+                    "try again", kCopiedFiles});
+}
+
 }  // namespace
 
 Result<std::optional<vault::NewSnapshot>> SnapshotStandby(Replica& replica, const SnapshotOrder& order,
@@ -122,13 +146,14 @@ Result<std::optional<vault::NewSnapshot>> SnapshotStandby(Replica& replica, cons
   };
   CopyListing listing = TRY(vault::StorePass(plan, changed ? &*changed : nullptr, read, writer));
   const StandbyBackup::End end = TRY(backup.Stop());
+  const Lsn replayed = std::max({end.lsn, TRY(backup.Replayed()), parent.id.consistent_at});
   for (const CopyPiece& file : end.files) {
     listing.files[file.path] = file.file_bytes;
     TRY(writer.Put(file, {.bytes = file.file_bytes}));
   }
-  const SnapshotId id{order.period.number(), std::max(end.lsn, parent.id.consistent_at), backup.start()};
+  const SnapshotId id{order.period.number(), TRY(FindEnd(order, backup.start(), replayed, stop)),
+                      backup.start()};
   vault::NewSnapshot made{id, TRY(writer.Finish(listing))};
-  TRY(order.await_wal(id.consistent_at));
   spdlog::info("read {} of the database for a snapshot", FormatBytes(static_cast<double>(bytes_read)));
   return made;
 }

@@ -6,13 +6,16 @@
 
 namespace pgdiode {
 
+// An Error::code. Another snapshot can be tried at once.
+inline constexpr const char* kCopiedFiles = "copied files";
+
 struct SnapshotOrder {
   vault::Period period;
   Lsn after = 0;  // No snapshot is taken unless the standby has a later restartpoint.
   vault::SnapshotWriter::Options options;
   // The last snapshot of this start of the standby, if any. Since then, only the WAL has changed its files.
   SnapshotId same_start;
-  // Returns once the period has the WAL up to a position.
+  // Returns once the period has the WAL up to a position, and the next record if the mirror has that.
   std::function<Result<>(Lsn)> await_wal;
 };
 

@@ -38,10 +38,10 @@ bool MayBeOnItsWay(const RestoreTarget& target) {
 }  // namespace
 
 Result<PinnedMoment> PinMoment(const Path& directory, const VaultKeys& keys,
-                               const std::optional<RestoreTarget>& target) {
+                               const std::optional<RestoreTarget>& target, Trust trust) {
   const Instant deadline = Now() + (target && MayBeOnItsWay(*target) ? kLongestWait : 0s);
   for (;; Sleep(250ms, {})) {
-    const auto vault = TRY(Vault::Open(RealDisk(), directory, keys));
+    const auto vault = TRY(Vault::Open(RealDisk(), directory, keys, trust));
     const RestoreAnswer answer = target ? TRY(vault->Find(*target)) : TRY(DrawMoment(*vault));
     if (const auto* plan = std::get_if<RestorePlan>(&answer))
       return PinnedMoment{*plan, TRY(vault->Pin(*plan))};

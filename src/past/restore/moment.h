@@ -12,6 +12,6 @@ struct PinnedMoment {
 // Finds `target` in a vault. A refusal is a failure. It waits a few seconds for a moment that is still on its
 // way there. With no target, each moment that has one meaning is equally likely.
 Result<PinnedMoment> PinMoment(const Path& directory, const VaultKeys& keys,
-                               const std::optional<RestoreTarget>& target);
+                               const std::optional<RestoreTarget>& target, Trust trust);
 
 }  // namespace pgdiode

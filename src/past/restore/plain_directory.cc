@@ -53,10 +53,19 @@ class PlainWriter {
     const Lsn first = plan_.layout.SegmentStart(plan_.snapshot.start);
     WalFilter filter(plan_.layout, major_version, first, first);
     Lsn last_record = 0;
-    const auto note = [&](const WalRecord& record, ByteView /*whole*/) { last_record = record.start; };
+    bool too_new = false;  // See FileCopies.
+    const auto note = [&](const WalRecord& record, ByteView /*whole*/) {
+      last_record = record.start;
+      too_new |= CopiesFiles(record.rmid, record.info) && record.start >= plan_.snapshot.start &&
+                 record.start < plan_.snapshot.consistent_at;
+    };
     while (const auto chunk = TRY(source_.ReadWal(filter.position()))) {
       for (const WalFilter::Piece& piece : TRY(filter.Feed(chunk->bytes, note)))
         TRY(wal_.Put(chunk->timeline, piece.start, piece.bytes));
+      if (too_new)
+        return Fail(
+            "the plant copied a database's files while this snapshot was taken, so replay would copy later "
+            "changes too");
       TRY(Count(chunk->bytes.size()));
     }
     return last_record;

@@ -6,17 +6,11 @@ namespace pgdiode::vault {
 
 Result<ChangedPieces> ChangedPieces::Between(PeriodWal& wal, Lsn from, Lsn to, EffectReader& effects,
                                              const std::stop_token& stop) {
-  const WalLayout layout = TRY(wal.ContextAt(from)).layout;
-  RecordScanner scanner(layout, from - from % layout.page_bytes);
-  scanner.Gather(SIZE_MAX);
   ChangedPieces changed;
   const EffectReader::Sink sink = std::bind_front(&ChangedPieces::Note, &changed);
   bool sound = true;
-  TRY(wal.Read(scanner.position(), to, [&](ByteView bytes) -> Result<> {
-    if (stop.stop_requested()) return Fail("stopping");
-    return scanner.Feed(bytes,
-                        [&](const WalRecord&) { sound = sound && effects.Read(scanner.bytes(), sink); });
-  }));
+  const auto note = [&](const WalRecord&, ByteView whole) { sound = sound && effects.Read(whole, sink); };
+  TRY(wal.ForEachRecord(from, to, note, stop));
   if (!sound) return Fail("a WAL record is malformed");
   return changed;
 }

@@ -36,12 +36,17 @@ std::string NearestText(const char* noun, const std::optional<T>& before, const 
   return fmt::format("the nearest {} that can be restored is {}", noun, format(before ? *before : *after));
 }
 
-void Explain(RestoreRefusal& refusal, const std::string& target, bool earlier, bool later, bool revoked) {
+void Explain(RestoreRefusal& refusal, const std::string& target, bool earlier, bool later,
+             Distrust distrust) {
   const auto set = [&](RestoreRefusal::Reason reason, std::string_view text) {
     refusal.reason = reason;
     refusal.error.message = fmt::format("{} cannot be restored: {}", target, text);
   };
-  if (revoked) {
+  if (distrust == Distrust::kSnapshot) {
+    set(RestoreRefusal::kUnproven,
+        "only a snapshot that pgdiode 0.5.0 took can serve it, and those can lack committed changes. "
+        "`pgdiode restore --unproven` uses it all the same, and may give wrong rows");
+  } else if (distrust == Distrust::kKey) {
     set(RestoreRefusal::kRevokedKey, "it needs WAL that is signed by a revoked or unknown key");
   } else if (earlier && later) {
     set(RestoreRefusal::kInGap, "it lies in a gap, for which the vault lacks WAL or a snapshot");
@@ -83,17 +88,17 @@ std::vector<const Cover*> CoversOf(const std::vector<Cover>& covers, Lsn lsn) {
   return found;
 }
 
-RestoreRefusal RefuseUncovered(const std::vector<Cover>& covers, WallTime time, bool revoked) {
+RestoreRefusal RefuseUncovered(const std::vector<Cover>& covers, WallTime time, Distrust distrust) {
   RestoreRefusal refusal;
   AddNearestTimes(covers, time, refusal);
   const bool earlier = std::ranges::any_of(covers, [&](const Cover& cover) { return cover.span.to < time; });
   const bool later = std::ranges::any_of(covers, [&](const Cover& cover) { return cover.span.from > time; });
-  Explain(refusal, FormatTime(time), earlier, later, revoked);
+  Explain(refusal, FormatTime(time), earlier, later, distrust);
   refusal.error.hint = NearestText("time", refusal.before, refusal.after, FormatTime);
   return refusal;
 }
 
-RestoreRefusal RefuseUncovered(const std::vector<Cover>& covers, Lsn lsn, bool revoked) {
+RestoreRefusal RefuseUncovered(const std::vector<Cover>& covers, Lsn lsn, Distrust distrust) {
   RestoreRefusal refusal;
   std::optional<Lsn> before;
   std::optional<Lsn> after;
@@ -108,7 +113,7 @@ RestoreRefusal RefuseUncovered(const std::vector<Cover>& covers, Lsn lsn, bool r
       refusal.after = span.from;
     }
   }
-  Explain(refusal, "position " + FormatLsn(lsn), before.has_value(), after.has_value(), revoked);
+  Explain(refusal, "position " + FormatLsn(lsn), before.has_value(), after.has_value(), distrust);
   refusal.error.hint = NearestText("position", before, after, FormatLsn);
   return refusal;
 }

@@ -2,6 +2,8 @@
 
 #include <boost/range/adaptor/reversed.hpp>
 
+#include "past/vault/snapshot_format.h"
+
 namespace pgdiode::vault {
 namespace {
 
@@ -58,7 +60,8 @@ bool SetTimes(Cover& cover, Lsn served_from, bool cut_short) {
 
 }  // namespace
 
-Result<std::vector<Cover>> FindCovers(const std::shared_ptr<PeriodWal>& wal, const Verifier* verifier) {
+Result<std::vector<Cover>> FindCovers(const std::shared_ptr<PeriodWal>& wal, const Verifier* verifier,
+                                      Trust trust) {
   const Period& period = wal->period();
   const std::vector<SnapshotId> snapshots = TRY(period.Snapshots());
   std::vector<Cover> covers;
@@ -73,7 +76,9 @@ Result<std::vector<Cover>> FindCovers(const std::shared_ptr<PeriodWal>& wal, con
 
   for (const Interval& range : usable) {
     const auto first = std::ranges::find_if(snapshots, [&](const SnapshotId& snapshot) {
-      return layout.SegmentStart(snapshot.start) >= range.lower();
+      // A restore that needs one that cannot be read will name it.
+      return layout.SegmentStart(snapshot.start) >= range.lower() &&
+             (trust == Trust::kAny || IsProven(period, snapshot).value_or(true));
     });
     if (first == snapshots.end()) break;
     const WalSummary known = wal->KnownAt(range.upper());

@@ -17,7 +17,8 @@ struct Cover {
 };
 
 // With a verifier, only WAL that its keys vouch for counts.
-Result<std::vector<Cover>> FindCovers(const std::shared_ptr<PeriodWal>& wal, const Verifier* verifier);
+Result<std::vector<Cover>> FindCovers(const std::shared_ptr<PeriodWal>& wal, const Verifier* verifier,
+                                      Trust trust);
 
 // A time that the plant's clock leapt over means the moment of the leap, unless the clock has been set back
 // since, so that the time may yet come. This takes the latter out. `covers` are those of all periods.

@@ -8,6 +8,8 @@ namespace {
 
 using Block = SealedReader::Block;
 
+constexpr uint8_t kOfStandby = 1;  // A data file's trailer is this byte, or empty.
+
 std::optional<Block> UnpackGroup(const Block& block) {
   std::optional<Bytes> pages = ParsePageGroup(block.content);
   return pages ? std::optional(Block{std::move(*pages), block.next}) : std::nullopt;
@@ -23,6 +25,11 @@ std::optional<Block> UnpackFrame(const Block& block) {
 
 }  // namespace
 
+bool IsOfStandby(const Period& period, DataId id) {
+  const Result<SealedReader> file = SealedReader::Open(period, DataName(id));
+  return file && file->ReadTrailer() == Bytes{kOfStandby};
+}
+
 Result<BlockAddress> DataWriter::Add(ByteView content, uint32_t items, Compression compression) {
   if (file_ && file_->size() >= file_bytes_) TRY(FinishFile());
   if (!file_) {
@@ -34,7 +41,7 @@ Result<BlockAddress> DataWriter::Add(ByteView content, uint32_t items, Compressi
 }
 
 Result<> DataWriter::FinishFile() {
-  if (file_) TRY(file_->Finish({}));
+  if (file_) TRY(file_->Finish(signed_copy_ ? Bytes() : Bytes{kOfStandby}));
   file_.reset();
   return {};
 }

@@ -11,7 +11,8 @@ class DataWriter {
  public:
   static constexpr size_t kFileBytes = 256 << 20;
 
-  DataWriter(Period period, size_t file_bytes) : period_(std::move(period)), file_bytes_(file_bytes) {}
+  DataWriter(Period period, size_t file_bytes, bool signed_copy)
+      : period_(std::move(period)), file_bytes_(file_bytes), signed_copy_(signed_copy) {}
 
   // `items` is the number of pages in the block, or 1 for a list.
   Result<BlockAddress> Add(ByteView content, uint32_t items, Compression compression = Compression::kZstd);
@@ -24,9 +25,13 @@ class DataWriter {
  private:
   Period period_;
   size_t file_bytes_;
+  bool signed_copy_;
   std::optional<SealedWriter> file_;
   std::vector<std::pair<DataId, uint32_t>> files_;
 };
+
+// Whether the file says that a snapshot of the standby wrote it. If so, no signed copy needs it.
+bool IsOfStandby(const Period& period, DataId id);
 
 // Thread-safe. It caches up to about 35 MB.
 class DataReader {

@@ -2,6 +2,7 @@
 
 #include <boost/range/adaptor/reversed.hpp>
 
+#include "past/vault/data_files.h"
 #include "past/vault/period_wal.h"
 
 namespace pgdiode::vault {
@@ -9,8 +10,20 @@ namespace {
 
 constexpr Duration kBetweenCopies = 7 * 24h;
 
-bool HasSignedCopy(const std::map<SnapshotId, Duration>& ages) {
-  return std::ranges::any_of(ages, [](const auto& entry) { return entry.first.signed_copy; });
+// Those that have left the window. One that follows a young one is young too, whatever age it gives.
+std::vector<SnapshotId> OldSnapshots(const std::map<SnapshotId, Duration>& ages, Duration since) {
+  std::vector<SnapshotId> old;
+  for (const auto& [id, age] : ages) {
+    if (age > since) break;
+    old.push_back(id);
+  }
+  return old;
+}
+
+bool IsFit(const Period& period, const std::set<DataId>& damaged, const SnapshotId& id) {
+  if (!IsProven(period, id).value_or(false) || !CheckPresent(period, id)) return false;
+  const Result<SnapshotSummary> summary = SnapshotSummary::Load(period, id);
+  return summary && std::ranges::none_of(damaged, [&](DataId data) { return summary->data.contains(data); });
 }
 
 // Removes the WAL and the contexts from before the segment that holds `start`.
@@ -31,31 +44,46 @@ Result<> TrimWal(const Period& period, Lsn start) {
   return {};
 }
 
-Result<bool> EndedBefore(const Period& period, Duration since) {
-  const auto wal = TRY(PeriodWal::Open(period));
-  return !wal->total() || wal->total()->age <= since;
-}
-
 }  // namespace
 
-std::vector<SnapshotId> ExpiredSnapshots(const std::map<SnapshotId, Duration>& ages, Duration since) {
-  SnapshotId first_needed;
-  SnapshotId newest_copy;
-  for (const auto& [id, age] : ages) {
-    if (age <= since || id == ages.begin()->first) first_needed = id;
-    if (id.signed_copy) newest_copy = id;
+std::vector<SnapshotId> ExpiredSnapshots(const std::map<SnapshotId, Duration>& ages,
+                                         const std::set<SnapshotId>& damaged, Duration since,
+                                         const std::function<bool(const SnapshotId&)>& is_fit) {
+  SnapshotId last_old;
+  SnapshotId last_old_and_fit;
+  for (const SnapshotId& id : OldSnapshots(ages, since)) {
+    last_old = id;
+    if (is_fit(id)) last_old_and_fit = id;
   }
+  std::set<SnapshotId> fit_copies;
+  for (const auto& [id, age] : ages) {
+    if (id.signed_copy && is_fit(id)) fit_copies.insert(id);
+  }
+  const auto has_later_copy = [&](const SnapshotId& id) {
+    return fit_copies.upper_bound(id) != fit_copies.end();
+  };
+
   std::vector<SnapshotId> expired;
   std::optional<Duration> last_copy;
   for (const auto& [id, age] : ages) {
-    const bool too_soon = id.signed_copy && last_copy && age - *last_copy < kBetweenCopies;
-    if (id != newest_copy && (id < first_needed || too_soon)) {
+    const bool too_soon = last_copy && age - *last_copy < kBetweenCopies;
+    if (id.signed_copy ? has_later_copy(id) && (id < last_old_and_fit || too_soon)
+                       : id < last_old && id != last_old_and_fit) {
       expired.push_back(id);
-    } else if (id.signed_copy) {
+    } else if (fit_copies.contains(id)) {
       last_copy = age;
     }
   }
+  for (const SnapshotId& id : damaged) {
+    if (id < last_old_and_fit && (!id.signed_copy || has_later_copy(id))) expired.push_back(id);
+  }
   return expired;
+}
+
+std::vector<SnapshotId> Expiry::Census::All() const {
+  std::vector<SnapshotId> all(damaged.begin(), damaged.end());
+  for (const auto& [id, age] : ages) all.push_back(id);
+  return all;
 }
 
 Result<> Expiry::Count(const Period& period, Census& census) {
@@ -66,14 +94,13 @@ Result<> Expiry::Count(const Period& period, Census& census) {
   census.damaged = {missing.begin(), missing.end()};
   for (const SnapshotId& id : present) {
     if (census.ages.contains(id)) continue;
-    auto loaded = SnapshotSummary::Load(period, id);
-    if (!loaded && loaded.error().code == kVaultDamaged) {
+    const Result<SnapshotSummary> summary = SnapshotSummary::Load(period, id);
+    if (!summary) {
       census.damaged.insert(id);
       continue;
     }
-    const SnapshotSummary summary = TRY(std::move(loaded));
-    census.ages[id] = summary.age;
-    for (const auto& [data, file] : summary.data) ++census.users[data];
+    census.ages[id] = summary->age;
+    for (const auto& [data, file] : summary->data) ++census.users[data];
   }
   return {};
 }
@@ -107,45 +134,73 @@ Result<> Expiry::Trim(const Period& period, const std::vector<SnapshotId>& expir
   for (const SnapshotId& id : expired) TRY(RemoveSnapshot(period, id, census));
   if (const Path directory = period.PathOf(SnapshotName({})).parent_path(); period.disk().Exists(directory))
     TRY(period.disk().SyncDirectory(directory));
-  if (!census.damaged.empty()) return {};
+  // A damaged signed copy may stay for good, so it holds back only the files that can be its own.
+  if (!std::ranges::all_of(census.damaged, &SnapshotId::signed_copy)) return {};
   for (const DataId data : TRY(period.DataFiles())) {
-    if (!census.users.contains(data)) TRY(period.disk().Remove(period.PathOf(DataName(data))));
+    if (!census.users.contains(data) && (census.damaged.empty() || IsOfStandby(period, data)))
+      TRY(period.disk().Remove(period.PathOf(DataName(data))));
   }
   return {};
 }
 
+// Nothing is old that follows a period which reaches into the window.
+Result<size_t> Expiry::CountPeriodsThatMayBeOld(const std::vector<Period>& periods, Duration since) {
+  size_t count = periods.size();
+  for (size_t i = 0; i + 1 < periods.size(); ++i) {
+    const auto& ages = censuses_[periods[i].name()].ages;
+    const auto wal = TRY(PeriodWal::Open(periods[i]));
+    if (OldSnapshots(ages, since).size() < ages.size() || (wal->total() && wal->total()->age > since))
+      count = std::min(count, i + 1);
+    if (readable_) readable_ = wal->CheckUnbroken();
+  }
+  return count;
+}
+
 // A period goes whole once it has left the window, unless it has the last snapshot or the last signed copy.
-Result<> Expiry::Run(Duration since) {
+// Only a later period can prove that it has, since its own last files may be damaged or missing.
+Result<> Expiry::Run(Duration since, const std::set<DataId>& damaged) {
   const std::vector<Period> periods = TRY(Period::List(store_));
+  readable_ = {};
+  for (const Period& period : periods) TRY(Count(period, censuses_[period.name()]));
+  const size_t may_be_old = TRY(CountPeriodsThatMayBeOld(periods, since));
+  bool later_old = false;
   bool later_snapshot = false;
   bool later_copy = false;
-  for (const Period& period : boost::adaptors::reverse(periods)) {
+  for (size_t i = periods.size(); i-- > 0;) {
+    const Period& period = periods[i];
+    const Duration limit = i < may_be_old ? since : Duration::min();
+    const auto is_fit = [&](const SnapshotId& id) { return IsFit(period, damaged, id); };
     Census& census = censuses_[period.name()];
-    TRY(Count(period, census));
-    const bool whole =
-        later_snapshot && (later_copy || !HasSignedCopy(census.ages)) && TRY(EndedBefore(period, since));
-    std::vector<SnapshotId> expired = whole ? TRY(period.Snapshots()) : ExpiredSnapshots(census.ages, since);
-    const auto is_old = [&](const auto& entry) { return entry.second <= since; };
-    for (const SnapshotId& id : census.damaged) {
-      if (!whole && std::any_of(census.ages.upper_bound(id), census.ages.end(), is_old))
-        expired.push_back(id);
+    const bool whole = later_old && later_snapshot &&
+                       (later_copy || std::ranges::none_of(census.All(), &SnapshotId::signed_copy));
+    const bool has_old = !OldSnapshots(census.ages, limit).empty();
+    TRY(Trim(period, whole ? census.All() : ExpiredSnapshots(census.ages, census.damaged, limit, is_fit),
+             census));
+    later_old |= has_old;
+    for (const auto& [id, age] : boost::adaptors::reverse(census.ages)) {
+      later_snapshot = later_snapshot || is_fit(id);
+      later_copy = later_copy || (id.signed_copy && is_fit(id));
     }
-    TRY(Trim(period, expired, census));
-    later_snapshot |= !census.ages.empty();
-    later_copy |= HasSignedCopy(census.ages);
+    if (readable_ && !census.damaged.empty()) readable_ = CheckPresent(period, *census.damaged.begin());
 
     // Until a snapshot is old, earlier WAL stays for a signed copy that may yet be stored.
-    std::vector<SnapshotId> left = TRY(period.Snapshots());
-    if (!whole) left.insert(left.end(), census.damaged.begin(), census.damaged.end());
+    const std::vector<SnapshotId> left = census.All();
     if (whole && left.empty()) {
       TRY(period.disk().Remove(store_.directory / period.name()));
       censuses_.erase(period.name());
-    } else if (!left.empty() && std::ranges::any_of(census.ages, is_old)) {
+    } else if (!left.empty() && has_old) {
       const Result<> trimmed = TrimWal(period, std::ranges::min(left, {}, &SnapshotId::start).start);
       if (!trimmed && trimmed.error().code != kVaultDamaged) return trimmed;
     }
   }
   return {};
+}
+
+Result<Duration> PeriodAge(const Period& period) {
+  Duration age = TRY(PeriodWal::Open(period))->total().value_or(WalSummary()).age;
+  for (const SnapshotId& id : TRY(period.Snapshots()))
+    age = std::max(age, SnapshotSummary::Load(period, id).value_or(SnapshotSummary()).age);
+  return age;
 }
 
 Result<uint64_t> PeriodBytes(const Period& period) {

@@ -106,7 +106,8 @@ TEST(ExpiryTest, TheSignedHistoryIsTheNewestCopyAndAllWalSince) {
 TEST(ExpiryTest, OneSignedCopyAWeekIsKept) {
   std::map<SnapshotId, Duration> ages;
   for (int day = 0; day < 10; ++day) ages[{1, Lsn{100} + day, 0, true}] = day * 24h;
-  for (const SnapshotId& id : ExpiredSnapshots(ages, -1h)) ages.erase(id);
+  for (const SnapshotId& id : ExpiredSnapshots(ages, {}, -1h, [](const SnapshotId&) { return true; }))
+    ages.erase(id);
   EXPECT_THAT(ages, ElementsAre(testing::Pair(testing::_, 0h), testing::Pair(testing::_, 7 * 24h),
                                 testing::Pair(testing::_, 9 * 24h)));
 }
@@ -164,10 +165,66 @@ TEST(ExpiryTest, AnOldPeriodStaysUntilALaterOneHasASignedCopy) {
   ASSERT_TRUE(vault.Expire(24h));
   EXPECT_EQ(Why(vault.Restore(10)), "");
   vault.plant.SendCopy(vault.period()).value();
-  ASSERT_TRUE(vault.Expire(73h));
+  ASSERT_TRUE(vault.Expire(25h));
   EXPECT_EQ(Period::List(vault.store)->size(), 2);
-  ASSERT_TRUE(vault.Expire(72h));
+  ASSERT_TRUE(vault.Expire(24h));  // The later period's first snapshot is this old.
   EXPECT_EQ(Period::List(vault.store)->size(), 1);
+}
+
+TEST(ExpiryTest, TheOnlySignedCopyStaysWhileItIsDamagedOrMissingAndHoldsNothingElseBack) {
+  for (const bool missing : {false, true}) {
+    KeptVault vault;
+    KeptVault sound;
+    const Path path = vault.period().PathOf(SnapshotName(vault.period().Snapshots()->front()));
+    const std::string content = vault.disk.ReadFile(path).value();
+    for (KeptVault* each : {&vault, &sound}) each->Days(8);
+    ASSERT_TRUE(missing ? vault.disk.Remove(path).has_value()
+                        : vault.disk.FlipBit(path, content.size() - 20));
+    ASSERT_TRUE(vault.Expire(24h) && sound.Expire(24h) && sound.expiry.readable());
+    EXPECT_THAT(Why(vault.expiry.readable()), HasSubstr(path.string()));
+    EXPECT_EQ(vault.period().DataFiles()->size(), sound.period().DataFiles()->size());
+    ASSERT_TRUE(vault.disk.ReplaceFile(path, content) && vault.Expire(24h) && vault.expiry.readable());
+    EXPECT_EQ(Why(vault.Restore(10)), "");
+  }
+}
+
+TEST(ExpiryTest, ASignedCopyThatHasRottedTakesThePlaceOfNoOther) {
+  KeptVault vault;
+  vault.Days(1);
+  const SnapshotId copy = vault.plant.SendCopy(vault.period()).value();
+  vault.Days(3);
+  ASSERT_TRUE(vault.Expire(24h * 5));
+  const DataId frames = SnapshotSummary::Load(vault.period(), copy)->frames.at(0);
+  ASSERT_TRUE(vault.expiry.Run(vault.plant.keeper.age, {frames}));
+  ASSERT_TRUE(vault.disk.FlipBit(vault.period().PathOf(SnapshotName(copy)), 70) && vault.Expire(0h));
+  EXPECT_EQ(Why(vault.Restore(10)), "");
+}
+
+TEST(ExpiryTest, AYoungPeriodStaysThoughItsWalCannotBeRead) {
+  KeptVault vault;
+  vault.plant.Work(48, 1h);
+  ASSERT_TRUE(vault.plant.Record(*vault.writer) && vault.writer->Close(vault.plant.keeper));
+  const std::vector<Path> wal = FilesUnder(vault.disk, vault.period().PathOf("wal"));
+  vault.writer = vault.plant.Begin(vault.store, vault.plant.wal.end());
+  vault.Days(1);
+  vault.plant.SendCopy(vault.period()).value();
+  for (const Path& file : wal) ASSERT_TRUE(vault.disk.FlipBit(file, 9));
+  ASSERT_TRUE(vault.Expire(48h));
+  EXPECT_EQ(Period::List(vault.store)->size(), 2);
+  EXPECT_THAT(Why(vault.expiry.readable()), HasSubstr(".wal is damaged"));
+}
+
+TEST(ExpiryTest, AnAgeThatWentBackExpiresNothing) {
+  KeptVault vault;
+  vault.Days(5);
+  vault.plant.SendCopy(vault.period()).value();
+  const Duration age = std::exchange(vault.plant.keeper.age, 0s);
+  vault.Days(1);
+  vault.writer = vault.plant.Begin(vault.store, vault.plant.wal.end());
+  vault.Days(2);
+  vault.plant.SendCopy(vault.period()).value();
+  ASSERT_TRUE(vault.expiry.Run(age - 24h));
+  for (const size_t day : {4, 5, 7}) EXPECT_EQ(Why(vault.Restore(48 * day + 10)), "");
 }
 
 TEST(ScheduleTest, ASnapshotWaitsForItsTimeAndForEnoughWal) {

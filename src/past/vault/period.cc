@@ -64,7 +64,7 @@ std::string ContextName(const ContextId& id) {
 
 std::string SnapshotName(const SnapshotId& id) {
   return fmt::format("snapshots/{:016x}-{:016x}{}", id.consistent_at, id.start,
-                     id.signed_copy ? kCopySuffix : ".snapshot");
+                     id.signed_copy ? kCopySuffix : kSnapshotSuffix);
 }
 
 std::string ReceiptName(const SnapshotId& id) { return "receipts" / Path(SnapshotName(id)).filename(); }

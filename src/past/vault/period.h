@@ -33,6 +33,7 @@ struct ContextId {
 inline constexpr uint32_t kFilesPerVolume = 1000;
 // Ends the name of a file that is being written. Only a WAL file is ever read under such a name.
 inline constexpr const char* kUnfinished = ".part";
+inline constexpr std::string_view kSnapshotSuffix = ".snapshot";  // Unless it is a signed copy.
 
 // An empty file in the vault's directory. The mirror that keeps the vault holds a lock on it.
 inline constexpr const char* kLockName = "vault.lock";

@@ -162,6 +162,18 @@ Result<std::shared_ptr<const Frame>> PeriodWal::FrameHolding(Lsn lsn) {
   return std::shared_ptr<const Frame>(block, &*frame);
 }
 
+Result<> PeriodWal::ForEachRecord(Lsn from, Lsn end, const OnRecord& visit, const std::stop_token& stop) {
+  const WalLayout layout = TRY(WalContext::LoadAny(period_)).layout;
+  RecordScanner scanner(layout, from - from % layout.page_bytes);
+  scanner.Gather(SIZE_MAX);
+  return Read(scanner.position(), end, [&](ByteView bytes) -> Result<> {
+    if (stop.stop_requested()) return Fail("stopping");
+    return scanner.Feed(bytes, [&](const WalRecord& record) {
+      if (record.start >= from) visit(record, scanner.bytes());
+    });
+  });
+}
+
 Result<> PeriodWal::Scan(CommitScanner& scanner, Lsn end,
                          const std::function<void(const CommitScanner::Record&)>& visit) {
   return Read(scanner.position(), end, [&](ByteView wal) { return scanner.Feed(wal, visit); });

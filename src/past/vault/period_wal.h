@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stop_token>
+
 #include "past/vault/recent.h"
 #include "past/vault/wal_format.h"
 
@@ -41,6 +43,9 @@ class PeriodWal {
   Result<std::shared_ptr<const Frame>> FrameHolding(Lsn lsn);
   // Gives that WAL in order, without checking its signatures.
   Result<> Read(Lsn from, Lsn end, const std::function<Result<>(ByteView)>& visit);
+  // Reports each record from the one that starts at `from`, as far as they end by `end`.
+  using OnRecord = std::function<void(const WalRecord&, ByteView whole)>;
+  Result<> ForEachRecord(Lsn from, Lsn end, const OnRecord& visit, const std::stop_token& stop = {});
   // Feeds the scanner up to `end`.
   Result<> Scan(CommitScanner& scanner, Lsn end,
                 const std::function<void(const CommitScanner::Record&)>& visit);

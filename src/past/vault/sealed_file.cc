@@ -19,8 +19,15 @@ struct ZstdContexts {
   Owned<ZSTD_DCtx, ZSTD_freeDCtx> decompressor{ZSTD_createDCtx()};
 };
 
-Secret FileKey(const Secret& seal, const Period& period, const std::string& name, ByteView salt) {
-  return seal.Derive(fmt::format("pgdiode vault {}/{}", period.name(), name), salt);
+uint8_t LatestVersion(const std::string& name) {
+  return name.ends_with(kSnapshotSuffix) ? kFormatVersion : 1;
+}
+
+// The key depends on the version, so that no edit of a header can make an old file pass for a new one.
+Secret FileKey(const Secret& seal, const Period& period, const std::string& name, uint8_t version,
+               ByteView salt) {
+  const std::string info = fmt::format("pgdiode vault {}/{}", period.name(), name);
+  return seal.Derive(version == 1 ? info : fmt::format("{} {}", info, version), salt);
 }
 
 // The method, and then the content.
@@ -60,7 +67,8 @@ Result<SealedWriter> SealedWriter::Create(const Period& period, const std::strin
   }
   const KeyRing::Key& newest = seals.back();
   const Secret salt = Secret::Random();
-  SealedWriter writer(period, name, suffix, FileKey(newest.secret, period, name, salt.bytes()));
+  SealedWriter writer(period, name, suffix,
+                      FileKey(newest.secret, period, name, LatestVersion(name), salt.bytes()));
   TRY(period.disk().MakeDirectories(writer.path_.parent_path()));
   if (period.disk().Exists(writer.draft_)) TRY(period.disk().Remove(writer.draft_));
   writer.file_ = TRY(period.disk().Open(writer.draft_, Disk::Mode::kWrite));
@@ -68,7 +76,7 @@ Result<SealedWriter> SealedWriter::Create(const Period& period, const std::strin
   Bytes header;
   ByteWriter out(header);
   out.Raw(AsBytes(kMagic));
-  out.U8(kFormatVersion);
+  out.U8(LatestVersion(name));
   out.U32(newest.tag);
   out.Raw(salt.bytes());
   out.U32(Crc32c(header));
@@ -135,9 +143,9 @@ Result<SealedReader> SealedReader::Open(const Period& period, const std::string&
   const ByteView salt = in.Raw(Secret::kSize);
   if (magic != kMagic || in.U32() != Crc32c(ByteView(header).first(kFirstBlock - kNumberBytes)))
     return period.Damaged(stored, "is damaged in its header");
-  if (version != kFormatVersion) {
+  if (version > LatestVersion(name)) {
     return Fail(fmt::format("{} has version {} of the vault's format, and this release reads version {}",
-                            path.string(), version, kFormatVersion),
+                            path.string(), version, LatestVersion(name)),
                 "upgrade pgdiode");
   }
   const std::optional<Secret> seal = period.store().keys.seals.Find(tag);
@@ -145,7 +153,8 @@ Result<SealedReader> SealedReader::Open(const Period& period, const std::string&
     return Fail(fmt::format("{} is sealed with a key that the key file lacks", path.string()),
                 "use the latest key file of the historian whose vault this is");
   }
-  return SealedReader(period, stored, FileKey(*seal, period, name, salt), file, TRY(file->Size()));
+  return SealedReader(period, stored, FileKey(*seal, period, name, version, salt), file, TRY(file->Size()),
+                      version);
 }
 
 Result<uint32_t> SealedReader::ReadNumber(uint64_t offset) const {

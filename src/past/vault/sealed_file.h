@@ -6,7 +6,8 @@
 
 namespace pgdiode::vault {
 
-inline constexpr uint8_t kFormatVersion = 1;
+// Of a `.snapshot` file. All other files have version 1.
+inline constexpr uint8_t kFormatVersion = 2;
 inline constexpr uint32_t kFirstBlock = 49;  // The offset after the header.
 
 enum class Compression : uint8_t { kNone, kZstd };
@@ -58,13 +59,20 @@ class SealedReader {
   // Calls `visit` for each block but the trailer.
   Result<> ForEachBlock(const std::function<Result<>(const Block&)>& visit) const;
 
+  uint8_t version() const { return version_; }
   uint64_t size() const { return size_; }
   File& file() const { return *file_; }
   tl::unexpected<Error> Malformed() const { return period_.Damaged(name_, "is malformed"); }
 
  private:
-  SealedReader(Period period, std::string name, const Secret& key, std::shared_ptr<File> file, uint64_t size)
-      : period_(std::move(period)), name_(std::move(name)), key_(key), file_(std::move(file)), size_(size) {}
+  SealedReader(Period period, std::string name, const Secret& key, std::shared_ptr<File> file, uint64_t size,
+               uint8_t version)
+      : period_(std::move(period)),
+        name_(std::move(name)),
+        key_(key),
+        file_(std::move(file)),
+        size_(size),
+        version_(version) {}
 
   Result<uint32_t> ReadNumber(uint64_t offset) const;
   Result<Block> Unseal(uint32_t offset, bool trailer) const;
@@ -74,6 +82,7 @@ class SealedReader {
   Secret key_;
   std::shared_ptr<File> file_;
   uint64_t size_;
+  uint8_t version_;
 };
 
 }  // namespace pgdiode::vault

@@ -8,8 +8,8 @@ namespace pgdiode::vault {
 SignedCopyWriter::SignedCopyWriter(Period period, std::vector<Pass> passes, SnapshotWriter::Options options)
     : period_(std::move(period)),
       passes_(std::move(passes)),
-      options_(std::move(options)),
-      frames_(period_, options_.file_bytes),
+      options_{options.age, std::move(options.damaged), options.file_bytes, /*signed_copy=*/true},
+      frames_(period_, options_.file_bytes, options_.signed_copy),
       writer_(std::in_place, period_, Snapshot(), options_) {}
 
 Result<> SignedCopyWriter::Add(const Frame& frame) {

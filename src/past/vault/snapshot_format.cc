@@ -135,6 +135,20 @@ Result<> Snapshot::Publish(const Period& period, const SnapshotId& id) const {
   return period.disk().SyncDirectory(receipt.parent_path());
 }
 
+Result<bool> IsProven(const Period& period, const SnapshotId& id) {
+  return id.signed_copy || TRY(SealedReader::Open(period, SnapshotName(id))).version() > 1;
+}
+
+Result<> CheckPresent(const Period& period, const SnapshotId& id) {
+  const SnapshotSummary summary = TRY(SnapshotSummary::Load(period, id));
+  TRY(TRY(SealedReader::Open(period, SnapshotName(id))).Read(kFirstBlock));
+  for (const auto& [data, file] : summary.data) {
+    if (!period.disk().Exists(period.PathOf(DataName(data))))
+      return period.Damaged(DataName(data), "is missing");
+  }
+  return {};
+}
+
 // Expiry holds the exclusive lock while it removes the file.
 Result<std::shared_ptr<File>> PinSnapshot(const Period& period, const SnapshotId& id) {
   const Path path = period.PathOf(SnapshotName(id));

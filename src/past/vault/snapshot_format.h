@@ -52,7 +52,9 @@ struct PageList {
 };
 
 struct SnapshotFile {
-  FileStamp stamp;  // As in PassFile. In a signed copy it has only the size.
+  // As in PassFile. It has a change time only if all of the file was read under that. In a signed copy it has
+  // only the size.
+  FileStamp stamp;
   BlockAddress pieces;
   std::map<DataId, uint32_t> items;  // How many of its pages and lists each data file has.
 
@@ -101,6 +103,13 @@ struct NewSnapshot {
   SnapshotId id;
   Snapshot snapshot;
 };
+
+// Whether a snapshot may be restored from, built on, or kept in place of an earlier one. Release 0.5.0 took
+// snapshots that can lack committed changes, and nothing in them shows which do. Its signed copies are sound.
+Result<bool> IsProven(const Period& period, const SnapshotId& id);
+
+// Reads the snapshot's own file, and fails if any of its data files is missing.
+Result<> CheckPresent(const Period& period, const SnapshotId& id);
 
 // Keeps the snapshot, and all WAL after it, from expiring until the result is dropped.
 Result<std::shared_ptr<File>> PinSnapshot(const Period& period, const SnapshotId& id);

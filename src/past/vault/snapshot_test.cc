@@ -131,6 +131,15 @@ TEST_F(SnapshotTest, OfAChangedFileOnlyThePiecesThatTheWalChangesAreRead) {
   }
 }
 
+TEST_F(SnapshotTest, AStampVouchesOnlyForAFileThatWasReadWhole) {
+  const Snapshot first = Pass({}, 1, 1);
+  const ChangedPieces none;
+  const Snapshot second = Pass(first, 1, 2, &none);
+  EditPage(130, [](MutableBytes page) { ++page[kRow + 24]; });  // This is the write that gave it stamp 2.
+  Pass(second, 1, 2);
+  EXPECT_THAT(pieces_read_, testing::ElementsAre(0, 1, 2));
+}
+
 TEST_F(SnapshotTest, LastingPagesMoveOutOfAFileThatIsMostlyUnused) {
   const DataId first = Take().summary.data.begin()->first;
   plant_.Work(250);

@@ -2,6 +2,7 @@
 
 #include "pagestore/take_in.h"
 #include "past/vault/page_group.h"
+#include "pgformat/native.h"
 
 namespace pgdiode::vault {
 namespace {
@@ -22,11 +23,20 @@ std::set<DataId> FilesToRetire(const Snapshot& parent, const SnapshotWriter::Opt
   return retired;
 }
 
+// Every index keeps some special space at a page's end.
+bool IsTablePage(ByteView page) {
+  constexpr size_t kSpecialOffset = 16;  // Of pd_special, in storage/bufpage.h.
+  return LoadNative<uint16_t>(page, kSpecialOffset) == kPageBytes;
+}
+
 // The plant's page and the mirror's differ in hints and free space, which the mask leaves out. A page with a
 // bad checksum must never stand in for a sound one.
+//
+// Only a table's page is masked. Its hints tell how the transactions that it names have ended, and so stay
+// true. An index's mark on a dead entry does not: a later row can have the same key and address.
 auto DigestOf(ByteView page, uint32_t block, bool main_fork) {
   std::array<uint8_t, kPageBytes> masked;
-  const bool has_mask = main_fork && page.size() == kPageBytes &&
+  const bool has_mask = main_fork && page.size() == kPageBytes && IsTablePage(page) &&
                         StateOfPage(page, block) == PageState::kSound && MaskPage(page, block, masked);
   Sha256 hash;
   hash.Add(std::array<uint8_t, 2>{has_mask, has_mask && IsAllVisible(page)});
@@ -48,8 +58,8 @@ SnapshotWriter::SnapshotWriter(const Period& period, Snapshot parent, const Opti
       age_(options.age),
       retired_(FilesToRetire(parent_, options)),
       reader_(period),
-      changed_(period, options.file_bytes),
-      moved_(period, options.file_bytes) {}
+      changed_(period, options.file_bytes, options.signed_copy),
+      moved_(period, options.file_bytes, options.signed_copy) {}
 
 bool SnapshotWriter::Keep(const std::string& path, const FileStamp& stamp) {
   const auto old = parent_.index.files.find(path);
@@ -111,6 +121,8 @@ Result<bool> SnapshotWriter::KeepPiece(const CopyPiece& piece, const FileStamp& 
       !std::ranges::all_of(old->pages, [&](const auto& page) { return MayShare(page.address.block); })) {
     return false;
   }
+  // The stamp may cover writes from after this snapshot's start, which the parent's piece lacks.
+  file_.stamp.changed_ns = 0;
   EndPiece(parent_pieces_[piece.index], *old);
   return true;
 }

@@ -15,6 +15,7 @@ class SnapshotWriter {
     Duration age{};            // As in WalSummary.
     std::set<DataId> damaged;  // Nothing in these is used again.
     size_t file_bytes = DataWriter::kFileBytes;
+    bool signed_copy = false;
   };
   SnapshotWriter(const Period& period, Snapshot parent, const Options& options);
 

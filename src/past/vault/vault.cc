@@ -54,25 +54,16 @@ class PinnedSource final : public RestoreSource {
   const Lsn stop_;
 };
 
-// A missing file is found now, and not once a query needs it.
-Result<> CheckPresent(const Period& period, const SnapshotId& id) {
-  const SnapshotSummary summary = TRY(SnapshotSummary::Load(period, id));
-  TRY(TRY(SealedReader::Open(period, SnapshotName(id))).Read(kFirstBlock));
-  for (const auto& [data, file] : summary.data) {
-    if (!period.disk().Exists(period.PathOf(DataName(data))))
-      return period.Damaged(DataName(data), "is missing");
-  }
-  return {};
-}
-
-// The last one before `stop` that is whole. An earlier one only takes longer to replay.
-Result<SnapshotId> ChooseSnapshot(const Cover& cover, Lsn stop) {
+// The last one before `stop` that is whole and trusted. An earlier one only takes longer to replay.
+Result<SnapshotId> ChooseSnapshot(const Cover& cover, Lsn stop, Trust trust) {
   const Period& period = cover.wal->period();
   const std::vector<SnapshotId> snapshots = TRY(period.Snapshots());
   std::optional<Error> damage;
   for (const SnapshotId& id : boost::adaptors::reverse(snapshots)) {
     if (id.consistent_at > stop || id.start < cover.wal_from) continue;
-    const Result<> present = CheckPresent(period, id);
+    const Result<bool> trusted = trust == Trust::kAny ? true : IsProven(period, id);
+    if (trusted && !*trusted) continue;
+    const Result<> present = trusted ? CheckPresent(period, id) : Fail(trusted.error());
     if (present) {
       if (damage) spdlog::warn("{}, so an earlier snapshot is used", damage->message);
       return id;
@@ -82,8 +73,8 @@ Result<SnapshotId> ChooseSnapshot(const Cover& cover, Lsn stop) {
   return Fail(damage.value_or(Error{"the snapshot before that moment has just expired"}));
 }
 
-Result<RestorePlan> MakePlan(const Cover& cover, Lsn stop, WallTime time) {
-  const SnapshotId snapshot = TRY(ChooseSnapshot(cover, stop));
+Result<RestorePlan> MakePlan(const Cover& cover, Lsn stop, WallTime time, Trust trust) {
+  const SnapshotId snapshot = TRY(ChooseSnapshot(cover, stop, trust));
   WalContext context = TRY(cover.wal->ContextAt(stop - 1));
   std::erase_if(context.histories, [&](const auto& history) {
     return history.first > context.timeline || history.second.empty();
@@ -95,14 +86,17 @@ Result<RestorePlan> MakePlan(const Cover& cover, Lsn stop, WallTime time) {
                      TRY(cover.wal->ContextAt(snapshot.start)).timeline,
                      context.timeline,
                      std::move(context.histories),
-                     std::move(context.inventory)};
+                     std::move(context.inventory),
+                     TRY(IsProven(cover.wal->period(), snapshot))};
 }
 
 class OpenVault final : public Vault {
  public:
+  explicit OpenVault(Trust trust) : trust_(trust) {}
+
   Result<> Load(const Store& store) {
     for (const Period& period : TRY(Period::List(store))) periods_.push_back(TRY(PeriodWal::Open(period)));
-    covers_ = TRY(AllCovers(&store.keys.verifier));
+    covers_ = TRY(AllCovers(/*vouched=*/true, trust_));
     return {};
   }
 
@@ -137,10 +131,12 @@ class OpenVault final : public Vault {
   }
 
  private:
-  Result<std::vector<Cover>> AllCovers(const Verifier* verifier) const {
+  Result<std::vector<Cover>> AllCovers(bool vouched, Trust trust) const {
     std::vector<Cover> covers;
-    for (const std::shared_ptr<PeriodWal>& wal : periods_)
-      std::ranges::move(TRY(FindCovers(wal, verifier)), std::back_inserter(covers));
+    for (const std::shared_ptr<PeriodWal>& wal : periods_) {
+      const Verifier* verifier = vouched ? &wal->period().store().keys.verifier : nullptr;
+      std::ranges::move(TRY(FindCovers(wal, verifier, trust)), std::back_inserter(covers));
+    }
     ForgetUndoneLeaps(covers);
     return covers;
   }
@@ -163,10 +159,14 @@ class OpenVault final : public Vault {
     return refusal;
   }
 
-  // Whether a cover would have it if all keys were in force.
+  // Says if a cover would have it with all snapshots trusted, or with all keys in force too.
   template <typename At>
-  Result<bool> NeedsRevokedKey(At at, uint32_t period) const {
-    return !CoversOf(Within(TRY(AllCovers(nullptr)), period), at).empty();
+  Result<Distrust> FindDistrust(At at, uint32_t period) const {
+    for (const bool vouched : {true, false}) {
+      if (!CoversOf(Within(TRY(AllCovers(vouched, Trust::kAny)), period), at).empty())
+        return vouched ? Distrust::kSnapshot : Distrust::kKey;
+    }
+    return Distrust::kNone;
   }
 
   template <typename At>
@@ -183,15 +183,16 @@ class OpenVault final : public Vault {
       };
       if (std::ranges::none_of(meanings, same)) meanings.emplace_back(cover, stop);
     }
-    if (meanings.empty()) return WithDamage(RefuseUncovered(covers, at, TRY(NeedsRevokedKey(at, period))));
+    if (meanings.empty()) return WithDamage(RefuseUncovered(covers, at, TRY(FindDistrust(at, period))));
     if (meanings.size() > 1) return RefuseAmbiguous(covers, at, meanings);
     const Cover& cover = *meanings.front().first;
     const StopPoint& stop = meanings.front().second;
     WallTime time = std::max(stop.last_commit, cover.span.from);
     if constexpr (std::is_same_v<At, WallTime>) time = at;
-    return TRY(MakePlan(cover, stop.lsn, time));
+    return TRY(MakePlan(cover, stop.lsn, time, trust_));
   }
 
+  const Trust trust_;
   std::vector<std::shared_ptr<PeriodWal>> periods_;
   std::vector<Cover> covers_;
 };
@@ -199,8 +200,9 @@ class OpenVault final : public Vault {
 }  // namespace
 }  // namespace vault
 
-Result<std::unique_ptr<Vault>> Vault::Open(Disk& disk, const Path& directory, const VaultKeys& keys) {
-  auto opened = std::make_unique<vault::OpenVault>();
+Result<std::unique_ptr<Vault>> Vault::Open(Disk& disk, const Path& directory, const VaultKeys& keys,
+                                           Trust trust) {
+  auto opened = std::make_unique<vault::OpenVault>(trust);
   TRY(opened->Load({&disk, directory, keys}));
   return opened;
 }

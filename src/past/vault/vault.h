@@ -49,6 +49,9 @@ struct SnapshotId {
   auto operator<=>(const SnapshotId&) const = default;  // NOLINT(modernize-use-nullptr): a false alarm
 };
 
+// Which snapshots may serve a restore. See vault::IsProven().
+enum class Trust { kProven, kAny };
+
 struct RestorePlan {
   SnapshotId snapshot;
   WalLayout layout;
@@ -61,10 +64,11 @@ struct RestorePlan {
   Timeline timeline = 0;                      // Of the last byte before `stop`.
   std::map<Timeline, std::string> histories;  // The history files that are known, up to `timeline`.
   std::string inventory;                      // For ParseInventory(): the plant's, as of `stop`.
+  bool proven = true;                         // If not, the result may have wrong rows.
 };
 
 struct RestoreRefusal {
-  enum Reason { kEmpty, kTooEarly, kTooLate, kInGap, kAmbiguous, kRevokedKey };
+  enum Reason { kEmpty, kTooEarly, kTooLate, kInGap, kAmbiguous, kRevokedKey, kUnproven };
 
   Reason reason = kEmpty;
   Error error;  // In full sentences for the user, with the times below.
@@ -95,7 +99,8 @@ class RestoreSource {
 // The vault as it was when it was opened, up to about a second before. Thread-safe.
 class Vault {
  public:
-  static Result<std::unique_ptr<Vault>> Open(Disk& disk, const Path& directory, const VaultKeys& keys);
+  static Result<std::unique_ptr<Vault>> Open(Disk& disk, const Path& directory, const VaultKeys& keys,
+                                             Trust trust = Trust::kProven);
   virtual ~Vault() = default;
 
   // In the order in which they were recorded.
