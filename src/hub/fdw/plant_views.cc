@@ -68,7 +68,7 @@ void RefuseOuterSystemColumn(const Var& column, const QueryLevel* level) {
   const char* const name = NameStr(SystemAttributeDefinition(column.varattno)->attname);
   const char* const written = parser->p_sourcetext + strnlen(parser->p_sourcetext, column.location);
   if (pg_strncasecmp(written + strspn(written, "\""), name, strlen(name)) != 0) return;
-  for (Index i = 0; i < column.varlevelsup; ++i, level = level->outer) {
+  for (Index i = 0; i < column.varlevelsup && level != nullptr; ++i, level = level->outer) {
     for (Node* item : Each<Node>(level->query->jointree->fromlist)) {
       if (!IsA(item, RangeTblRef)) continue;
       if (!OidIsValid(TableShownBy(rt_fetch(As<RangeTblRef>(item)->rtindex, level->query->rtable)->relid)))
