@@ -60,7 +60,8 @@ Action DeclarePrepare(CLI::App& app) {
                  "Set max_slot_wal_keep_size. By default 50, if the server has no limit and no slot")
       ->check(CLI::Range(1, 1'000'000));
   const auto* no_start =
-      app.add_flag("--no-start")->description("Do not start or reload the service pgdiode-send");
+      app.add_flag("--no-start")
+          ->description("Hold the historian back, until the command is repeated without this");
   app.add_option("--config-dir", substation->config_dir, "The directory of keys/ and sender/")
       ->type_name("DIR")
       ->capture_default_str();

@@ -40,9 +40,10 @@ std::string SlotWarning(const std::string& name, const SlotState& slot, uint64_t
       name, slot.held_bytes >> 20, limit_bytes >> 20);
 }
 
-// A standby's feedback, on a stream that has no slot and ends at once. It counts until the session ends.
-Result<> SendFeedback(Connection& replication, const std::string& position, uint64_t xmin) {
-  TRY(replication.Send("START_REPLICATION PHYSICAL " + position));
+// A standby's feedback, on a stream that ends at once. The slot keeps it, and keeps no WAL.
+Result<> SendFeedback(Connection& replication, const std::string& slot, const std::string& position,
+                      uint64_t xmin) {
+  TRY(replication.Send(fmt::format("START_REPLICATION SLOT {} PHYSICAL {}", slot, position)));
   TRY(replication.NextReply());
   Bytes message;
   ByteWriter out(message);
@@ -170,17 +171,22 @@ Result<> PlantMonitor::Survey(const std::function<void(Instant)>& unchanged) {
   return {};
 }
 
-// A snapshot would keep rows only in its own database, and its session would be in the way of a DROP. A WAL
-// sender is in none and counts for all. It ends by itself, whatever becomes of us, which a slot would not.
+// A snapshot would keep rows only in its own database, and its session would be in the way of a DROP. An idle
+// WAL sender forgets its own xmin whenever it catches up on invalidations. A temporary slot counts for all
+// databases, and ends with its session, whatever becomes of us.
 Result<> PlantMonitor::KeepOldRows() {
   if (config_.keep_old_rows == 0s) return {};
   std::optional<Keeper> keeper = std::exchange(keeper_, {});
   const Row row = TRY(OnlyRow(TRY(sql_.Query(R"(
       SELECT current_setting('max_wal_senders')::int - count(*), pg_snapshot_xmin(pg_current_snapshot()),
-             pg_current_wal_flush_lsn() FROM pg_stat_replication)")),
-                              3));
+             pg_current_wal_flush_lsn(),
+             current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_get_replication_slots())
+      FROM pg_stat_replication)")),
+                              4));
   if (TRY(ParseInteger(row[0])) < (keeper ? 1 : 2))
     return Fail("that would take the last WAL sender. Raise max_wal_senders");
+  if (TRY(ParseInteger(row[3])) < (keeper ? 1 : 2))
+    return Fail("that would take the last replication slot. Raise max_replication_slots");
   const int64_t xmin = TRY(ParseInteger(row[1]));
   if (!keeper) {
     ConnectOptions options{.keywords = sql_.ServerKeywords(), .timeout = kKeeperLapsesAfter};
@@ -188,10 +194,13 @@ Result<> PlantMonitor::KeepOldRows() {
     options.settings = {
         {"idle_session_timeout", std::to_string((config_.keep_old_rows + kKeeperLapsesAfter) / 1ms)},
         {"wal_sender_timeout", "3s"}};
-    keeper = Keeper{TRY(Connection::Open(config_.conninfo, options, stop_)), xmin, Now()};
+    keeper = Keeper{TRY(Connection::Open(config_.conninfo, options, stop_)),
+                    fmt::format("pgdiode_old_rows_{:x}", Now().time_since_epoch().count()), xmin, Now()};
+    TRY(keeper->replication.Query(
+        fmt::format("CREATE_REPLICATION_SLOT {} TEMPORARY PHYSICAL", keeper->slot)));
   }
   if (Now() >= keeper->due) {
-    TRY(SendFeedback(keeper->replication, row[2], std::exchange(keeper->next_xmin, xmin)));
+    TRY(SendFeedback(keeper->replication, keeper->slot, row[2], std::exchange(keeper->next_xmin, xmin)));
     keeper->due = Now() + config_.keep_old_rows;
   }
   keeper_ = std::move(keeper);

@@ -48,6 +48,7 @@ class PlantMonitor {
 
   struct Keeper {
     Connection replication;
+    std::string slot;
     int64_t next_xmin = 0;  // The oldest transaction that was running at the last renewal.
     Instant due;
   };

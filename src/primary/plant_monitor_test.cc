@@ -91,7 +91,7 @@ TEST(PlantMonitor, KeepsOldRowsOnlyIfAskedAndOnlyForAWhile) {
     return server.Sql("SELECT pg_relation_size('t') > 0") == "t";
   };
   const auto keepers = [&] {
-    return server.Sql("SELECT count(*) FROM pg_stat_replication WHERE backend_xmin IS NOT NULL");
+    return server.Sql("SELECT count(*) FROM pg_replication_slots WHERE xmin IS NOT NULL");
   };
   const auto keeping = [&](Duration time) {
     PlantMonitor monitor = PlantMonitor::Connect({server.Conninfo("pgdiode"), "diode", time}, {}).value();

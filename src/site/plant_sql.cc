@@ -24,10 +24,23 @@ constexpr const char* kRoles = R"(DO $$ BEGIN
     CREATE ROLE pgdiode_readers;  -- Only its members can log in to a mirror.
   END IF;
 END $$;
-GRANT CONNECT ON DATABASE postgres TO pgdiode;
--- These two let the sender carry the plant's settings.
-GRANT pg_read_all_settings, pg_stat_scan_tables TO pgdiode;
-GRANT EXECUTE ON FUNCTION pg_show_all_file_settings() TO pgdiode;
+)";
+
+// The plant may have revoked something since, so each step of grants runs once. The comment on the sender's
+// role lists those that have run. The arguments are an expression that names the step, and its statements.
+constexpr const char* kOnce = R"(DO $$ DECLARE
+  step text := '[' || {} || ']';
+  done text := coalesce(shobj_description('pgdiode'::regrole, 'pg_authid'), 'pgdiode prepare has granted:');
+BEGIN
+  IF strpos(done, step) > 0 THEN RETURN; END IF;
+  EXECUTE format('COMMENT ON ROLE pgdiode IS %L', done || ' ' || step);
+{}END $$;
+)";
+
+constexpr const char* kSenderGrants = R"(  GRANT CONNECT ON DATABASE postgres TO pgdiode;
+  -- These two let the sender carry the plant's settings.
+  GRANT pg_read_all_settings, pg_stat_scan_tables TO pgdiode;
+  GRANT EXECUTE ON FUNCTION pg_show_all_file_settings() TO pgdiode;
 )";
 
 // A role that exists stays as it is, since it may have rights that the corporate side is not meant to use.
@@ -40,25 +53,32 @@ DO $$ BEGIN
 END $$;
 )";
 
-constexpr const char* kSchemaGrants = R"(GRANT USAGE ON SCHEMA {0} TO pgdiode_readers;
-GRANT SELECT ON ALL TABLES IN SCHEMA {0} TO pgdiode_readers;
-GRANT SELECT ON ALL SEQUENCES IN SCHEMA {0} TO pgdiode_readers;
--- The same for what is made later by the owner of the database, of the schema or of one of its tables.
-SET setup.schema_name = {0};
-DO $$ DECLARE
-  target oid := quote_ident(current_setting('setup.schema_name'))::regnamespace;
-  maker regrole;
-  kind text;
-BEGIN
-  FOR maker IN SELECT relowner FROM pg_class WHERE relnamespace = target
-      UNION SELECT nspowner FROM pg_namespace WHERE oid = target AND nspowner <> 'pg_database_owner'::regrole
-      UNION SELECT datdba FROM pg_database WHERE datname = current_database() LOOP
+constexpr const char* kDatabaseOid = "(SELECT oid FROM pg_database WHERE datname = current_database())";
+constexpr const char* kDatabaseGrants =
+    "  EXECUTE format('GRANT CONNECT ON DATABASE %I TO pgdiode, pgdiode_readers', current_database());\n";
+
+constexpr const char* kSchemaOid = "quote_ident(current_setting('setup.schema_name'))::regnamespace::oid";
+constexpr const char* kSchemaGrants = R"(  DECLARE
+    target regnamespace := {};
+    maker regrole;
+    kind text;
+  BEGIN
+    -- Where readers have a grant already, the plant has chosen what they may read.
+    IF EXISTS (SELECT FROM (SELECT nspacl FROM pg_namespace WHERE oid = target
+        UNION ALL SELECT defaclacl FROM pg_default_acl WHERE defaclnamespace = target) acls, aclexplode(nspacl)
+        WHERE grantee = 'pgdiode_readers'::regrole) THEN RETURN; END IF;
+    EXECUTE format('GRANT USAGE ON SCHEMA %s TO pgdiode_readers', target);
     FOREACH kind IN ARRAY ARRAY['TABLES', 'SEQUENCES'] LOOP
-      EXECUTE format('ALTER DEFAULT PRIVILEGES FOR ROLE %s IN SCHEMA %s GRANT SELECT ON %s TO pgdiode_readers',
-                     maker, target::regnamespace, kind);
+      EXECUTE format('GRANT SELECT ON ALL %s IN SCHEMA %s TO pgdiode_readers', kind, target);
+      -- The same for what is made later by the owner of the database, of the schema or of one of its tables.
+      FOR maker IN SELECT relowner FROM pg_class WHERE relnamespace = target
+          UNION SELECT nspowner FROM pg_namespace WHERE oid = target AND nspowner <> 'pg_database_owner'::regrole
+          UNION SELECT datdba FROM pg_database WHERE datname = current_database() LOOP
+        EXECUTE format('ALTER DEFAULT PRIVILEGES FOR ROLE %s IN SCHEMA %s GRANT SELECT ON %s TO pgdiode_readers',
+                       maker, target, kind);
+      END LOOP;
     END LOOP;
-  END LOOP;
-END $$;
+  END;
 )";
 
 // ChooseSlotLimit(), for a script. It goes before any change.
@@ -104,19 +124,21 @@ std::string ForPsql(const DatabaseSql& step) {
 }
 
 Result<std::vector<DatabaseSql>> PlantSql(const PlantGrants& grants, std::optional<int> slot_limit_gb) {
-  std::vector<DatabaseSql> steps = {
-      {"postgres", {kSession, fmt::format(kRoles, TRY(ScramVerifier(grants.password)))}}};
+  std::vector<DatabaseSql> steps = {{"postgres",
+                                     {kSession, fmt::format(kRoles, TRY(ScramVerifier(grants.password))),
+                                      fmt::format(kOnce, "'sender'", kSenderGrants)}}};
   for (const std::string& role : grants.hub_roles) {
     TRY(CheckSqlName(role));
     steps[0].queries.push_back(fmt::format(kHubRole, Identifier(role), TRY(ScramVerifier(RandomPassword()))));
   }
   for (const std::string& database : grants.databases) {
     TRY(CheckSqlName(database));
-    std::string sql =
-        fmt::format("GRANT CONNECT ON DATABASE {} TO pgdiode, pgdiode_readers;\n", Identifier(database));
+    std::string sql = fmt::format(kOnce, kDatabaseOid, kDatabaseGrants);
     for (const std::string& schema : grants.schemas) {
       TRY(CheckSqlName(schema));
-      sql += fmt::format(kSchemaGrants, Identifier(schema));
+      sql += fmt::format("SET setup.schema_name = {};\n", Identifier(schema));
+      sql += fmt::format(kOnce, fmt::format("{} || '/' || {}", kDatabaseOid, kSchemaOid),
+                         fmt::format(kSchemaGrants, kSchemaOid));
     }
     steps.push_back({database, {kSession, sql}});
   }

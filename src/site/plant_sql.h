@@ -22,7 +22,7 @@ std::string RandomPassword();
 
 // As a script for psql. It holds the password's hash, and not the password.
 Result<std::string> PlantScript(const PlantGrants& grants);
-// Runs the same, as the superuser that `conninfo` names. Running it twice does no harm.
+// Runs the same, as the superuser that `conninfo` names. A second run widens no right.
 Result<> ApplyPlantSql(const PlantGrants& grants, const std::string& conninfo);
 
 // The superuser's connection string, with the sender's role and password file in place of its credentials.

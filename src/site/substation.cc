@@ -10,6 +10,8 @@
 #include "ops/keys/key_changes.h"
 #include "ops/node/data_dir.h"
 #include "ops/node/node_settings.h"
+#include "primary/plant_checks.h"
+#include "primary/plant_session.h"
 #include "sender/node/sender_node.h"
 #include "site/acting_as.h"
 #include "site/subprocess.h"
@@ -18,6 +20,7 @@ namespace pgdiode {
 namespace {
 
 constexpr uint16_t kFirstStatusPort = 6201;
+constexpr const char* kHeldSuffix = ".held";  // No sender takes up such a file.
 
 const SettingList& SenderFileSettings() {
   static const SettingList settings = [] {
@@ -55,6 +58,20 @@ std::vector<std::string> NeedsOfMirrors(const Inventory& inventory) {
   return needs;
 }
 
+// The files of all historians, also of those that are held back.
+std::vector<Path> HistoriansFiles(const Path& sender_dir) {
+  std::vector<Path> files = ListConfigFiles({sender_dir}).value_or(std::vector<Path>());
+  for (const std::string& name : RealDisk().List(sender_dir).value_or(std::vector<std::string>())) {
+    if (name.ends_with(kHeldSuffix)) files.push_back(sender_dir / name);
+  }
+  return files;
+}
+
+std::optional<ConfigValues> ValuesIn(const Path& path) {
+  Result<TomlFile> file = TomlFile::Load(path);
+  return file ? std::optional(ConfigValues::Read(*file, SenderFileSettings())) : std::nullopt;
+}
+
 class Preparation {
  public:
   explicit Preparation(Substation substation)
@@ -62,9 +79,12 @@ class Preparation {
         key_dir_(absolute(substation_.config_dir) / "keys"),
         sender_dir_(absolute(substation_.config_dir) / "sender"),
         config_(sender_dir_ / (substation_.historian + ".toml")),
+        held_(config_.string() + kHeldSuffix),
+        draft_(sender_dir_ / ("." + config_.filename().string())),
         passfile_(key_dir_ / (substation_.historian + ".pgpass")),
-        others_(ListConfigFiles({sender_dir_}).value_or(std::vector<Path>())) {
+        others_(HistoriansFiles(sender_dir_)) {
     std::erase(others_, config_);
+    std::erase(others_, held_);
   }
 
   Result<> Run() {
@@ -80,15 +100,20 @@ class Preparation {
       const ActingAs postgres = AsPostgres(substation_.primary);
       TRY(ApplyPlantSql(substation_.grants, substation_.primary));
     }
-    // The sender takes no file whose name begins with a dot.
-    const Path draft = sender_dir_ / ("." + config_.filename().string());
-    TRY(WriteConfigFile(draft, text_));
-    const Result<> checked = MakeKeysAndCheck(draft);
-    TRY(RealDisk().Remove(draft));
-    TRY(checked);
+    TRY(ChooseSlot());
+    TRY(WriteConfigFile(draft_, Text()));
+    TRY(MakeKeysAndCheck(draft_));
     TRY(WriteEnrolment());
-    TRY(WriteConfigFile(config_, text_));
-    fmt::print("Wrote {}.\n", config_.string());
+    const bool held = !substation_.start && !RealDisk().Exists(config_);
+    TRY(WriteConfigFile(held ? held_ : config_, Text()));
+    TRY(RealDisk().Remove(draft_));
+    if (held) {
+      fmt::print("Wrote {}. Nothing of it crosses until you repeat this command without --no-start.\n",
+                 held_.string());
+    } else {
+      if (RealDisk().Exists(held_)) TRY(RealDisk().Remove(held_));
+      fmt::print("Wrote {}.\n", config_.string());
+    }
     if (values_.Number("primary.keep_old_rows_s") == 0) {
       fmt::print(
           "If the plant updates rows all the time, live mirrors will cancel reports that take a few seconds. "
@@ -109,14 +134,55 @@ class Preparation {
     values_.Set("data_dir", (absolute(substation_.data_dir) / (name + ".sender")).string());
     values_.Set("status_listen", StatusAddress().Text());
     values_.Set("primary.conninfo", TRY(SenderConninfo(substation_.primary, passfile_)));
-    text_ = "# A historian's sender. pgdiode.toml(5) has every key.\n" + values_.Toml();
-    TomlFile file = TRY(TomlFile::Parse(text_, config_));
+    for (const Path& earlier : {draft_, held_, config_}) {
+      const std::optional<ConfigValues> values = ValuesIn(earlier);
+      if (values && values->Text("primary.slot") != values_.Text("primary.slot"))
+        values_.Set("primary.slot", values->Text("primary.slot"));
+    }
+    TomlFile file = TRY(TomlFile::Parse(Text(), config_));
     ConfigValues::Read(file, SenderFileSettings());
     TRY(file.Finish());
-    if (RealDisk().Exists(config_) && RealDisk().ReadFile(config_).value_or("") != text_)
-      return Fail(config_.string() + " exists already, with other settings",
-                  "edit it, and reload the sender. Nothing was changed");
+    for (const Path& path : {config_, held_}) {
+      if (RealDisk().Exists(path) && RealDisk().ReadFile(path).value_or("") != Text()) {
+        return Fail(path.string() + " exists already, with other settings",
+                    fmt::format("edit it, {}and reload the sender. Nothing was changed",
+                                path == held_ ? "take .held off its name, " : ""));
+      }
+    }
     return {};
+  }
+
+  std::string Text() const {
+    return "# A historian's sender. pgdiode.toml(5) has every key.\n" + values_.Toml();
+  }
+
+  // A historian that has no key yet has never had a slot. So if the usual one is there, it is another's.
+  Result<> ChooseSlot() {
+    if (RealDisk().Exists(values_.File("key_file")) || RealDisk().Exists(config_) || RealDisk().Exists(held_))
+      return {};
+    const std::string slot = values_.Text("primary.slot");
+    const std::string conninfo = values_.Text("primary.conninfo");
+    const auto names_it = [&](const Path& other) {
+      const std::optional<ConfigValues> values = ValuesIn(other);
+      return values && values->Text("primary.slot") == slot &&
+             ListServers(values->Text("primary.conninfo")).value_or(std::vector<ServerAddress>()) ==
+                 ListServers(conninfo).value_or(std::vector<ServerAddress>());
+    };
+    Connection sql = TRY(WithHint(Connection::Open(conninfo, PlantSession({})), MendHint()));
+    if (std::ranges::any_of(others_, names_it) || TRY(ReadSlot(sql, slot))) {
+      values_.Set("primary.slot", fmt::format("pgdiode_{:08x}", static_cast<uint32_t>(RandomNumber())));
+      fmt::print(
+          "The slot \"{}\" is another sender's, so this one gets \"{}\". If that sender is gone for good, "
+          "drop its slot.\n",
+          slot, values_.Text("primary.slot"));
+    }
+    return {};
+  }
+
+  std::string MendHint() const {
+    return fmt::format(
+        "mend that, and run this again. If the role {} was there before, put its password in {}", kSenderRole,
+        passfile_.string());
   }
 
   // A second process would take the whole fibre's rate again.
@@ -173,11 +239,7 @@ class Preparation {
     checkup.found.Expect(CheckSharing(all), "config");
     fmt::print("{}\n", checkup.found.Text());
     if (checkup.found.Count(Finding::kFailure) > 0) {
-      return Fail(
-          "the check has failed, so no sender was set up",
-          fmt::format(
-              "mend that, and run this again. If the role {} was there before, put its password in {}",
-              kSenderRole, passfile_.string()));
+      return Fail("the check has failed, so no sender was set up", MendHint());
     }
     needs_ = NeedsOfMirrors(checkup.inventory);
     return {};
@@ -211,10 +273,12 @@ class Preparation {
   const Path key_dir_;
   const Path sender_dir_;
   const Path config_;
+  const Path held_;
+  // The sender takes no file whose name begins with a dot. A failed run leaves it, for the name of its slot.
+  const Path draft_;
   const Path passfile_;
   std::vector<Path> others_;  // The files of the sender's other historians.
   ConfigValues values_{SenderFileSettings()};
-  std::string text_;
   KeyFile enrolment_;
   std::vector<std::string> needs_;
 };

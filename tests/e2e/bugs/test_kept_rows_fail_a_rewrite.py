@@ -15,7 +15,7 @@ def test_kept_rows_fail_no_rewrite_on_the_plant(new_lab):
     h.primary.sql("CREATE TABLE captures (wave text); ALTER TABLE captures ALTER wave SET STORAGE EXTERNAL")
     h.primary.sql("INSERT INTO captures VALUES (repeat('a', 6000))")
     bring_up(lab)
-    keeps = "SELECT count(backend_xmin) > 0 FROM pg_stat_replication"
+    keeps = "SELECT count(xmin) > 0 FROM pg_replication_slots"
     wait_for(lambda: h.primary.value(keeps), "the sender to keep rows", 120)
     h.primary.sql("UPDATE captures SET wave = repeat('b', 6000)")
     h.primary.sql("REINDEX TABLE CONCURRENTLY captures")

@@ -12,7 +12,7 @@ from verdict import promise
 
 from lab import wait_for
 
-KEEPERS = "SELECT count(*) FROM pg_stat_replication WHERE backend_xmin IS NOT NULL"
+KEEPERS = "SELECT count(*) FROM pg_replication_slots WHERE xmin IS NOT NULL"
 
 
 @pytest.mark.parametrize("seconds", [5, 0])
@@ -44,7 +44,7 @@ def test_old_rows_are_kept_only_for_a_while_and_not_by_a_frozen_sender(new_lab):
     lab.start()
     for _ in range(3):
         xid = primary.value("SELECT pg_current_xact_id()::text")
-        passed = f"SELECT FROM pg_stat_replication WHERE backend_xmin::text::bigint > {xid}"
+        passed = f"SELECT FROM pg_replication_slots WHERE xmin::text::bigint > {xid}"
         wait_for(
             lambda passed=passed: primary.value(f"SELECT EXISTS ({passed})"), "older rows to be let go", 60
         )

@@ -48,8 +48,8 @@ def test_settings_of_the_senders_role_do_not_reach_its_sessions(create_lab):
     with Writer(h) as writer:
         writer.goes_on()
     assert_mirrored(h)
-    query = "SELECT min(backend_start) < now() - '1.5 s'::interval FROM pg_stat_replication"
-    query += " WHERE backend_xmin IS NOT NULL"
+    query = """SELECT min(backend_start) < now() - '1.5 s'::interval
+        FROM pg_stat_activity JOIN pg_replication_slots ON query ~ slot_name WHERE xmin IS NOT NULL"""
     wait_for(lambda: h.primary.value(query), "the session that keeps old rows to last")
     assert h.sender.status()["plant"]["trouble"] == ""
 

@@ -1,10 +1,39 @@
 """What `pgdiode prepare` does to a primary, and what it refuses to do."""
 
+import tomllib
+
 from psycopg import sql
 from psycopg.conninfo import conninfo_to_dict
 from small_labs import FOR_COMMANDS
+from verdict import promise
 
 ODD = "It's \"$$\\ odd; --"
+
+
+def preparer(lab, historian, machine="plant"):
+    """A function that runs `prepare --no-start` on a machine's directories."""
+    primary, home = lab.historian.primary, lab.site.home / machine
+    for directory in ("keys", "sender"):
+        (home / directory).mkdir(parents=True, exist_ok=True)
+    # The lab has made the sender's role already, and it keeps its password.
+    passfile = home / f"keys/{historian}.pgpass"
+    passfile.touch(0o600)
+    passfile.write_text(f"*:*:*:pgdiode:{conninfo_to_dict(primary.sender_dsn)['password']}\n")
+    lab.site.hand_over(home)
+    link = [f"--to={lab.historian.proxy.listen}", "--rate-mbit=10", "--quota-mb=16"]
+    places = [f"--{option}={home}" for option in ("config-dir", "data-dir", "out")]
+    command = [lab.site.program("pgdiode"), "prepare", f"--primary={primary.dsn}", "--no-start"]
+    return lambda *more: lab.site.run(
+        [*command, f"--historian={historian}", *link, *places, *more], check=False
+    )
+
+
+def prepared(lab, historian, machine="plant", *more):
+    """The settings in the file that it wrote."""
+    done = preparer(lab, historian, machine)("--database=postgres", *more)
+    assert done.returncode == 0, done.stdout + done.stderr
+    (file,) = (lab.site.home / machine / "sender").glob(f"{historian}.toml*")
+    return tomllib.loads(file.read_text())
 
 
 def test_names_stay_names_and_no_other_slot_is_put_at_risk(own_network, new_lab):
@@ -17,21 +46,10 @@ def test_names_stay_names_and_no_other_slot_is_put_at_risk(own_network, new_lab)
         admin.execute("SELECT pg_create_physical_replication_slot('backup')")
     with primary.connect(dbname=ODD) as admin:
         admin.execute(sql.SQL("CREATE SCHEMA {} AUTHORIZATION collector").format(odd))
-    for directory in ("keys", "sender"):
-        (home / directory).mkdir(parents=True)
-    # The lab has made the sender's role already, and it keeps its password.
-    (home / "keys/odd.pgpass").touch(0o600)
-    (home / "keys/odd.pgpass").write_text(
-        f"*:*:*:pgdiode:{conninfo_to_dict(primary.sender_dsn)['password']}\n"
-    )
-    lab.site.hand_over(home)
+    run = preparer(lab, "odd")
 
     def prepare(*more):
-        names = ["--historian=odd", f"--database={ODD}", f"--schema={ODD}", f"--hub-role={ODD}"]
-        link = [f"--to={lab.historian.proxy.listen}", "--rate-mbit=10", "--quota-mb=16"]
-        places = [f"--{option}={home}" for option in ("config-dir", "data-dir", "out")]
-        command = [lab.site.program("pgdiode"), "prepare", f"--primary={primary.dsn}", "--no-start"]
-        return lab.site.run([*command, *names, *link, *places, *more], check=False)
+        return run(f"--database={ODD}", f"--schema={ODD}", f"--hub-role={ODD}", *more)
 
     assert "would also bind these slots: backup" in prepare().stderr
     assert '"absent" does not exist' in prepare("--slot-limit-gb=1", "--database=absent").stderr
@@ -50,3 +68,41 @@ def test_names_stay_names_and_no_other_slot_is_put_at_risk(own_network, new_lab)
 
     (home / "plant.sql").write_text(prepare("--sql=print").stdout)
     lab.site.run([primary.bin_dir / "psql", "-d", primary.dsn, "-f", home / "plant.sql"])
+
+
+def test_a_repeat_widens_no_right(own_network, new_lab):
+    lab = new_lab(FOR_COMMANDS)
+    primary = lab.historian.primary
+    primary.sql("DROP OWNED BY pgdiode_readers")  # The lab's default privileges.
+    primary.sql("CREATE SCHEMA a CREATE TABLE t (); CREATE SCHEMA b; CREATE SCHEMA c CREATE TABLE t ()")
+    rights = """SELECT has_table_privilege('reader', 'a.t', 'SELECT'),
+        has_schema_privilege('reader', 'b', 'USAGE'),
+        has_database_privilege('reader', 'postgres', 'CONNECT'),
+        has_table_privilege('reader', 'c.t', 'SELECT')"""
+    prepared(lab, "north", "plant", "--schema=a", "--schema=b")
+    assert primary.sql(rights) == [(True, True, True, False)]
+    primary.sql("DROP OWNED BY pgdiode_readers; REVOKE ALL ON DATABASE postgres FROM PUBLIC")
+    prepared(lab, "north", "plant", "--schema=a", "--schema=b", "--schema=c")
+    promise(primary.sql(rights) == [(False, False, False, True)], primary.sql(rights))
+
+
+def test_no_sender_takes_up_a_historian_that_is_held_back(own_network, new_lab):
+    lab = new_lab(FOR_COMMANDS)
+    prepared(lab, "south")
+    directory = lab.site.home / "plant/sender"
+    checked = lab.site.run([lab.site.program("pgdiode"), "check", f"--config={directory}"], check=False)
+    promise("holds no .toml file" in checked.stdout + checked.stderr, checked.stdout)
+    lab.site.run([lab.site.program("pgdiode"), "disclose", f"--config={directory}/south.toml.held"])
+
+
+def test_a_new_historian_gets_no_slot_that_is_anothers(own_network, new_lab):
+    lab = new_lab(FOR_COMMANDS)
+
+    def slot(historian, machine):
+        return prepared(lab, historian, machine)["primary"].get("slot", "pgdiode")
+
+    slots = [slot("north", "first"), slot("south", "first")]
+    lab.historian.primary.sql("SELECT pg_create_physical_replication_slot('pgdiode', true)")
+    slots.append(slot("east", "second"))
+    promise(len(set(slots)) == 3, slots)
+    assert [slot("north", "first"), slot("east", "second")] == ["pgdiode", slots[2]]
