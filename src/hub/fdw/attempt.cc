@@ -11,6 +11,8 @@ namespace pgdiode::hub {
 namespace {
 
 constexpr int kLoginLimitMs = 10'000;
+// A commit takes its time before its place in the WAL, so times can be a little out of order.
+constexpr int64 kCommitDisorderUs = 1'000'000;
 
 constexpr const char* kStateSql =
     "SELECT pg_catalog.current_setting('pgdiode.state'), pg_catalog.current_setting('pgdiode.reason'), "
@@ -20,7 +22,8 @@ constexpr const char* kCatalogSettingsSql =
     "pg_catalog.set_config('search_path', 'pg_catalog', true), pg_catalog.set_config('jit', 'off', true), "
     "pg_catalog.set_config('lock_timeout', '1s', true)";
 constexpr const char* kPositionSql =
-    "SELECT pg_catalog.pg_last_wal_replay_lsn(), pg_catalog.pg_last_wal_receive_lsn()";
+    "SELECT pg_catalog.pg_last_wal_replay_lsn(), pg_catalog.pg_last_wal_receive_lsn(), "
+    "pg_catalog.pg_last_xact_replay_timestamp()";
 
 // PostgreSQL reads rows as of the snapshot, but finds tables, partitions and views as they are now. This
 // finds a relation that the transaction has used, and whose definition or name a commit has changed since the
@@ -263,6 +266,7 @@ void Attempt::Take(const PGresult* result) {
       return PQresultStatus(result) == PGRES_PIPELINE_SYNC ? NextStep() : FailAsLost();
     case Step::kPosition:
       answer_.position = Uint64At(result, 0);
+      last_commit_ = static_cast<TimestampTz>(Uint64At(result, 2));
       replaying_ = Uint64At(result, 1) != answer_.position;
       return;
     case Step::kSync:
@@ -284,6 +288,11 @@ void Attempt::TakeState(const PGresult* result) {
   if (!live && answer_.position < stale_from_) return Fail(Outcome::kNotLive, answer_.reason);
 
   const Seen& seen = question_->historian->seen;
+  // A later commit at an earlier position shows that the plant has been restored. The hub's tables follow it
+  // there.
+  const bool is_later = !answer_.data_from.isnull &&
+                        DatumGetInt64(answer_.data_from.value) > seen.data_from + kCommitDisorderUs;
+  if (question_->IsSurvey() && is_later) return;
   const bool must_pass = seen.replaying && strcmp(seen.mirror.data(), answer_.mirror) != 0;
   if (answer_.position < seen.position + (must_pass ? 1 : 0)) {
     Fail(Outcome::kBehind, psprintf("it is at %s, and this session has seen %s%s", LsnText(answer_.position),
@@ -347,7 +356,7 @@ void Attempt::Complete() {
   Historian* const historian = question_->historian;
   if (Includes(Step::kPosition)) {
     // A mirror that is not live may never get another record, so its siblings need not be beyond it.
-    historian->seen = {answer_.position, replaying_ && answer_.outcome == Outcome::kAnswered};
+    historian->seen = {answer_.position, replaying_ && answer_.outcome == Outcome::kAnswered, last_commit_};
     strlcpy(historian->seen.mirror.data(), answer_.mirror, historian->seen.mirror.size());
   }
   store_->CompleteBatch(batch_, historian);

@@ -78,6 +78,7 @@ class Attempt {
   int batch_ = 0;
   int64 started_at_ms_ = 0;
   bool replaying_ = false;
+  TimestampTz last_commit_ = 0;
   PGresult* result_ = nullptr;  // Kept here so that Abandon() can free it after an error.
   Liveness liveness_;
   Answer answer_;

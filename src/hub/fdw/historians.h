@@ -11,6 +11,7 @@ struct Seen {
   // A commit is visible a moment before the position passes it. If the mirror was replaying, another mirror
   // must therefore be beyond `position`.
   bool replaying = false;
+  TimestampTz data_from = 0;      // The plant's time at the last commit. It is read after `position`.
   std::array<char, 80> mirror{};  // Its label.
 };
 

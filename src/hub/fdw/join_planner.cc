@@ -37,15 +37,6 @@ bool IsRepeatable(const RangeTblEntry& source) {
   }
 }
 
-// Whether `node` calls a function that might read a foreign table, which has no snapshot to keep it stable.
-bool MightAskMirrors(Node* node, void* /*context*/) {
-  const auto might = [](Oid function, void*) {
-    return function >= FirstNormalObjectId && func_volatile(function) != PROVOLATILE_IMMUTABLE;
-  };
-  return node != nullptr &&
-         (check_functions_in_node(node, might, nullptr) || AnyChild(node, MightAskMirrors));
-}
-
 bool IsRepeatable(Node* expression) {
   return !contain_volatile_functions(expression) && !contain_subplans(expression) &&
          !MightAskMirrors(expression, nullptr);

@@ -27,6 +27,8 @@ struct Reading {
 struct Question {
   // The historian's answer to an earlier scan of the same statement, or null.
   const Answer* EarlierAnswer() const { return reading == nullptr ? nullptr : reading->first; }
+  // Whether it is the hub's own, by which it follows the plants' tables.
+  bool IsSurvey() const { return reads_catalog && rows_sql != nullptr; }
 
   Historian* historian = nullptr;
   const char* table = "";  // For messages.

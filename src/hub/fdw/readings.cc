@@ -3,7 +3,9 @@
 #include <utility>
 
 extern "C" {
+#include <catalog/pg_proc.h>
 #include <executor/executor.h>
+#include <parser/analyze.h>
 #include <utils/resowner.h>
 }
 
@@ -22,6 +24,7 @@ struct OpenQuery {
 
 OpenQuery* open_queries = nullptr;  // The newest first.
 
+post_parse_analyze_hook_type next_parse_hook = nullptr;
 ExecutorStart_hook_type next_start_hook = standard_ExecutorStart;
 ExecutorRun_hook_type next_run_hook = standard_ExecutorRun;
 ExecutorEnd_hook_type next_end_hook = standard_ExecutorEnd;
@@ -52,6 +55,18 @@ void ForgetQueriesIf(const Test& test) {
     if (open->readings != nullptr && ReadingsWith(open->snapshot) == nullptr) open->readings->Destroy();
     pfree(open);
   }
+}
+
+// PL/pgSQL works out a simple expression without starting a query, so nothing would join the scans of its
+// functions into one statement. An expression with a WHERE clause is not simple.
+template <typename... Rest>
+void MakeExpressionAQuery(ParseState* parser, Query* query, Rest... rest) {
+  const bool of_plpgsql = parser->p_pre_columnref_hook != nullptr;
+  if (of_plpgsql && query->commandType == CMD_SELECT && query->rtable == NIL &&
+      query->jointree->quals == nullptr && MightAskMirrors(As(query->targetList), nullptr)) {
+    query->jointree->quals = makeBoolConst(true, false);
+  }
+  if (next_parse_hook != nullptr) next_parse_hook(parser, query, rest...);
 }
 
 void NoteQueryStart(QueryDesc* query, int flags) {
@@ -101,7 +116,17 @@ void EndTransaction(Reading& reading) {
 
 }  // namespace
 
+bool MightAskMirrors(Node* node, void* /*context*/) {
+  const auto might = [](Oid function, void*) {
+    return function >= FirstNormalObjectId && func_volatile(function) != PROVOLATILE_IMMUTABLE;
+  };
+  return node != nullptr &&
+         (check_functions_in_node(node, might, nullptr) || AnyChild(node, MightAskMirrors));
+}
+
 void InstallReadings() {
+  next_parse_hook = post_parse_analyze_hook;
+  post_parse_analyze_hook = MakeExpressionAQuery;
   if (ExecutorStart_hook != nullptr) next_start_hook = ExecutorStart_hook;
   if (ExecutorRun_hook != nullptr) next_run_hook = ExecutorRun_hook;
   if (ExecutorEnd_hook != nullptr) next_end_hook = ExecutorEnd_hook;

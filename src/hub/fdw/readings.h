@@ -15,6 +15,9 @@ namespace pgdiode::hub {
 // Watches queries start and end.
 void InstallReadings();
 
+// Whether `node` calls a function that might read a foreign table.
+bool MightAskMirrors(Node* node, void* context);
+
 // What one statement has read of the historians.
 class Readings {
  public:

@@ -35,6 +35,8 @@ CREATE FUNCTION gate() RETURNS int LANGUAGE plpgsql
 CREATE FUNCTION count_of(t regclass) RETURNS bigint STABLE LANGUAGE plpgsql
   AS $$ DECLARE n bigint; BEGIN EXECUTE 'SELECT count(*) FROM ' || t INTO n; RETURN n; END $$;
 CREATE FUNCTION stable_alarms() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM alarms';
+CREATE FUNCTION difference() RETURNS bigint LANGUAGE plpgsql
+  AS $$ BEGIN RETURN count_of('readings') + gate() - stable_alarms(); END $$;
 CREATE FUNCTION latest_alarms() RETURNS bigint VOLATILE LANGUAGE sql AS 'SELECT count(*) FROM alarms';
 """
 _READINGS, _ALARMS = "(SELECT count(*) FROM readings)", "(SELECT count(*) FROM alarms)"
@@ -92,6 +94,7 @@ def test_a_commit_between_two_scans_shows_in_neither(hub, lab, alice):
         "SELECT max(c) - min(c) FROM (SELECT (SELECT count(*) FROM alarms WHERE n <= g) + gate()"
         " FROM generate_series(1, 2) g) rescans (c)",
         "SELECT count_of('readings') + gate() - count_of('alarms')",
+        "SELECT difference()",
         "SELECT count(*) + gate() - stable_alarms() FROM readings",
         f"SELECT {_FAR_AHEAD.format('readings')} + gate() - {_ALARMS}",
         f"SELECT {_READINGS} + gate() - {_FAR_AHEAD.format('alarms')}",

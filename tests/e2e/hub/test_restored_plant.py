@@ -1,0 +1,67 @@
+"""A plant is restored to an earlier time, and its mirror is reseeded."""
+
+import psycopg
+import pytest
+from hub_tools import HUB_SERVERS, change, hub_over, needs_hub, rows, wait_until_live
+from verdict import open_bug, promise
+
+from lab import plant, wait_for
+from lab.disk import Snapshot
+
+pytestmark = needs_hub
+
+_COUNT = "SELECT count(*) FROM readings"
+
+
+def write_segments(lab, count):
+    for _ in range(count):
+        change(lab, "SELECT pg_logical_emit_message(true, 'test', ''), pg_switch_wal()")
+
+
+@pytest.fixture
+def site(create_plant):
+    """A lab whose plant has 200 rows, its hub, and a function that restores the plant to 100 rows."""
+    lab = create_plant()
+    primary, (mirror,) = lab.historian.primary, lab.historian.mirrors
+    primary.sql("CREATE TABLE readings AS SELECT generate_series(1, 100) AS id")
+
+    def restore():
+        primary.stop()
+        backup.restore()
+        plant.start(primary)
+        wait_for(lambda: mirror.status().get("cause") == "fork", "the mirror to halt at the fork", 120)
+        mirror.run("reseed")
+        wait_for(lambda: mirror.status().get("state") == "live", "the reseed", 180)
+        wait_until_live(mirror)
+
+    with hub_over({"north": lab}, HUB_SERVERS[-1], allow_stale=True) as hub:
+        primary.stop()
+        backup = Snapshot(primary)
+        plant.start(primary)
+        change(lab, "INSERT INTO readings SELECT generate_series(101, 200)")
+        yield lab, hub, restore
+
+
+def test_the_hub_follows_its_tables_from_the_earlier_position(site):
+    lab, hub, restore = site
+    change(lab, "ALTER TABLE readings ADD note text")
+    write_segments(lab, 8)
+    hub.reload()
+    restore()
+    change(lab, "CREATE TABLE fresh ()")
+    wait_for(lambda: hub.value("SELECT to_regclass('fresh')"), "the hub to follow")
+    assert hub.value("SELECT count(r) FROM readings r") == 100
+
+
+@open_bug("a session on a hub knows the position that it has seen, but not its history")
+def test_an_open_session_does_not_silently_lose_rows(site):
+    lab, hub, restore = site
+    with hub.session() as session:
+        assert rows(session, _COUNT) == [(200,)]
+        restore()
+        write_segments(lab, 3)
+        try:
+            answer = rows(session, _COUNT)
+        except psycopg.OperationalError as error:
+            answer = error
+        promise(answer != [(100,)], f"the session got {answer}")
