@@ -4,20 +4,11 @@
 CREATE FUNCTION pgdiode.widest_type(oid[]) RETURNS oid
   LANGUAGE c IMMUTABLE STRICT AS 'pgdiode_hub', 'pgdiode_widest_type';
 
--- The hub's own collation for each description.
-DO $$ BEGIN
-  EXECUTE format($view$
-    CREATE TABLE pgdiode.collations AS
-      SELECT DISTINCT ON (description) description, oid AS collation_oid FROM (%s) c
-      WHERE collencoding IN (-1, pg_char_to_encoding(getdatabaseencoding()))
-      ORDER BY description, collname <> 'default', collname$view$, pgdiode.collations_sql());
-END $$;
-
 -- Plants whose table is the same share these rows.
 CREATE VIEW pgdiode.plant_columns AS
-  SELECT schema_name, table_name, historians, c.*
-  FROM (SELECT schema_name, table_name, columns, array_agg(historian) AS historians
-        FROM pgdiode.plant_tables GROUP BY 1, 2, 3) t,
+  SELECT schema_name, table_name, historians, encoding, c.*
+  FROM (SELECT schema_name, table_name, columns, encoding, array_agg(historian) AS historians
+        FROM pgdiode.plant_tables GROUP BY 1, 2, 3, 4) t,
        ROWS FROM (jsonb_to_recordset(columns)
                   AS (name text COLLATE "C", type oid, typmod int, type_name text, collated text COLLATE "C",
                       labels text[], composite jsonb))
@@ -47,22 +38,33 @@ CREATE VIEW pgdiode.present_enums AS
   SELECT oid AS enum_type, typname::text AS enum_name FROM pg_type
   WHERE typnamespace = 'pgdiode'::regnamespace AND typtype = 'e';
 
--- The fields of a plant's composite type. A definition is null if the hub has no such type or collation.
-CREATE FUNCTION pgdiode.field_definitions(composite jsonb) RETURNS text[] LANGUAGE sql STABLE RETURN ARRAY(
-  SELECT CASE WHEN type = pgdiode.widest_type(ARRAY[type]) AND (collated IS NULL OR collation_oid IS NOT NULL)
-                   AND name = name::name::text
-              THEN format('%I %s %s', name, format_type(type, typmod), 'COLLATE ' || collation_oid::regcollation) END
-  FROM ROWS FROM (jsonb_to_recordset(composite -> 'fields') AS (name text, type oid, typmod int, collated text))
-         WITH ORDINALITY
-       LEFT JOIN pgdiode.collations ON description = collated
-  ORDER BY ordinality);
+-- Each field of the plants' composite columns. Its definition is null if they differ, or the hub has no such type.
+CREATE VIEW pgdiode.wanted_fields AS
+  SELECT schema_name, table_name, plant_name, number, order_fault, letters_fault,
+         CASE WHEN alike AND type = pgdiode.widest_type(ARRAY[type]) AND name = name::name::text
+              THEN format('%I %s %s', name, format_type(type, typmod), 'COLLATE ' || collation_oid::regcollation)
+         END AS definition
+  FROM (SELECT schema_name, table_name, plant_name, number, min(name) AS name, min(f.type) AS type, min(f.typmod) AS typmod,
+               count(DISTINCT (name, f.type, f.typmod)) = 1
+                 AND every(f.collated IS NULL OR f.collated NOT LIKE '% nondeterministic') AS alike,
+               array_agg(pgdiode.rules_of(f.collated, encoding)) FILTER (WHERE f.collated IS NOT NULL) AS rules
+        FROM pgdiode.plant_columns,
+             ROWS FROM (jsonb_to_recordset(composite -> 'fields') AS (name text, type oid, typmod int, collated text))
+               WITH ORDINALITY f (name, type, typmod, collated, number)
+        GROUP BY 1, 2, 3, 4) f,
+       pgdiode.choose_collation(rules);
 
 CREATE VIEW pgdiode.wanted_composites AS
-  SELECT schema_name, table_name, plant_name, fields, (composite -> 'is_array')::bool AS is_array,
-         'composite_' || left(encode(sha256(convert_to(composite ->> 'fields', 'UTF8')), 'hex'), 32) AS composite_name
-  FROM (SELECT schema_name, table_name, plant_name, jsonb_agg(composite) -> 0 AS composite FROM pgdiode.plant_columns
-        GROUP BY 1, 2, 3 HAVING every(composite IS NOT NULL) AND count(DISTINCT composite) = 1) c,
-       pgdiode.field_definitions(composite) fields
+  SELECT *, 'composite_' || left(encode(sha256(convert_to(fields::text, 'UTF8')), 'hex'), 32) AS composite_name
+  FROM (SELECT schema_name, table_name, plant_name, is_array,
+               coalesce(array_agg(definition ORDER BY number) FILTER (WHERE number IS NOT NULL), '{}') AS fields,
+               max(order_fault) AS fields_order_fault, max(letters_fault) AS fields_letters_fault
+        FROM (SELECT schema_name, table_name, plant_name, every((composite -> 'is_array')::bool) AS is_array
+              FROM pgdiode.plant_columns GROUP BY 1, 2, 3
+              HAVING every(composite IS NOT NULL)
+                 AND count(DISTINCT (composite -> 'is_array', jsonb_array_length(composite -> 'fields'))) = 1) c
+             LEFT JOIN pgdiode.wanted_fields USING (schema_name, table_name, plant_name)
+        GROUP BY 1, 2, 3, 4) c
   WHERE array_position(fields, NULL) IS NULL;
 
 CREATE VIEW pgdiode.present_composites AS
@@ -77,24 +79,24 @@ CREATE VIEW pgdiode.wanted_columns AS
          CASE WHEN plant_name <> 'historian' THEN plant_name
               WHEN bool_and(plant_name <> 'plant_historian') OVER (PARTITION BY schema_name, table_name)
               THEN 'plant_historian' END AS column_name,
-         CASE WHEN typcollation <> 0 AND enum_type IS NULL AND NOT is_composite THEN coalesce(collation_oid, typcollation)
-              ELSE 0 END AS collation_oid,
-         collation_oid IS NOT NULL AS has_plants_collation
+         CASE WHEN typcollation <> 0 AND enum_type IS NULL AND NOT is_composite
+              THEN coalesce((chosen).collation_oid, typcollation) ELSE 0 END AS collation_oid,
+         coalesce(fields_order_fault, (chosen).order_fault, '') AS order_fault,
+         coalesce(fields_letters_fault, (chosen).letters_fault, '') AS letters_fault
   FROM (SELECT schema_name, table_name, plant_name, max(place) AS place,
                pgdiode.widest_type(array_agg(known_type)) AS type,
                CASE WHEN count(DISTINCT (type, typmod)) = 1 AND min(type) = pgdiode.widest_type(array_agg(known_type))
                     THEN min(typmod) ELSE -1 END AS typmod,
                CASE WHEN count(DISTINCT collated) = 1 THEN min(collated) END AS collated,
+               pgdiode.choose_collation(array_agg(pgdiode.rules_of(collated, encoding))
+                                          FILTER (WHERE collated NOT LIKE '% nondeterministic')) AS chosen,
                count(composite) > 0 AS is_composite,
                pgdiode.all_but(pgdiode.array_cat_agg(historians)) AS absent_at
-        FROM (SELECT *, min(collated) OVER same = max(collated) OVER same AS plants_agree
-              FROM pgdiode.plant_columns WINDOW same AS (PARTITION BY schema_name, table_name, plant_name)) p,
-             -- The hub cannot tell which values such a collation finds equal, or how it orders them.
-             CAST(CASE WHEN collated LIKE '% nondeterministic'
-                         OR (plants_agree AND collated NOT IN (SELECT description FROM pgdiode.collations))
-                       THEN 0 ELSE type END AS oid) known_type
+        FROM pgdiode.plant_columns,
+             -- The hub cannot tell which values such a collation finds equal.
+             CAST(CASE WHEN collated LIKE '% nondeterministic' THEN 0 ELSE type END AS oid) known_type
         GROUP BY 1, 2, 3) c
-       LEFT JOIN pg_type ON pg_type.oid = type LEFT JOIN pgdiode.collations ON description = collated
+       LEFT JOIN pg_type ON pg_type.oid = type
        LEFT JOIN (pgdiode.wanted_enums JOIN pgdiode.present_enums USING (enum_name))
          USING (schema_name, table_name, plant_name)
        LEFT JOIN (pgdiode.wanted_composites JOIN pgdiode.present_composites USING (composite_name))
@@ -102,8 +104,12 @@ CREATE VIEW pgdiode.wanted_columns AS
 
 CREATE VIEW pgdiode.wanted_tables AS
   SELECT schema_name, table_name, pgdiode.all_but(array_agg(historian)) AS absent_at,
-         array_agg(DISTINCT encoding ORDER BY encoding) AS encodings
-  FROM pgdiode.plant_tables GROUP BY 1, 2;
+         array_agg(DISTINCT encoding ORDER BY encoding) AS encodings, array_agg(historian) AS present_at,
+         pgdiode.choose_collation(array_agg(DISTINCT rules), only_default => true) AS by_default
+  FROM pgdiode.plant_tables
+       JOIN (SELECT historian, pgdiode.rules_of(database ->> 'collated', database ->> 'encoding') AS rules
+             FROM pgdiode.surveyed OFFSET 0) s USING (historian)
+  GROUP BY 1, 2;
 
 -- Each foreign table as it should be, and as it is. Options are written as the catalog has them.
 CREATE TYPE pgdiode.column_definition AS
@@ -112,12 +118,16 @@ CREATE TYPE pgdiode.column_definition AS
 CREATE VIEW pgdiode.wanted_definitions AS
   SELECT schema_name, table_name,
          ARRAY['schema_name=' || schema_name, 'table_name=' || table_name,
-               'absent_at=' || absent_at::text, 'encodings=' || encodings::text] AS options,
+               'absent_at=' || absent_at::text, 'encodings=' || encodings::text,
+               'order_fault=' || (by_default).order_fault, 'letters_fault=' || (by_default).letters_fault,
+               'has_text_faults=' || (concat(column_fault, (by_default).order_fault, (by_default).letters_fault) <> '')
+              ] AS options,
          coalesce(columns, '{}') AS columns
   FROM pgdiode.wanted_tables LEFT JOIN (
-    SELECT schema_name, table_name,
+    SELECT schema_name, table_name, max(order_fault || letters_fault) AS column_fault,
            array_agg((column_name, type, typmod, collation_oid,
-                      ARRAY['column_name=' || plant_name, 'absent_at=' || absent_at::text]
+                      ARRAY['column_name=' || plant_name, 'absent_at=' || absent_at::text,
+                            'order_fault=' || order_fault, 'letters_fault=' || letters_fault]
                      )::pgdiode.column_definition ORDER BY place, plant_name) AS columns
     FROM pgdiode.wanted_columns WHERE type IS NOT NULL AND column_name IS NOT NULL GROUP BY 1, 2
   ) c USING (schema_name, table_name);
@@ -139,10 +149,11 @@ CREATE VIEW pgdiode.column_drift AS
               WHEN w.type IS NULL THEN 'left out, since none of the plants'' types holds the values of all'
               WHEN column_name IS NULL THEN 'left out, since its name is taken'
               WHEN column_name <> plant_name THEN 'named ' || column_name
+              WHEN order_fault || letters_fault <> '' THEN pgdiode.describe_faults(order_fault, letters_fault)
               WHEN is_composite THEN NULL
               WHEN w.labels IS NOT NULL THEN 'read as an enum of ' || nullif(w.labels, p.labels)::text
               WHEN (w.type, w.typmod) <> (p.type, p.typmod) THEN 'read as ' || format_type(w.type, w.typmod)
-              WHEN p.collated IS NOT NULL AND NOT has_plants_collation THEN 'compared by the hub''s default collation'
+              WHEN p.collated IS NOT NULL AND w.collated IS NULL THEN 'compared by the hub''s default collation'
          END AS on_hub
   FROM pgdiode.plant_columns p JOIN pgdiode.wanted_columns w USING (schema_name, table_name, plant_name)
   UNION ALL

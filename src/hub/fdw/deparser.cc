@@ -1,6 +1,7 @@
 #include "hub/fdw/deparser.h"
 
 #include "hub/fdw/fleet_table.h"
+#include "hub/fdw/query_tree.h"
 
 extern "C" {
 #include <catalog/pg_proc.h>
@@ -23,6 +24,17 @@ bool DependsOnRow(Node* node, void* /*context*/) {
   if (IsA(node, ArrayCoerceExpr)) return DependsOnRow(As(As<ArrayCoerceExpr>(node)->arg), nullptr);
   return IsA(node, Var) || IsA(node, PlaceHolderVar) || IsA(node, Aggref) || IsA(node, GroupingFunc) ||
          IsA(node, WindowFunc) || IsA(node, CaseTestExpr) || AnyChild(node, DependsOnRow);
+}
+
+// Whether a mirror would have to choose between the collations of two columns.
+bool CombinesCollations(Node* node) {
+  List* parts = FunctionUse::Of(node).arguments;
+  if (IsA(node, DistinctExpr) || IsA(node, NullIfExpr)) parts = As<OpExpr>(node)->args;
+  if (IsA(node, CoalesceExpr)) parts = As<CoalesceExpr>(node)->args;
+  int count = 0;
+  for (Node* part : Each<Node>(parts))
+    count += type_is_collatable(exprType(part)) && DependsOnRow(part, nullptr) ? 1 : 0;
+  return count > 1 || IsA(node, CaseExpr);
 }
 
 bool OrdersByBytes(Oid collation) {
@@ -147,7 +159,18 @@ bool EqualsByBytes(Oid collation) {
   return !OidIsValid(collation) || get_collation_isdeterministic(collation);
 }
 
+// All that is sent goes by the bytes of text, so C can stand for the query's own collation. A column by
+// itself keeps the plant's, which its indexes have.
 const char* Deparser::Sql(Node* node) {
+  const bool outer = names_collation_;
+  names_collation_ = outer || CombinesCollations(node);
+  const char* const sql = NodeSql(node);
+  names_collation_ = outer;
+  return outer && IsA(node, Var) && type_is_collatable(exprType(node)) ? Compose("(%s%s)", sql, kByBytes)
+                                                                       : sql;
+}
+
+const char* Deparser::NodeSql(Node* node) {
   check_stack_depth();
   if (!IsPortable(exprType(node))) return nullptr;
   if (IsScanConstant(node)) return ParameterSql(node);

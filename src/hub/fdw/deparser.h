@@ -56,6 +56,7 @@ class Deparser {
   List* zones() const { return zones_; }            // DefElems of each time zone's name and first parameter.
 
  private:
+  const char* NodeSql(Node* node);
   const char* ListSql(const List* nodes, const char* separator = ", ");
   const char* ParameterSql(Node* value);
   int AddParameter(Node* value);
@@ -78,6 +79,7 @@ class Deparser {
   List* zones_ = NIL;
   List* assumptions_ = NIL;           // Conditions that use no column.
   const char* case_value_ = nullptr;  // The x of the innermost CASE x WHEN.
+  bool names_collation_ = false;      // Whether columns of text are written with a collation.
 };
 
 }  // namespace pgdiode::hub

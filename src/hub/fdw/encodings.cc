@@ -32,6 +32,17 @@ bool PlantEncodings::AreHubs() const {
   return list_length(names_) == 1 && IsOneOf(GetDatabaseEncodingName(), names_);
 }
 
+bool PlantEncodings::HaveHubsBytes() const {
+  for (const char* name : Each<char>(names_)) {
+    if (!IsOneOf(name, {GetDatabaseEncodingName(), "SQL_ASCII"})) return false;
+  }
+  return true;
+}
+
+bool PlantEncodings::CountCharacters() const {
+  return AreHubs() || (!IsOneOf("SQL_ASCII", names_) && GetDatabaseEncoding() != PG_SQL_ASCII);
+}
+
 bool PlantEncodings::CanRepresent(Oid type, Datum value) const {
   if (AreHubs()) return true;
   // An output function may leave more behind than its result.

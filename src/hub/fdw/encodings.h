@@ -12,8 +12,10 @@ class PlantEncodings {
   const List* names() const { return names_; }  // As C strings.
   // Whether all are the hub's, so that bytes sort alike.
   bool AreHubs() const;
-  // False if one is SQL_ASCII, in which each byte is a character.
-  bool CountCharacters() const { return !IsOneOf("SQL_ASCII", names_); }
+  // Whether text crosses from each without being converted.
+  bool HaveHubsBytes() const;
+  // Whether each counts characters as the hub does. In SQL_ASCII, each byte is one.
+  bool CountCharacters() const;
   // Whether each has all the characters in `value`, which is not null.
   bool CanRepresent(Oid type, Datum value) const;
 

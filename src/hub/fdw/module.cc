@@ -4,6 +4,7 @@
 
 #include "hub/fdw/join_planner.h"
 #include "hub/fdw/planner.h"
+#include "hub/fdw/plant_rules.h"
 #include "hub/fdw/report.h"
 #include "hub/fdw/scan.h"
 #include "hub/fdw/settings.h"
@@ -140,6 +141,7 @@ void _PG_init() {  // NOLINT(bugprone-reserved-identifier)
   pgdiode::LimitReaderMemory();  // Every process inherits it from the postmaster.
   pgdiode::hub::DefineSettings();
   pgdiode::hub::InstallJoinPlanner();
+  pgdiode::hub::InstallPlantRules();
   ProcessUtility_hook = pgdiode::hub::GuardConfiguration;  // A hub loads no other library.
 }
 

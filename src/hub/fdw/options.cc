@@ -41,9 +41,10 @@ bool IsAllowed(const char* name, Oid catalog) {
     case UserMappingRelationId:
       return IsOneOf(name, {"user"});
     case ForeignTableRelationId:
-      return IsOneOf(name, {"schema_name", "table_name", "absent_at", "encodings"});
+      return IsOneOf(name, {"schema_name", "table_name", "absent_at", "encodings", "order_fault",
+                            "letters_fault", "has_text_faults"});
     case AttributeRelationId:
-      return IsOneOf(name, {"absent_at", "column_name"});
+      return IsOneOf(name, {"absent_at", "column_name", "order_fault", "letters_fault"});
     default:
       return false;
   }

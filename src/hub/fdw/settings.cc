@@ -4,6 +4,7 @@
 
 extern "C" {
 #include <utils/guc.h>
+#include <utils/plancache.h>
 }
 
 namespace pgdiode::hub {
@@ -30,6 +31,18 @@ void DefineSettings() {
   DefineCustomStringVariable("pgdiode.unhealthy_mirrors",
                              "Mirrors to ask last, as hostaddr:port with spaces between them.", nullptr,
                              &settings.unhealthy_mirrors, "", PGC_SIGHUP, 0, nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable("pgdiode.locale_chosen", "The hub's locale applies where the plants' differ.",
+                           nullptr, &settings.locale_chosen, false, PGC_SIGHUP, 0, nullptr, nullptr, nullptr);
+  DefineCustomStringVariable("pgdiode.followed_settings",
+                             "Settings to read on the plants, with commas between them.", nullptr,
+                             &settings.followed_settings, "", PGC_SIGHUP, 0, nullptr, nullptr, nullptr);
+  const auto check_plans_again = [](const char* value, void* /*extra*/) {
+    if (*value != '\0') ResetPlanCache();
+  };
+  DefineCustomStringVariable(
+      "pgdiode.unchosen_settings",
+      "Settings that neither the plants nor the operator decide, with commas between them.", nullptr,
+      &settings.unchosen_settings, "", PGC_SIGHUP, 0, nullptr, check_plans_again, nullptr);
   MarkGUCPrefixReserved("pgdiode");
 }
 

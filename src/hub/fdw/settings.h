@@ -10,6 +10,9 @@ struct Settings {
   int max_pull_kb = 1 << 20;
   int idle_connection_timeout_ms = 60'000;
   char* unhealthy_mirrors = nullptr;
+  bool locale_chosen = false;
+  char* followed_settings = nullptr;
+  char* unchosen_settings = nullptr;
 };
 
 inline Settings settings;

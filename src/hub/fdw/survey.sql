@@ -6,26 +6,46 @@ CREATE FUNCTION pgdiode.ask(query text, historians text[]) RETURNS TABLE (histor
   LANGUAGE c AS 'pgdiode_hub', 'pgdiode_ask';
 REVOKE ALL ON FUNCTION pgdiode.ask FROM PUBLIC;
 
--- Describes each collation by what it does, since names differ between servers. Rows are read as JSON, since
--- these catalogs have other columns in each version.
+-- Describes each collation by all that decides what it does, since names differ between servers: the provider, the
+-- locales of its order and of its letters, its rules, and the library's version. rules_of() adds the encoding.
+-- `options` are those of CREATE COLLATION. Rows are read as JSON, since each version has other columns in these catalogs.
 CREATE FUNCTION pgdiode.collations_sql() RETURNS text LANGUAGE sql IMMUTABLE RETURN $$
-  SELECT c.oid, c.collname, c.collencoding,
-         CASE WHEN locale IN ('C', 'POSIX') THEN 'C'
-              ELSE concat_ws(' ', CASE provider WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END,
-                             CASE provider WHEN 'i' THEN replace(lower(locale COLLATE "C"), '_', '-')
-                                           ELSE replace(lower(locale COLLATE "C"), 'utf-8', 'utf8') END,
-                             j ->> 'collicurules',
-                             j ->> 'daticurules', CASE WHEN NOT collisdeterministic THEN 'nondeterministic' END)
-         END AS description
+  SELECT c.oid, c.collencoding, options,
+         concat(ordering, ' with the letters of ' || nullif(letters, ordering),
+                CASE WHEN NOT collisdeterministic THEN ' nondeterministic' END) COLLATE "C" AS description
   FROM pg_collation c,
        LATERAL (SELECT CASE collprovider WHEN 'd' THEN to_jsonb(d) ELSE to_jsonb(c) END
                 FROM pg_database d WHERE datname = current_database() OFFSET 0) source (j),
-       coalesce(j ->> 'collprovider', j ->> 'datlocprovider') provider,
-       coalesce(j ->> 'colllocale', j ->> 'colliculocale', j ->> 'collcollate',
-                j ->> 'datlocale', j ->> 'daticulocale', j ->> 'datcollate') locale
+       jsonb_strip_nulls(jsonb_build_object(
+         'provider', CASE coalesce(j ->> 'collprovider', j ->> 'datlocprovider')
+                       WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END,
+         'locale', coalesce(j ->> 'colllocale', j ->> 'colliculocale', j ->> 'datlocale', j ->> 'daticulocale',
+                            CASE collprovider WHEN 'i' THEN j ->> 'collcollate' END),
+         'lc_collate', coalesce(j ->> 'collcollate', j ->> 'datcollate'),
+         'lc_ctype', coalesce(j ->> 'collctype', j ->> 'datctype'),
+         'rules', coalesce(j ->> 'collicurules', j ->> 'daticurules'))) options,
+       jsonb_to_record(options) AS o (provider text, locale text, lc_collate text, lc_ctype text, rules text),
+       LATERAL (
+         SELECT min(said) FILTER (WHERE orders), min(said) FILTER (WHERE NOT orders)
+         FROM (VALUES (true, coalesce(locale, lc_collate)), (false, coalesce(locale, lc_ctype))) part (orders, spelt),
+              regexp_replace(lower(spelt COLLATE "C"), '[.][^@]*|@euro', '', 'g') place,
+              concat(CASE
+                WHEN provider = 'icu' THEN concat_ws(' ', provider, replace(place, '_', '-'), rules,
+                                                     coalesce(pg_collation_actual_version(c.oid), j ->> 'datcollversion'))
+                WHEN spelt IN ('C', 'POSIX') OR orders AND (provider = 'builtin' OR place = 'c') THEN 'C'
+                WHEN provider = 'builtin' OR place = 'c' THEN provider || ' ' || place || '.utf8'
+                -- All of the C library's locales have its version. Before 16, the default collation does not tell it.
+                ELSE concat_ws(' ', provider, place, coalesce(
+                  (SELECT pg_collation_actual_version(oid) FROM pg_collation
+                   WHERE collprovider = 'c' AND collversion IS NOT NULL LIMIT 1), j ->> 'datcollversion')) END) said
+       ) described (ordering, letters)
 $$;
 
+CREATE FUNCTION pgdiode.followed_settings() RETURNS text[] LANGUAGE sql STABLE
+  RETURN string_to_array(current_setting('pgdiode.followed_settings'), ',');
+
 -- Gives each table and view as a row of pgdiode.plant_tables, in JSON. A domain counts as its base type.
+-- One more row, without a table's name, describes the database.
 -- A type that is not built in has the OID 0, since its own may be that of another type on the hub.
 CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql IMMUTABLE RETURN $$
   WITH RECURSIVE domains (oid, base, typmod) AS (
@@ -52,7 +72,8 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql IMMUTABLE RETURN 
     SELECT * FROM attributes WHERE attrelid = ANY (ARRAY(SELECT relation FROM composites))
   ), collations AS MATERIALIZED (
     $$ || pgdiode.collations_sql() || $$
-    WHERE c.oid = ANY (ARRAY(SELECT attcollation FROM columns UNION SELECT attcollation FROM fields))
+    WHERE c.oid = ANY (ARRAY(SELECT attcollation FROM columns UNION SELECT attcollation FROM fields
+                            UNION SELECT '"default"'::regcollation::oid))
   )
   SELECT jsonb_build_object(
     'schema_name', nspname, 'table_name', relname, 'encoding', getdatabaseencoding(),
@@ -69,15 +90,25 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql IMMUTABLE RETURN 
     ) ORDER BY attnum) FILTER (WHERE attnum IS NOT NULL), '[]'))::text AS definition
   FROM tables LEFT JOIN columns ON attrelid = tables.oid LEFT JOIN collations ON collations.oid = attcollation
   GROUP BY nspname, relname
+  UNION ALL
+  SELECT jsonb_build_object(
+    'encoding', getdatabaseencoding(),
+    'collated', (SELECT description FROM collations WHERE oid = '"default"'::regcollation),
+    'collations', (SELECT jsonb_object_agg(description, options ORDER BY oid DESC) FROM collations),
+    -- The settings below are those of a session that may have begun before these changed.
+    'login_settings', (SELECT encode(sha256(convert_to(string_agg(s::text, '' ORDER BY setdatabase, setrole), 'SQL_ASCII')), 'hex')
+                       FROM pg_db_role_setting s WHERE setrole = 0 OR pg_get_userbyid(setrole) = session_user),
+    'settings', (SELECT jsonb_object_agg(name, reset_val) FROM pg_settings
+                 WHERE name = ANY ($$ || quote_literal(pgdiode.followed_settings()) || $$)))::text
 $$;
 
 -- An aggregate over the rows of tables_sql(). It changes with a table or a column, and not with a partition.
 CREATE FUNCTION pgdiode.digest_sql() RETURNS text LANGUAGE sql IMMUTABLE RETURN $$
-  encode(sha256(coalesce(string_agg(sha256(textsend(definition)), '' ORDER BY sha256(textsend(definition))), '')), 'hex')
+  encode(sha256(string_agg(sha256(convert_to(definition, 'UTF8')), '' ORDER BY sha256(convert_to(definition, 'UTF8')))), 'hex')
 $$;
 
 -- What each plant had when it last answered.
-CREATE TABLE pgdiode.surveyed (historian text COLLATE "C" PRIMARY KEY, digest text NOT NULL);
+CREATE TABLE pgdiode.surveyed (historian text COLLATE "C" PRIMARY KEY, digest text NOT NULL, database jsonb NOT NULL);
 CREATE TABLE pgdiode.plant_tables (
   historian text COLLATE "C" REFERENCES pgdiode.surveyed ON DELETE CASCADE,
   schema_name text COLLATE "C",
@@ -105,10 +136,11 @@ BEGIN
       CONTINUE;
     END IF;
     DELETE FROM pgdiode.surveyed s WHERE s.historian = survey.historian;
-    INSERT INTO pgdiode.surveyed VALUES (survey.historian, answer ->> 0);
+    INSERT INTO pgdiode.surveyed
+      SELECT survey.historian, answer ->> 0, d FROM jsonb_array_elements(answer -> 1) d WHERE NOT d ? 'table_name';
     INSERT INTO pgdiode.plant_tables
       SELECT survey.historian, schema_name, table_name, encoding, columns
-      FROM jsonb_populate_recordset(NULL::pgdiode.plant_tables, answer -> 1);
+      FROM jsonb_populate_recordset(NULL::pgdiode.plant_tables, answer -> 1) WHERE table_name IS NOT NULL;
   END LOOP;
 END
 $$;

@@ -124,6 +124,8 @@ DECLARE
 BEGIN
   RETURN QUERY SELECT historian, 'unanswered', failure FROM pgdiode.survey(sync_tables.historians);
   DELETE FROM pgdiode.found_drift;
+  CALL pgdiode.derive_settings();
+  CALL pgdiode.create_collations();
   CALL pgdiode.create_types();
   FOR t IN
     SELECT schema_name, table_name, w AS wanted, p.columns AS present
@@ -153,6 +155,10 @@ BEGIN
   INSERT INTO pgdiode.found_drift
     SELECT schema_name, table_name, NULL, absent_at, 'absent', 'read as empty'
     FROM pgdiode.wanted_tables WHERE absent_at <> '{}';
+  INSERT INTO pgdiode.found_drift
+    SELECT schema_name, table_name, NULL, present_at, 'text in the default collation', faults
+    FROM pgdiode.wanted_tables, pgdiode.describe_faults((by_default).order_fault, (by_default).letters_fault) faults
+    WHERE faults IS NOT NULL;
 END
 $$;
 

@@ -33,7 +33,9 @@ Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlF
     if (look.tables_changed) unread.insert(name);
   }
   const bool retry = blocked_since_ && !looks.empty();
-  if (unread.empty() && !retry && declared == applied_.declared && files == applied_.files) return {};
+  if (unread.empty() && !retry && !applied_.settings_changed && declared == applied_.declared &&
+      files == applied_.files)
+    return {};
 
   Applied next = applied_;
   TRY(Query("BEGIN"));
@@ -69,6 +71,7 @@ Result<> HubCatalog::Change(const Declarations& declared, const std::vector<SqlF
   }
   next.declared = declared;
   next.files = files;
+  next.files_due |= std::exchange(next.settings_changed, false);
 
   bool files_needed = files != applied_.files;
   if (!unread.empty() || declared.servers != old.servers || (retry && !next.busy_tables.empty())) {
@@ -150,6 +153,15 @@ Result<> HubCatalog::RefuseNewFailures(const Applied& next) const {
       return Fail(fmt::format("{}: {}", file.path.string(), next.failed_files.at(file.path)));
   }
   return {};
+}
+
+Result<PlantDefaults> HubCatalog::ReadDefaults(const HubConfig& config, bool needs_utf8) {
+  return PlantDefaults::Read(config, needs_utf8, std::bind_front(&HubCatalog::Query, this));
+}
+
+void HubCatalog::NoteNewSettings() {
+  Disconnect();  // A new session is sure to have them.
+  applied_.settings_changed = true;
 }
 
 Result<int64_t> HubCatalog::EndRevokedSessions() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "hub/node/declarations.h"
+#include "hub/node/plant_defaults.h"
 #include "primary/connection.h"
 
 namespace pgdiode {
@@ -32,6 +33,10 @@ class HubCatalog {
   Result<> Update(const Declarations& declared, const std::vector<SqlFile>& files,
                   const HistorianLooks& looks, OnFailingFile on_failing_file);
 
+  Result<PlantDefaults> ReadDefaults(const HubConfig& config, bool needs_utf8);
+  // The server's settings have changed, so the next Update() runs the SQL files under the new ones.
+  void NoteNewSettings();
+
   // Ends the sessions of people who have been removed, or whose login has changed. Returns how many others
   // there are.
   Result<int64_t> EndRevokedSessions();
@@ -50,6 +55,7 @@ class HubCatalog {
     std::map<Path, std::string> failed_files;
     std::set<std::string> busy_tables;
     bool files_due = false;  // They must run again.
+    bool settings_changed = false;
   };
 
   Result<> Change(const Declarations& declared, const std::vector<SqlFile>& files,

@@ -1,5 +1,6 @@
 #include "hub/node/hub_config.h"
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/locale/encoding_utf.hpp>
 
@@ -42,6 +43,12 @@ std::vector<HubHistorian> ReadHistorians(TomlFile& file, const ConfigValues& hub
          values.Addresses("mirrors"), values.Addresses("audit_mirrors")});
   }
   return historians;
+}
+
+std::map<std::string, std::string> ReadServerSettings(TomlFile& file, const ConfigValues& values) {
+  std::vector<std::string> spellings = FollowedSettings();
+  for (const std::string& name : FollowedSettings()) spellings.push_back(boost::to_lower_copy(name));
+  return ReadOperatorSettings(file, values, spellings);
 }
 
 void CheckMappings(TomlFile& file, const HubConfig& config) {
@@ -108,7 +115,7 @@ Result<HubConfig> LoadHubConfig(const Path& path) {
                    .timezone = values.Text("postgres.timezone"),
                    .max_pull_mb = values.Whole("postgres.max_pull_mb"),
                    .log_readers = values.Text("log.readers"),
-                   .settings = ReadOperatorSettings(file, values)};
+                   .settings = ReadServerSettings(file, values)};
   CheckMappings(file, config);
   TRY(file.Finish());
   config.sql_files = TRY(ReadSqlFiles(values.File("sql_dir")));

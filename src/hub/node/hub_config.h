@@ -30,7 +30,7 @@ struct HubConfig {
   Endpoint listen;
   Path bin_dir;  // Empty: the newest version in the usual places.
   std::string database;
-  std::string locale;
+  std::string locale;  // Empty: the plants'.
   uint64_t max_connections = 0;
   uint64_t shared_buffers_mb = 0;
   uint64_t reader_memory_mb = 0;  // 0: the default.
@@ -41,7 +41,7 @@ struct HubConfig {
   std::vector<HubHistorian> historians;
   People people;
   std::vector<SqlFile> sql_files;
-  std::string timezone;
+  std::string timezone;  // Empty: the plants'.
   uint64_t max_pull_mb = 0;
   std::string log_readers;
   std::map<std::string, std::string> settings;  // PostgreSQL's.

@@ -5,6 +5,7 @@
 
 #include "base/crypto/sha256.h"
 #include "hub/node/declarations.h"
+#include "hub/node/hub_settings.h"
 #include "ops/keys/key_file.h"
 #include "standby/process/conf_files.h"
 
@@ -49,7 +50,11 @@ std::string Settings(const HubConfig& config) {
   for (const char* name : {"max_wal_senders", "max_logical_replication_workers"}) set(name, 0);
   set("jit", "off");  // The wrapper's estimates of cost would have short queries compiled.
 
-  set("timezone", config.timezone);
+  set("timezone", "UTC");
+  text += fmt::format("include '{}'\n", HubFiles::kPlantSettings);
+  if (!config.timezone.empty()) set("timezone", config.timezone);
+  set("pgdiode.followed_settings", fmt::join(FollowedSettings(), ","));
+  set("pgdiode.locale_chosen", !config.locale.empty());
   set("temp_file_limit", fmt::format("{}MB", 4096 + config.max_pull_mb));
   set("client_connection_check_interval", "5s");
   set("lc_messages", "C");

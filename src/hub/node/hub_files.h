@@ -7,7 +7,8 @@ namespace pgdiode {
 // The files that a configuration puts in the data directory of the hub's server. The sandbox hides the
 // operator's own files, so these include copies of the keys and certificates.
 struct HubFiles {
-  static constexpr const char* kRuntimeSettings = "runtime.conf";  // HubServer writes this one.
+  static constexpr const char* kRuntimeSettings = "runtime.conf";  // HubServer writes these two.
+  static constexpr const char* kPlantSettings = "plants.conf";
   static constexpr const char* kIdentity = "identity.pem";
   static constexpr const char* kLdapSettings = "ldap.conf";
 

@@ -14,6 +14,12 @@ constexpr Duration kLookPause = 2s;         // A plant's DDL must show within 10
 constexpr Duration kReloadPatience = 8s;    // More than configure.sql gives an idle transaction.
 constexpr Duration kServerPatience = 1min;  // A server that answers no look for this long is replaced.
 
+// Whether the database's encoding may lack a character that it was given. The second code is that of
+// SQL_ASCII.
+bool LacksCharacter(const Result<>& outcome) {
+  return !outcome && (outcome.error().code == "22P05" || outcome.error().code == "0A000");
+}
+
 // A configuration, with all that was read for it.
 struct Setup {
   static Result<Setup> Read(HubConfig config) {
@@ -54,6 +60,14 @@ class RunningHub final : public HubNode {
 
   Result<> Reload(const Result<HubConfig>& config) override {
     Result<> outcome = config ? Adopt(*config) : Fail(config.error());
+    if (config && LacksCharacter(outcome)) {
+      reload_needs_utf8_ = true;
+      outcome = Adopt(*config);  // It fails again, but has the database made in UTF-8.
+      WaitForLocale();
+      if (!outcome) outcome = Adopt(*config);
+      reload_needs_utf8_ = false;
+    }
+    WaitForLocale();
     if (troubles_.Note("the last reload", outcome)) spdlog::info("the configuration has been reloaded");
     return outcome;
   }
@@ -61,6 +75,11 @@ class RunningHub final : public HubNode {
   std::optional<Error> Fatal() override { return fatal_.Get(); }
 
  private:
+  void WaitForLocale() {
+    while (other_locale_due_ && !Fatal() && Sleep(50ms, stop_.get_token())) {
+    }
+  }
+
   // The server is started and stopped on this thread alone, since it does not outlive the one that starts it.
   void Supervise(const std::stop_token& stop) {
     Result<> running;
@@ -68,10 +87,11 @@ class RunningHub final : public HubNode {
       const std::lock_guard lock(mutex_);
       std::optional<std::string> ended = server_ ? server_->Ended() : std::nullopt;
       if (failing_since_ && Now() - *failing_since_ > kServerPatience) ended = "PostgreSQL does not answer";
+      if (other_locale_due_) ended = "the plants call for another locale or encoding";
       if (ended) spdlog::warn("{}, so the hub makes its database again", *ended);
       if (!server_ || ended) running = Build();
       if (running) Follow();
-    } while (running && Sleep(kLookPause, stop));
+    } while (running && Sleep(other_locale_due_ ? 0s : kLookPause, stop));
     const std::lock_guard lock(mutex_);
     catalog_.reset();
     server_.reset();
@@ -85,17 +105,49 @@ class RunningHub final : public HubNode {
     server_.reset();
     mirrors_.Watch(setup_.config.AllMirrors(), stop_.get_token());
     TakeDirectory(SearchDirectory(setup_.config.people, stop_.get_token()));
-    auto server = TRY(HubServer::Create(setup_.config, setup_.files, stop_.get_token()));
-    auto catalog = std::make_unique<HubCatalog>([server = server.get()] { return server->Connect(); });
-    TRY(catalog->Update(DeclarationsOf(setup_), setup_.config.sql_files, {},
-                        HubCatalog::OnFailingFile::kWarn));
-    catalog->Disconnect();
-    TRY(server->Open());
-    server_ = std::move(server);
-    catalog_ = std::move(catalog);
+    if (Result<> made = MakeDatabase(); !made) {
+      if (!LacksCharacter(made)) return made;
+      defaults_.initdb_arguments.clear();  // The directory has a new name.
+      TRY(MakeDatabase());
+    }
+    if (!HasWantedLocale()) TRY(MakeDatabase());  // Only a running server can ask the plants for theirs.
+    catalog_->Disconnect();
+    TRY(server_->Open());
     spdlog::info("the hub listens on {}", setup_.config.listen.Text());
     return {};
   }
+
+  Result<> MakeDatabase() {
+    catalog_.reset();
+    server_.reset();
+    server_ = TRY(HubServer::Create(setup_.config, setup_.files, defaults_, stop_.get_token()));
+    made_with_ = defaults_.initdb_arguments;
+    catalog_ = std::make_unique<HubCatalog>([server = server_.get()] { return server->Connect(); });
+    TRY(UpdateCatalog());
+    return FollowDefaults();
+  }
+
+  Result<> UpdateCatalog() {
+    return catalog_->Update(DeclarationsOf(setup_), setup_.config.sql_files, {},
+                            HubCatalog::OnFailingFile::kWarn);
+  }
+
+  // Gives the server the plants' settings, and finds whether it must be made again for their locale.
+  Result<> FollowDefaults() {
+    const bool needs_utf8 = reload_needs_utf8_ || NamesNeedUtf8(setup_.config, DeclarationsOf(setup_));
+    PlantDefaults next = TRY(catalog_->ReadDefaults(setup_.config, needs_utf8));
+    if (next.initdb_arguments.empty()) next.initdb_arguments = made_with_;
+    // Only new sessions on the mirrors show what those changes have made of the settings.
+    if (next.login_settings != defaults_.login_settings) catalog_->Disconnect();
+    const bool new_settings = next.settings != defaults_.settings;
+    if (new_settings) TRY(server_->UsePlantSettings(next.settings));
+    defaults_ = std::move(next);
+    if (!new_settings) return {};
+    catalog_->NoteNewSettings();
+    return UpdateCatalog();
+  }
+
+  bool HasWantedLocale() const { return defaults_.initdb_arguments == made_with_; }
 
   Declarations DeclarationsOf(const Setup& setup) const {
     return Declare(setup.config, setup.directory, mirrors_.contacts(), setup.files.key_files);
@@ -142,6 +194,7 @@ class RunningHub final : public HubNode {
     // People and addresses go first and by themselves, since a change of a table may have to wait.
     Result<> updated = update({});
     if (updated && seen.looks) updated = update(*seen.looks);
+    if (Result<> followed = FollowDefaults(); updated) updated = std::move(followed);
     const Result<int64_t> sessions = catalog_->EndRevokedSessions();
     if (stop_.stop_requested()) return;
 
@@ -151,7 +204,9 @@ class RunningHub final : public HubNode {
     seen.people = declared.people;
     seen.sessions = sessions.value_or(0);
     seen.warnings = catalog_->Warnings();
-    Publish(seen);
+    std::ranges::copy(defaults_.warnings, std::back_inserter(seen.warnings));
+    Publish(HasWantedLocale() ? std::optional(seen) : std::nullopt);
+    other_locale_due_ = !HasWantedLocale();
   }
 
   void Publish(const std::optional<HubObservation>& seen) {
@@ -246,6 +301,8 @@ class RunningHub final : public HubNode {
   Guarded<Json> status_;
   Guarded<std::optional<Error>> fatal_;
   MirrorWatch mirrors_;
+  std::atomic<bool> reload_needs_utf8_ = false;
+  std::atomic<bool> other_locale_due_ = false;  // A reload waits until the database has been made again.
 
   std::mutex mutex_;  // Held for a whole look or reload. It guards the members down to the blank line.
   Setup setup_;
@@ -253,6 +310,8 @@ class RunningHub final : public HubNode {
   Instant directory_due_;
   std::optional<Instant> failing_since_;
   HealthLog health_log_;
+  PlantDefaults defaults_;
+  std::vector<std::string> made_with_;  // The server's PlantDefaults::initdb_arguments.
   std::unique_ptr<HubServer> server_;
   std::unique_ptr<HubCatalog> catalog_;
 

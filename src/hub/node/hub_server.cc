@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <csignal>
 
@@ -37,6 +38,7 @@ Result<HubPrograms> HubPrograms::Find(const Path& configured) {
 }
 
 Result<std::unique_ptr<HubServer>> HubServer::Create(const HubConfig& config, const HubFiles& files,
+                                                     const PlantDefaults& defaults,
                                                      const std::stop_token& stop) {
   auto server = std::make_unique<HubServer>();
   server->programs_ = TRY(HubPrograms::Find(config.bin_dir));
@@ -45,7 +47,7 @@ Result<std::unique_ptr<HubServer>> HubServer::Create(const HubConfig& config, co
   server->listen_ = config.listen;
   server->database_ = config.database;
   server->stop_ = stop;
-  TRY(server->Initialize(config, files));
+  TRY(server->Initialize(config, files, defaults));
   return server;
 }
 
@@ -53,15 +55,39 @@ HubServer::~HubServer() {
   if (postmaster_) postmaster_->Stop(SIGINT);
 }
 
-Result<> HubServer::Initialize(const HubConfig& config, const HubFiles& files) {
-  TRY(KillServerProcesses(pgdata_));
+Result<> HubServer::RunInitdb(const std::string& locale, const std::vector<std::string>& arguments) {
   TRY(RealDisk().Remove(pgdata_));
-  TRY(RunProgram({programs_.bin_dir / "initdb", "--pgdata", pgdata_, "--username", kHubSuperuser, "--locale",
-                  config.locale, "--encoding=UTF8", "--auth=reject", "--no-sync"}));
+  std::vector<std::string> command = {programs_.bin_dir / "initdb",
+                                      "--pgdata",
+                                      pgdata_,
+                                      "--username",
+                                      kHubSuperuser,
+                                      "--locale",
+                                      locale,
+                                      "--encoding=UTF8",
+                                      "--auth=reject",
+                                      "--no-sync"};
+  command.insert(command.end(), arguments.begin(), arguments.end());
+  TRY(RunProgram(command));
+  return {};
+}
+
+Result<> HubServer::Initialize(const HubConfig& config, const HubFiles& files,
+                               const PlantDefaults& defaults) {
+  TRY(KillServerProcesses(pgdata_));
+  const std::string locale = config.locale.empty() ? "C.UTF-8" : config.locale;
+  if (Result<> made = RunInitdb(defaults.initdb_arguments.empty() ? locale : "C", defaults.initdb_arguments);
+      !made) {
+    if (defaults.initdb_arguments.empty()) return made;
+    spdlog::warn("the hub cannot have the plants' locale, so queries that depend on it fail: {}",
+                 made.error().message);
+    TRY(RunInitdb(locale, {}));
+  }
   opened_pgdata_ = Fd(open(pgdata_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   // The library stays in memory, so the data directory may be on a disk that is mounted noexec.
   if (!opened_pgdata_ || symlinkat(kExtensionPath, opened_pgdata_.get(), "pgdiode_hub.so") != 0)
     return FailErrno("cannot write in " + pgdata_.string());
+  TRY(UsePlantSettings(defaults.settings));
   TRY(Use(files, ""));
   TRY(Start());
 
@@ -101,7 +127,7 @@ Result<> HubServer::Open() {
 }
 
 Result<Connection> HubServer::Connect(const std::string& database) const {
-  // The operator's settings are for people.
+  // The operator's and the plants' settings are for people.
   ConnectOptions options{
       .keywords = {{"host", SocketHost(pgdata_, opened_pgdata_)},
                    {"port", std::to_string(listen_.port)},
@@ -109,6 +135,10 @@ Result<Connection> HubServer::Connect(const std::string& database) const {
                    {"dbname", database},
                    {"client_encoding", "UTF8"}},
       .settings = {{"search_path", "pg_catalog"},
+                   {"standard_conforming_strings", "on"},
+                   {"array_nulls", "on"},
+                   {"transform_null_equals", "off"},
+                   {"quote_all_identifiers", "off"},
                    {"default_transaction_isolation", "read committed"},
                    {"default_transaction_read_only", "off"},
                    {"statement_timeout", "2min"},
@@ -141,10 +171,17 @@ Result<> HubServer::Use(const HubFiles& files, const std::string& unhealthy_mirr
   TRY(Write(files.inert));
   TRY(Write(files.live));
   std::erase_if(written_, [&](const auto& file) {
-    return file.first != HubFiles::kRuntimeSettings && !files.inert.contains(file.first) &&
-           !files.live.contains(file.first) && RealDisk().Remove(pgdata_ / file.first);
+    return file.first != HubFiles::kRuntimeSettings && file.first != HubFiles::kPlantSettings &&
+           !files.inert.contains(file.first) && !files.live.contains(file.first) &&
+           RealDisk().Remove(pgdata_ / file.first);
   });
   if (std::exchange(reload_due_, false) && postmaster_) postmaster_->Send(SIGHUP);
+  return {};
+}
+
+Result<> HubServer::UsePlantSettings(const std::string& settings) {
+  TRY(Write({{HubFiles::kPlantSettings, settings}}));
+  if (postmaster_) postmaster_->Send(SIGHUP);
   return {};
 }
 

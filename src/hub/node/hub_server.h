@@ -1,6 +1,7 @@
 #pragma once
 
 #include "hub/node/hub_files.h"
+#include "hub/node/plant_defaults.h"
 #include "primary/connection.h"
 #include "standby/process/installation.h"
 #include "standby/process/process.h"
@@ -21,6 +22,7 @@ class HubServer {
   // Replaces any cluster in the data directory by a new one with the wrapper. It runs, but does not listen
   // yet.
   static Result<std::unique_ptr<HubServer>> Create(const HubConfig& config, const HubFiles& files,
+                                                   const PlantDefaults& defaults,
                                                    const std::stop_token& stop);
   ~HubServer();
 
@@ -37,10 +39,13 @@ class HubServer {
   // Puts the files in force, with the wrapper's setting `unhealthy_mirrors`. Does nothing if they are
   // already.
   Result<> Use(const HubFiles& files, const std::string& unhealthy_mirrors);
+  // Puts PlantDefaults::settings in force.
+  Result<> UsePlantSettings(const std::string& settings);
 
  private:
   Result<Connection> Connect(const std::string& database) const;
-  Result<> Initialize(const HubConfig& config, const HubFiles& files);
+  Result<> Initialize(const HubConfig& config, const HubFiles& files, const PlantDefaults& defaults);
+  Result<> RunInitdb(const std::string& locale, const std::vector<std::string>& arguments);
   Result<> Start();
   Result<> Write(const std::map<std::string, std::string>& files);
   Result<> WriteRuntimeSettings(const std::string& unhealthy_mirrors);

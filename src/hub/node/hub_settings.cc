@@ -19,21 +19,44 @@ const SettingList& HubSettingList() {
       {"postgres.bin_dir", setting::File{}, Unset{"the newest installed"},
        "PostgreSQL's programs, of version 15 to 19. The plants may have any other"},
       {"postgres.database", Text{}, "historian", "The database that readers connect to"},
-      {"postgres.locale", Text{}, "C.UTF-8",
-       "It orders the text of local tables, and of columns whose collation differs between plants"},
-      {"postgres.timezone", Text{}, "UTC", "The time zone of a session that sets none"},
+      {"postgres.locale", Text{}, Unset{"the plants'"},
+       "It orders the text of local tables, and [text whose collation differs between "
+       "plants](hub.md#text-and-settings)"},
+      {"postgres.timezone", Text{}, Unset{"the plants'"}, "The time zone of a session that sets none"},
       {"postgres.max_connections", Whole{1, 10'000}, 500.0, "For readers"},
       {"postgres.shared_buffers_mb", Whole{16, 1e7}, 128.0, "They hold only catalogs and local tables"},
       {"postgres.reader_memory_mb", Whole{64, 1e7}, Unset{"as for a mirror"},
        "The most memory that each of the server's processes may take"},
       {"postgres.max_pull_mb", Whole{1, 1e6}, 1024.0,
        "The most that a session's query and cursors may hold of the mirrors' rows, mostly on disk"},
-      {"postgres.settings", setting::Table{}, Unset{}, "As for a mirror"},
+      {"postgres.settings", setting::Table{}, Unset{},
+       "As for a mirror, and [those that the hub otherwise takes from the plants](hub.md#text-and-settings)"},
       {"log.readers", Choice{{"logins", "statements", "none"}}, "logins", "As for a mirror"},
       {"tls.certificate", setting::File{}, Unset{"self-signed"}, "What the hub shows to readers"},
       {"tls.key", setting::File{}, Unset{"required with that"}, "The certificate's private key"},
   };
   return settings;
+}
+
+const std::vector<std::string>& FollowedSettings() {
+  static const std::vector<std::string> names = {"DateStyle",
+                                                 "IntervalStyle",
+                                                 "TimeZone",
+                                                 "array_nulls",
+                                                 "bytea_output",
+                                                 "default_text_search_config",
+                                                 "extra_float_digits",
+                                                 "lc_monetary",
+                                                 "lc_numeric",
+                                                 "lc_time",
+                                                 "quote_all_identifiers",
+                                                 "search_path",
+                                                 "standard_conforming_strings",
+                                                 "timezone_abbreviations",
+                                                 "transform_null_equals",
+                                                 "xmlbinary",
+                                                 "xmloption"};
+  return names;
 }
 
 const SettingList& HubHistorianSettingList() {

@@ -8,6 +8,10 @@ namespace pgdiode {
 // All but those of the tables below.
 const SettingList& HubSettingList();
 
+// PostgreSQL's settings that can change what a query means, or how its answer is written. A hub has the
+// plants', unless postgres.settings has others.
+const std::vector<std::string>& FollowedSettings();
+
 // [[historian]], [[person]], [[group]] and [[mapping]].
 const SettingList& HubHistorianSettingList();
 const SettingList& PersonSettingList();

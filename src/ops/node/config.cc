@@ -149,9 +149,11 @@ Result<ReceiverConfig> LoadReceiverConfig(const Path& path) {
   return ReceiverConfig{TRY(common.Finish(Role::kReceiver)), link, channel, peers, settings, link2};
 }
 
-std::map<std::string, std::string> ReadOperatorSettings(TomlFile& file, const ConfigValues& values) {
+std::map<std::string, std::string> ReadOperatorSettings(TomlFile& file, const ConfigValues& values,
+                                                        const std::vector<std::string>& also_allowed) {
   std::map<std::string, std::string> settings = values.Table("postgres.settings");
   for (const auto& [name, value] : settings) {
+    if (std::ranges::count(also_allowed, name) > 0) continue;
     if (const auto valid = CheckOperatorSetting(name, value); !valid)
       file.Complain("postgres.settings." + name, valid.error().message, valid.error().hint);
   }

@@ -53,7 +53,8 @@ Result<Role> ConfiguredRole(const Path& path);
 bool HasPair(TomlFile& file, const std::string& first, const std::string& second);
 // The tables [tls] and [postgres.settings] of a mirror or a hub. Problems are noted in `file`.
 TlsFiles ReadTls(TomlFile& file, const ConfigValues& values);
-std::map<std::string, std::string> ReadOperatorSettings(TomlFile& file, const ConfigValues& values);
+std::map<std::string, std::string> ReadOperatorSettings(TomlFile& file, const ConfigValues& values,
+                                                        const std::vector<std::string>& also_allowed = {});
 
 Result<SenderConfig> LoadSenderConfig(const Path& path);
 Result<ReceiverConfig> LoadReceiverConfig(const Path& path);

@@ -195,7 +195,11 @@ def _copy_union(labs, union):
 @pytest.fixture(scope="module", params=HUB_SERVERS, ids=lambda server: f"hub{major_of(server)}")
 def hub(request, labs):
     """Its database `local` has the union. On a busy machine a mirror can be stale, which changes no row."""
-    with hub_over(labs, request.param, allow_stale=True, **{"postgres.locale": "C"}) as hub:
+    own = dict(
+        datestyle="iso, mdy", extra_float_digits=1, timezone_abbreviations="Default", search_path="public"
+    )
+    chosen = {"postgres.locale": "C", "postgres.timezone": "UTC", "postgres.settings": own}
+    with hub_over(labs, request.param, allow_stale=True, **chosen) as hub:
         (hub.sql_dir / "local.sql").write_text(_LOCAL)
         hub.reload()
         hub.admin.sql("CREATE DATABASE local")

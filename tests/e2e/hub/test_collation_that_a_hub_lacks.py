@@ -1,8 +1,9 @@
-"""A hub that lacks the plant's collation reads such text, and refuses to order it."""
+"""A hub that lacks the plant's collation makes it, if it has the same version of the library."""
 
 import psycopg
-import pytest
 from small_labs import FOR_READERS, bring_up
+
+_ICU_VERSION = """SELECT pg_collation_actual_version('"en-x-icu"'::regcollation)"""
 
 
 def test_a_hub_orders_text_as_the_plant_does_or_fails(new_lab):
@@ -17,5 +18,7 @@ def test_a_hub_orders_text_as_the_plant_does_or_fails(new_lab):
     hub.reload()
     with hub.session(options="-c pgdiode.allow_stale=on") as alice:
         assert len(alice.execute("TABLE bays").fetchall()) == 2
-        with pytest.raises(psycopg.ProgrammingError, match="opaque"):
-            alice.execute("SELECT max(name) FROM bays")
+        try:
+            assert alice.execute("SELECT max(name) FROM bays").fetchall() == [("bay 10",)]
+        except psycopg.errors.IndeterminateCollation:
+            assert hub.value(_ICU_VERSION) != lab.historian.primary.value(_ICU_VERSION)

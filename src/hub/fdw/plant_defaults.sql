@@ -1,0 +1,70 @@
+-- Derives the hub's encoding, default collation and settings from the plants'.
+
+-- The arguments of initdb for the plants' commonest default collation. No rows if no plant has answered yet.
+-- The encoding is the plants' if they agree, unless `needs_utf8` or it lacks one of `characters`, which are in UTF-8.
+CREATE FUNCTION pgdiode.wanted_initdb_arguments(needs_utf8 boolean, characters bytea) RETURNS SETOF text
+LANGUAGE plpgsql AS $$
+DECLARE
+  wanted text := (SELECT CASE WHEN count(DISTINCT e) = 1 AND NOT needs_utf8 THEN min(e) ELSE 'UTF8' END
+                  FROM pgdiode.surveyed, jsonb_extract_path_text(database, 'encoding') e);
+BEGIN
+  BEGIN
+    PERFORM convert(characters, 'UTF8', wanted);
+  EXCEPTION WHEN data_exception THEN
+    wanted := 'UTF8';
+  END;
+  RETURN QUERY
+    SELECT format('--%s=%s',
+                  CASE key WHEN 'provider' THEN 'locale-provider' WHEN 'rules' THEN 'icu-rules'
+                           WHEN 'locale' THEN CASE options ->> 'provider' WHEN 'icu' THEN 'icu-locale' ELSE 'builtin-locale' END
+                           ELSE replace(key, '_', '-') END,
+                  CASE WHEN starts_with(key, 'lc_') AND encoding <> wanted AND value NOT IN ('C', 'POSIX')
+                       THEN substring(value FROM '^[^.@]*') || '.UTF-8' ELSE value END)
+    FROM (SELECT database -> 'collations' -> (database ->> 'collated') AS options, database ->> 'encoding' AS encoding
+          FROM pgdiode.surveyed
+          ORDER BY count(*) OVER (PARTITION BY database -> 'collated') DESC, historian LIMIT 1) commonest,
+         jsonb_each_text(options || jsonb_build_object('encoding', wanted))
+    WHERE key IN ('encoding', 'lc_collate', 'lc_ctype', 'locale', 'provider', 'rules')
+    ORDER BY key COLLATE "C";
+END
+$$;
+
+-- Two values of a setting mean the same if this gives the same for both.
+CREATE FUNCTION pgdiode.plain_spelling(name text, value text) RETURNS text LANGUAGE sql IMMUTABLE RETURN
+  CASE WHEN name = 'TimeZone' AND value COLLATE "C" ~* '^(Etc/)?(UTC|UCT|Universal|Zulu|GMT)$' THEN 'UTC'
+       WHEN starts_with(name, 'lc_') THEN replace(regexp_replace(value, '\.[^@]*', ''), 'POSIX', 'C')
+       WHEN name = 'default_text_search_config' THEN replace(value, 'pg_catalog.', '')
+       WHEN name = 'search_path' THEN replace(replace(value, ', ', ','), '"$user",', '')
+       ELSE value END;
+
+-- Whether the hub's PostgreSQL takes the value. The session's own stays as it is.
+CREATE FUNCTION pgdiode.accepts_setting(name text, value text) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM set_config(name, value, true);
+  RAISE 'undo';
+EXCEPTION WHEN OTHERS THEN
+  RETURN SQLSTATE = 'P0001';
+END
+$$;
+
+-- As of the last sync_tables(). A fault says why the hub cannot follow the plants, and is empty if it can.
+CREATE TABLE pgdiode.plant_settings (name text, value text, fault text);
+GRANT SELECT ON pgdiode.plant_settings TO PUBLIC;
+
+CREATE PROCEDURE pgdiode.derive_settings() LANGUAGE sql BEGIN ATOMIC
+  DELETE FROM pgdiode.plant_settings;
+  INSERT INTO pgdiode.plant_settings
+    -- The operator's shared views may be in the schema public.
+    SELECT key, CASE WHEN key = 'search_path' AND value !~ '(^|[ ,])public($|[ ,])'
+                     THEN concat_ws(', ', nullif(value, ''), 'public') ELSE value END,
+           CASE WHEN meanings > 1 THEN 'the plants have ' || all_values
+                WHEN NOT pgdiode.accepts_setting(key, value) THEN format('the hub lacks the plants'' %L', value)
+                ELSE '' END
+    FROM (SELECT key, min(value COLLATE "C") AS value, count(DISTINCT pgdiode.plain_spelling(key, value)) AS meanings,
+                 string_agg(DISTINCT quote_literal(value) COLLATE "C", ' or ') AS all_values
+          FROM pgdiode.surveyed, jsonb_each_text(database -> 'settings')
+          WHERE key = ANY (pgdiode.followed_settings()) GROUP BY key) s
+    -- If no two tables share a name, the wrong search path finds no table, and never the wrong one.
+    WHERE key <> 'search_path' OR meanings = 1
+       OR EXISTS (SELECT FROM pgdiode.plant_tables GROUP BY table_name HAVING min(schema_name) <> max(schema_name));
+END;

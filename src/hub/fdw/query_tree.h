@@ -1,0 +1,62 @@
+// Walks a rewritten query before it is planned, and follows its values back to the plants' columns.
+#pragma once
+
+#include "hub/fdw/server.h"
+
+namespace pgdiode::hub {
+
+// Where an expression stands.
+struct QueryScope {
+  Query* query;
+  const QueryScope* outer;
+  const SubLink* sublink = nullptr;  // The one whose test the expression is part of.
+};
+
+// Refers to a lambda, which must outlive it. std::function would need a destructor.
+template <typename... Arguments>
+class Callback {
+ public:
+  template <typename Function>
+  Callback(const Function& function)  // NOLINT(google-explicit-constructor)
+      : function_(&function), call_([](const void* f, Arguments... arguments) {
+          (*static_cast<const Function*>(f))(arguments...);
+        }) {}
+  void operator()(Arguments... arguments) const { call_(function_, arguments...); }
+
+ private:
+  const void* function_;
+  void (*call_)(const void*, Arguments...);
+};
+
+bool IsPlantTable(const RangeTblEntry& entry);
+
+// Visits each Query, RangeTblEntry and expression, also in the SQL functions that the planner will inline.
+void VisitQuery(Query* query, Callback<Node*, const QueryScope&> visit);
+
+struct PlantColumn {
+  Oid table;
+  AttrNumber number;
+  bool gives_collation;  // False if the value has been of a type without a collation on the way.
+};
+
+// Visits the plants' columns that `value` is made from, except through a COLLATE clause.
+void VisitSources(Node* value, const QueryScope& scope, Callback<const PlantColumn&> visit);
+
+// Whether `value` has a COLLATE clause other than "default".
+bool NamesCollation(Node* value);
+
+// A function, an operator or an aggregate. `function` is InvalidOid for any other node.
+struct FunctionUse {
+  static FunctionUse Of(Node* node);
+
+  // Whether the function is built in, and its name fits one of these patterns of fnmatch().
+  bool IsNamed(std::initializer_list<const char*> patterns) const;
+  // Whether the text of that argument fits one of these patterns, or is not known yet.
+  bool ArgumentMayFit(int place, std::initializer_list<const char*> patterns) const;
+
+  Oid function = InvalidOid;
+  Oid collation = InvalidOid;
+  List* arguments = NIL;
+};
+
+}  // namespace pgdiode::hub

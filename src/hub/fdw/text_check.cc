@@ -1,0 +1,165 @@
+#include "hub/fdw/text_check.h"
+
+#include "hub/fdw/encodings.h"
+#include "hub/fdw/options.h"
+#include "hub/fdw/query_tree.h"
+#include "hub/fdw/types.h"
+
+extern "C" {
+#include <catalog/pg_collation.h>
+#include <foreign/foreign.h>
+#include <mb/pg_wchar.h>
+#include <optimizer/optimizer.h>
+}
+
+static_assert(PG_MAJORVERSION_NUM <= 19, "look for new functions that use a collation or the encoding");
+
+namespace pgdiode::hub {
+namespace {
+
+enum class TextRule { kOrder, kLetters, kBytes, kCharacters };
+
+// For a comparison of rows, in which each field has its own collation, or of jsonb, which has the default.
+constexpr Oid kAnyCollation = InvalidOid;
+
+bool HoldsText(Oid type) {
+  if (type == RECORDOID || type == RECORDARRAYOID) return true;
+  if (const Oid composite = CompositeIn(type); OidIsValid(composite)) {
+    TupleDesc fields = FieldsOf(composite);
+    for (int i = 0; i < fields->natts; ++i) {
+      if (HoldsText(TupleDescAttr(fields, i)->atttypid)) return true;
+    }
+  }
+  return type_is_collatable(type) || type == JSONBOID || type == JSONBARRAYOID || type == JSONOID;
+}
+
+const char* FaultIn(const List* options, TextRule rule) {
+  const char* const fault = TextOption(options, rule == TextRule::kOrder ? "order_fault" : "letters_fault");
+  return fault == nullptr || *fault == '\0' ? nullptr : fault;
+}
+
+// Why the hub cannot apply the rule to text from that column, or null if it can.
+const char* FaultOf(const PlantColumn& column, TextRule rule, Oid collation) {
+  if (rule == TextRule::kBytes || rule == TextRule::kCharacters) {
+    const PlantEncodings encodings(column.table);
+    if (rule == TextRule::kBytes ? encodings.HaveHubsBytes() : encodings.CountCharacters()) return nullptr;
+    return psprintf("a plant's encoding is not the hub's, which is %s", GetDatabaseEncodingName());
+  }
+  Oid type = InvalidOid;
+  int32 typmod = -1;
+  Oid own = InvalidOid;
+  get_atttypetypmodcoll(column.table, column.number, &type, &typmod, &own);
+  if (column.gives_collation && (collation == own || collation == kAnyCollation || !OidIsValid(own))) {
+    const char* const fault = FaultIn(GetForeignColumnOptions(column.table, column.number), rule);
+    if (fault != nullptr || OidIsValid(own)) return fault;
+  }
+  if (collation != DEFAULT_COLLATION_OID && collation != kAnyCollation) return nullptr;
+  return FaultIn(GetForeignTable(column.table)->options, rule);
+}
+
+void RequireRule(TextRule rule, Oid collation, Node* value, const QueryScope& scope) {
+  if (IsA(value, RowExpr)) {
+    for (Node* field : Each<Node>(As<RowExpr>(value)->args))
+      RequireRule(rule, exprCollation(field), field, scope);
+    return;
+  }
+  if (!HoldsText(exprType(value))) return;
+  VisitSources(value, scope, [&](const PlantColumn& column) {
+    const char* const fault = FaultOf(column, rule, collation);
+    if (fault == nullptr) return;
+    constexpr std::array kActions = {"order", "tell letters and their case in", "use the bytes of",
+                                     "count the characters of"};
+    ereport(ERROR, errcode(ERRCODE_INDETERMINATE_COLLATION),
+            errmsg(R"(the hub cannot %s text from column "%s" of "%s" as the plants do: %s)",
+                   kActions[static_cast<size_t>(rule)], get_attname(column.table, column.number, false),
+                   TextOption(GetForeignTable(column.table)->options, "table_name"), fault),
+            errhint(R"(To use the hub's rules, give the value a collation, as in COLLATE "C".)"));
+  });
+}
+
+void RequireRule(TextRule rule, Oid collation, const List* values, const QueryScope& scope) {
+  for (Node* value : Each<Node>(values)) {
+    if (NamesCollation(value)) return;
+  }
+  for (Node* value : Each<Node>(values)) RequireRule(rule, collation, value, scope);
+}
+
+void CheckSort(const List* keys, List* targets, const QueryScope& scope) {
+  for (SortGroupClause* key : Each<SortGroupClause>(keys)) {
+    Node* const value = get_sortgroupclause_expr(key, targets);
+    RequireRule(TextRule::kOrder, exprCollation(value), value, scope);
+  }
+}
+
+// Whether a regular expression may have a class of characters, or ignore case.
+bool PatternUsesLetters(const FunctionUse& use) {
+  bool uses = use.ArgumentMayFit(1, {R"(*\\[dDsSwWmMyY]*)", "*[[]:*", "*([?]*"});
+  for (int place = use.IsNamed({"regexp_replace"}) ? 3 : 2; place < list_length(use.arguments); ++place)
+    uses |= use.ArgumentMayFit(place, {"*i*"});
+  return uses;
+}
+
+// The names are those of PostgreSQL's functions that read their collation or the database's encoding.
+void CheckFunction(const FunctionUse& use, const QueryScope& scope) {
+  if (use.arguments == NIL) return;
+  const auto require = [&](TextRule rule) { RequireRule(rule, use.collation, use.arguments, scope); };
+  const bool unknown = use.function >= FirstNormalObjectId;
+  const bool regex = use.IsNamed({"*regex*"}) ||
+                     (use.IsNamed({"substring"}) && exprType(As(llast(use.arguments))) == TEXTOID);
+  const bool search = use.IsNamed({"*to_tsvector", "*to_tsquery", "ts_headline", "ts_match_t?"});
+
+  if (unknown ||
+      use.IsNamed({"min", "max", "*_[lg][te]", "bpchar[lg][te]", "name[lg][te]*", "text[lg][te]name", "*cmp",
+                   "*_larger", "*_smaller", "array_sort", "width_bucket"}))
+    require(TextRule::kOrder);
+  if (unknown || (regex && PatternUsesLetters(use)) ||
+      use.IsNamed({"lower", "upper", "initcap", "casefold", "*iclike", "*icnlike", "*icregex*"}))
+    require(TextRule::kLetters);
+  if (search || (use.IsNamed({"jsonb_path_*"}) && use.ArgumentMayFit(1, {"*like_regex*"})))
+    RequireRule(TextRule::kLetters, DEFAULT_COLLATION_OID, use.arguments, scope);
+  if (unknown || use.IsNamed({"md5", "octet_length", "bit_length", "pg_column_size", "ascii", "to_ascii",
+                              "*hash*", "*send", "*_pattern_*"}))
+    require(TextRule::kBytes);
+  if (unknown || search || (regex && use.ArgumentMayFit(1, {"*[!a-zA-Z0-9 _|()^$-]*"})) ||
+      (use.IsNamed({"*like"}) && use.ArgumentMayFit(1, {"*_*"})) ||
+      (use.IsNamed({"bpchar", "varchar"}) && list_length(use.arguments) > 1) ||
+      (use.IsNamed({"?trim"}) && use.ArgumentMayFit(1, {"*[! -~]*"})) ||
+      use.IsNamed({"length", "char*_length", "substr*", "left", "right", "strpos", "position", "overlay",
+                   "?pad", "reverse", "translate", "ascii"}))
+    require(TextRule::kCharacters);
+}
+
+void CheckTextIn(Node* node, const QueryScope& scope) {
+  CheckFunction(FunctionUse::Of(node), scope);
+  if (IsA(node, Query)) {
+    const Query& query = *As<Query>(node);
+    CheckSort(query.sortClause, query.targetList, scope);
+    for (const WindowClause* window : Each<WindowClause>(query.windowClause))
+      CheckSort(window->orderClause, query.targetList, scope);
+  } else if (IsA(node, Aggref)) {
+    CheckSort(As<Aggref>(node)->aggorder, As<Aggref>(node)->args, scope);
+  } else if (IsA(node, CoerceViaIO) && exprType(node) == BYTEAOID) {
+    RequireRule(TextRule::kBytes, kAnyCollation, As(As<CoerceViaIO>(node)->arg), scope);
+  } else if (IsA(node, MinMaxExpr)) {
+    RequireRule(TextRule::kOrder, exprInputCollation(node), As<MinMaxExpr>(node)->args, scope);
+  } else if (IsA(node, RowCompareExpr)) {
+    const auto& test = *As<RowCompareExpr>(node);
+    for (int i = 0; i < list_length(test.largs); ++i) {
+      RequireRule(TextRule::kOrder, list_nth_oid(test.inputcollids, i),
+                  lappend(lappend(NIL, list_nth(test.largs, i)), list_nth(test.rargs, i)), scope);
+    }
+  }
+}
+
+}  // namespace
+
+void RequirePlantsTextRules(Query* query, const List* tables) {
+  for (int i = 0; i < list_length(tables); ++i) {
+    const Oid table = list_nth_oid(tables, i);
+    const char* const faulty = TextOption(GetForeignTable(table)->options, "has_text_faults");
+    if (!PlantEncodings(table).AreHubs() || (faulty != nullptr && IsOneOf(faulty, {"true"})))
+      return VisitQuery(query, [](Node* node, const QueryScope& scope) { CheckTextIn(node, scope); });
+  }
+}
+
+}  // namespace pgdiode::hub

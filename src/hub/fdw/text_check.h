@@ -1,0 +1,14 @@
+// Refuses a query that would apply other rules to a plant's text than the plant does.
+//
+// collations.sql finds the differences, and records them in the options of each foreign table and column.
+// Equality needs no rules, so it always works. So does whatever has a COLLATE clause.
+#pragma once
+
+#include "hub/fdw/server.h"
+
+namespace pgdiode::hub {
+
+// `tables` has the OIDs of the foreign tables that the query reads.
+void RequirePlantsTextRules(Query* query, const List* tables);
+
+}  // namespace pgdiode::hub

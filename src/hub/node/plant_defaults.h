@@ -1,0 +1,24 @@
+#pragma once
+
+#include "hub/node/declarations.h"
+#include "primary/connection.h"
+
+namespace pgdiode {
+
+// PostgreSQL does not convert the names in a login, which clients send in UTF-8.
+bool NamesNeedUtf8(const HubConfig& config, const Declarations& declared);
+
+// What a hub's server takes from the plants, where the configuration has not chosen otherwise.
+struct PlantDefaults {
+  using Query = std::function<Result<Rows>(const std::string& sql, const std::vector<std::string>& params)>;
+  // As of the last time that the hub read the plants' catalogs.
+  static Result<PlantDefaults> Read(const HubConfig& config, bool needs_utf8, const Query& query);
+
+  // The encoding and the default collation. Empty if no plant has answered, or postgres.locale is set.
+  std::vector<std::string> initdb_arguments;
+  std::string settings;        // As lines of postgresql.conf.
+  std::string login_settings;  // Changes with ALTER DATABASE SET or ALTER ROLE SET on a plant.
+  std::vector<std::string> warnings;
+};
+
+}  // namespace pgdiode

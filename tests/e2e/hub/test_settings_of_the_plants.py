@@ -1,0 +1,93 @@
+"""A hub's sessions have the settings on which its plants agree. Where they differ, somebody must choose."""
+
+import pytest
+from hub_tools import BY_AGE, HUB_SERVERS, change, fails, hub_over, needs_hub, rows
+
+from lab import wait_for
+
+pytestmark = needs_hub
+
+_PLANT = """
+CREATE SCHEMA shifts;
+GRANT USAGE ON SCHEMA shifts TO PUBLIC;
+CREATE TABLE shifts.log AS
+  SELECT n, date '2026-01-01' + n AS day, 'Breaker tripped' AS note FROM generate_series(0, 364) n;
+GRANT SELECT ON shifts.log TO PUBLIC;
+ALTER DATABASE postgres SET datestyle = 'iso, dmy';
+ALTER DATABASE postgres SET default_text_search_config = english;
+ALTER DATABASE postgres SET timezone = 'America/New_York';
+ALTER ROLE reader SET search_path = shifts"""
+_DECEMBER = "SELECT count(*) FROM log WHERE historian = 'north' AND day >= '01/12/2026'"
+
+
+@pytest.fixture(scope="module")
+def labs(create_plant):
+    labs = {"north": create_plant(pg_bin=BY_AGE[0]), "south": create_plant(pg_bin=BY_AGE[-1])}
+    for lab in labs.values():
+        lab.historian.primary.sql(_PLANT)
+    return labs
+
+
+@pytest.fixture(scope="module")
+def shared_hub(labs):
+    with hub_over(labs, HUB_SERVERS[0], allow_stale=True) as hub:
+        yield hub
+
+
+@pytest.fixture
+def set_zones(hub, labs):
+    def set_zones(*zones):
+        for lab, zone in zip(labs.values(), zones):
+            change(lab, f"ALTER DATABASE postgres SET timezone = '{zone}'")
+
+    yield set_zones
+    set_zones("America/New_York", "America/New_York")
+    hub.reload({"postgres.timezone": None})
+    wait_for_zone(hub, "America/New_York")
+
+
+def wait_for_zone(hub, zone):
+    wait_for(lambda: hub.value("SHOW timezone") == zone, f"the hub to have {zone}", 120, 0.2)
+
+
+def test_sessions_and_sql_files_have_the_plants_settings(hub):
+    (hub.sql_dir / "a.sql").write_text("CREATE VIEW advent AS SELECT extract(month FROM date '01/12/2026')")
+    hub.stop()
+    hub.start()
+    hub.wait_for_historians()
+    assert hub.value(_DECEMBER) == 31
+    assert hub.value("SELECT count(*) FROM log WHERE to_tsvector(note) @@ to_tsquery('trip')") == 730
+    assert hub.value("SHOW timezone") == "America/New_York"
+    assert hub.value("TABLE advent") == 12
+    assert "queries that depend" not in str(hub.status()["warnings"])
+
+
+def test_the_operators_settings_come_first(hub):
+    hub.reload({"postgres.timezone": "Asia/Tokyo", "postgres.settings.datestyle": "iso, mdy"})
+    wait_for_zone(hub, "Asia/Tokyo")
+    assert hub.value(_DECEMBER) == 354
+    hub.reload({"postgres.timezone": None, "postgres.settings.datestyle": None})
+    wait_for_zone(hub, "America/New_York")
+
+
+def test_where_plants_differ_a_query_that_may_depend_on_it_fails_until_somebody_chooses(hub, set_zones):
+    set_zones("America/New_York", "Europe/Oslo")
+    warning = (
+        "queries that depend on TimeZone fail, since the plants have 'America/New_York' or 'Europe/Oslo'"
+    )
+    hub.wait_until(lambda status: warning in str(status["warnings"]), "warn of the time zones", 120)
+    with hub.session() as alice:
+        assert rows(alice, "SELECT max(n), min(note) FROM log") == [(364, "Breaker tripped")]
+        with fails("0A000", "may depend on TimeZone"):
+            alice.execute("SELECT count(*) FROM log WHERE day < now()")
+        alice.execute("SET timezone = 'UTC'")
+        assert rows(alice, _DECEMBER) == [(31,)]
+    hub.reload({"postgres.timezone": "Asia/Tokyo"})
+    wait_for_zone(hub, "Asia/Tokyo")
+    assert hub.value(_DECEMBER) == 31
+
+
+def test_two_spellings_of_one_value_are_no_difference(hub, set_zones):
+    set_zones("UTC", "Etc/UTC")
+    wait_for_zone(hub, "Etc/UTC")
+    assert hub.value(_DECEMBER) == 31
