@@ -3,7 +3,7 @@
 import psycopg
 from small_labs import FOR_READERS, bring_up
 
-_ICU_VERSION = """SELECT pg_collation_actual_version('"en-x-icu"'::regcollation)"""
+_ICU_VERSION = """SELECT pg_collation_actual_version(to_regcollation('"en-x-icu"'))"""
 
 
 def test_a_hub_orders_text_as_the_plant_does_or_fails(new_lab):

@@ -199,7 +199,7 @@ def test_a_person_whose_name_the_plants_encoding_lacks_can_log_in(plant_with):
 
 
 def test_another_version_of_icu_does_not_pass_for_the_plants(english):
-    version = """SELECT pg_collation_actual_version('"en-x-icu"'::regcollation)"""
+    version = """SELECT pg_collation_actual_version(to_regcollation('"en-x-icu"'))"""
     with hub_over({"north": english}, HUB_SERVERS[-1], allow_stale=True) as hub:
         require_same(hub, english, _NO_RULES)
         queries = [*_ORDER, "SELECT max(label) FROM bays"]
