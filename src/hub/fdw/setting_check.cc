@@ -56,14 +56,18 @@ bool SettingAffectsNode(const char* name, Node* node) {
   }
   const bool makes_value = OidIsValid(use.function) || IsA(node, Var) || IsA(node, Const) ||
                            IsA(node, Param) || IsA(node, CoerceViaIO) || IsA(node, SQLValueFunction) ||
-                           IsA(node, XmlExpr);
+                           IsA(node, SubLink) || IsA(node, XmlExpr);
   return makes_value && SettingAffectsType(name, exprType(node));
 }
 
-// Whether `node` is a column in the view of a plant's table, which names them all whatever the reader uses.
-bool IsInPlantView(Node* node, const QueryScope& scope) {
-  return IsA(node, Var) && As<Var>(node)->varlevelsup == 0 &&
-         IsPlantTable(*As<RangeTblEntry>(list_nth(scope.query->rtable, As<Var>(node)->varno - 1)));
+// Whether `node` is a column that a subquery only passes on. A view names all its columns, whichever are
+// used.
+bool IsPassedOn(Node* node, const QueryScope& scope) {
+  if (!IsA(node, Var) || scope.outer->query == nullptr) return false;
+  for (const TargetEntry* output : Each<TargetEntry>(scope.query->targetList)) {
+    if (As(output->expr) == node) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -74,7 +78,7 @@ void RequireChosenSettings(Query* query) {
   for (const char* name : Each<char>(names)) {
     if (IsSetBySession(name)) continue;
     VisitQuery(query, [&](Node* node, const QueryScope& scope) {
-      if (IsInPlantView(node, scope) || !SettingAffectsNode(name, node)) return;
+      if (!SettingAffectsNode(name, node) || IsPassedOn(node, scope)) return;
       ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
               errmsg("the answer may depend on %s, and the plants have no common value that the hub can take",
                      name),

@@ -20,6 +20,7 @@ _WITHOUT_ICU = _PLANT.replace("provider = icu, locale = 'en-u-kn'", "locale = 'C
 
 _ORDER = [
     "SELECT id FROM places ORDER BY name",
+    "SELECT id FROM ONLY places ORDER BY name",
     "SELECT id FROM places ORDER BY extra",
     "SELECT id FROM places ORDER BY extra ->> 'name' LIMIT 3",
     "SELECT id FROM places ORDER BY sign",
