@@ -19,7 +19,9 @@ BEGIN
                            WHEN 'locale' THEN CASE options ->> 'provider' WHEN 'icu' THEN 'icu-locale' ELSE 'builtin-locale' END
                            ELSE replace(key, '_', '-') END,
                   CASE WHEN starts_with(key, 'lc_') AND encoding <> wanted AND value NOT IN ('C', 'POSIX')
-                       THEN substring(value FROM '^[^.@]*') || '.UTF-8' ELSE value END)
+                       THEN substring(value FROM '^[^.@]*') || '.UTF-8'
+                       WHEN starts_with(key, 'lc_') THEN regexp_replace(value, '[.]utf-?8', '.UTF-8', 'i')
+                       ELSE value END)
     FROM (SELECT database -> 'collations' -> (database ->> 'collated') AS options, database ->> 'encoding' AS encoding
           FROM pgdiode.surveyed
           ORDER BY count(*) OVER (PARTITION BY database -> 'collated') DESC, historian LIMIT 1) commonest,

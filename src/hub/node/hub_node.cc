@@ -107,7 +107,7 @@ class RunningHub final : public HubNode {
     TakeDirectory(SearchDirectory(setup_.config.people, stop_.get_token()));
     if (Result<> made = MakeDatabase(); !made) {
       if (!LacksCharacter(made)) return made;
-      defaults_.initdb_arguments.clear();  // The directory has a new name.
+      defaults_ = {};  // The directory has a new name.
       TRY(MakeDatabase());
     }
     if (!HasWantedLocale()) TRY(MakeDatabase());  // Only a running server can ask the plants for theirs.

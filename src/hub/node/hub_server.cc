@@ -75,13 +75,12 @@ Result<> HubServer::RunInitdb(const std::string& locale, const std::vector<std::
 Result<> HubServer::Initialize(const HubConfig& config, const HubFiles& files,
                                const PlantDefaults& defaults) {
   TRY(KillServerProcesses(pgdata_));
-  const std::string locale = config.locale.empty() ? "C.UTF-8" : config.locale;
-  if (Result<> made = RunInitdb(defaults.initdb_arguments.empty() ? locale : "C", defaults.initdb_arguments);
-      !made) {
-    if (defaults.initdb_arguments.empty()) return made;
+  if (!config.locale.empty()) {
+    TRY(RunInitdb(config.locale, {}));
+  } else if (const Result<> made = RunInitdb("C", defaults.initdb_arguments); !made) {
+    TRY(RunInitdb("C", PlantDefaults().initdb_arguments));
     spdlog::warn("the hub cannot have the plants' locale, so queries that depend on it fail: {}",
                  made.error().message);
-    TRY(RunInitdb(locale, {}));
   }
   opened_pgdata_ = Fd(open(pgdata_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   // The library stays in memory, so the data directory may be on a disk that is mounted noexec.

@@ -42,7 +42,7 @@ bool NamesNeedUtf8(const HubConfig& config, const Declarations& declared) {
 }
 
 Result<PlantDefaults> PlantDefaults::Read(const HubConfig& config, bool needs_utf8, const Query& query) {
-  PlantDefaults defaults;
+  PlantDefaults defaults{.initdb_arguments = {}};
   if (config.locale.empty()) {
     for (const Row& row : TRY(query("SELECT pgdiode.wanted_initdb_arguments($1, $2)",
                                     {needs_utf8 ? "t" : "f", CharactersIn(config.sql_files)})))

@@ -14,8 +14,10 @@ struct PlantDefaults {
   // As of the last time that the hub read the plants' catalogs.
   static Result<PlantDefaults> Read(const HubConfig& config, bool needs_utf8, const Query& query);
 
-  // The encoding and the default collation. Empty if no plant has answered, or postgres.locale is set.
-  std::vector<std::string> initdb_arguments;
+  // The encoding and the default collation. Read() gives none if no plant has answered, or postgres.locale is
+  // set. These are what it gives for plants in C.UTF-8.
+  std::vector<std::string> initdb_arguments = {"--encoding=UTF8", "--lc-collate=C.UTF-8",
+                                               "--lc-ctype=C.UTF-8", "--locale-provider=libc"};
   std::string settings;        // As lines of postgresql.conf.
   std::string login_settings;  // Changes with ALTER DATABASE SET or ALTER ROLE SET on a plant.
   std::vector<std::string> warnings;

@@ -94,6 +94,13 @@ def require_same(hub, lab, queries):
             assert rows(alice, query) == rows(plant, query), query
 
 
+def start_before_the_mirror(hub, lab):
+    hub.stop()
+    lab.historian.mirrors[0].stop()
+    hub.start()
+    hub.wait_until(lambda status: status["cause"] == "no_historian", "run without a historian", 120)
+
+
 def require_refused(hub, queries, words):
     with hub.session() as alice:
         for query in queries:
@@ -117,12 +124,8 @@ def test_a_hub_with_no_settings_treats_text_as_its_plant_does(plant_with, initdb
 
 def test_a_hub_that_starts_before_its_plant_answers_takes_the_locale_later(english):
     with hub_over({"north": english}, HUB_SERVERS[0], allow_stale=True) as hub:
-        (mirror,) = english.historian.mirrors
-        hub.stop()
-        mirror.stop()
-        hub.start()
-        hub.wait_until(lambda status: status["cause"] == "no_historian", "run without a historian", 120)
-        mirror.start()
+        start_before_the_mirror(hub, english)
+        english.start()
         hub.wait_for_historians()
         require_same(hub, english, _ORDER + _LETTERS)
 
@@ -208,3 +211,14 @@ def test_another_version_of_icu_does_not_pass_for_the_plants(english):
             require_same(hub, english, queries)
         else:
             require_refused(hub, queries, "cannot order.*plants have icu en-u")
+
+
+def test_a_hub_that_has_the_plants_locale_already_is_not_made_again(plant_with):
+    lab = plant_with(["--locale=C.utf8"])
+    with hub_over({"north": lab}, HUB_SERVERS[0], allow_stale=True) as hub:
+        start_before_the_mirror(hub, lab)
+        with hub.session() as alice:
+            lab.start()
+            hub.wait_for_historians()
+            assert rows(alice, "SELECT upper(name) FROM places WHERE id = 3") == [("ÉVRY",)]
+    lab.stop()
