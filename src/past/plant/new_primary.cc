@@ -51,6 +51,7 @@ class PrimaryBuilder {
     TRY(RealDisk().ReplaceFile(pgdata_ / kControlFile, AsText(control_)));
     TRY(Recover());
     TRY(Promote());
+    TRY(WriteArchiveStatus());
     return WriteConfiguration();
   }
 
@@ -136,6 +137,20 @@ class PrimaryBuilder {
                             .copy_bytes = copy.end};
     const Path history = wal_->HistoryFile(branch.tip.point.timeline + 1);
     return RealDisk().ReplaceFile(history, TRY(RealDisk().ReadFile(history)) + handover.Comment());
+  }
+
+  // PostgreSQL ran without archive_mode, and so has left no status. Like any promoted server, it must archive
+  // the new timeline, and offer nothing of earlier ones: the archive may have those files, and refuse them.
+  Result<> WriteArchiveStatus() const {
+    const Timeline timeline = chain_.branch().tip.point.timeline + 1;
+    const std::string history = wal_->HistoryFile(timeline).filename();
+    const std::string current = chain_.branch().layout.FileName(timeline, TRY(ReadControlFile(pgdata_)).redo);
+    const Path statuses = pgdata_ / "pg_wal/archive_status";
+    // By name, earlier timelines come first, then the new one's history and segments, and then directories.
+    for (const std::string& name : TRY(RealDisk().List(statuses.parent_path()))) {
+      if (name < current) TRY(PutFile(statuses / (name + (name < history ? ".done" : ".ready")), ""));
+    }
+    return RealDisk().SyncDirectory(statuses);
   }
 
   Lsn proof_start() const {

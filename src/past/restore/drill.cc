@@ -2,7 +2,7 @@
 
 #include "base/units.h"
 #include "past/restore/snapshot_files.h"
-#include "past/restore/target.h"
+#include "past/vault/plant_clock.h"
 #include "standby/process/running_standby.h"
 
 namespace pgdiode {
@@ -62,6 +62,17 @@ Result<uint64_t> ReadSnapshot(RestoreSource& source, const OnRestoreProgress& pr
   return total;
 }
 
+// pg_last_xact_replay_timestamp() would not do, since an abort sets it too.
+Result<WallTime> LastCommitTime(const RestorePlan& plan, RestoreSource& source, const std::stop_token& stop) {
+  vault::CommitScanner scanner(plan.layout, plan.snapshot.start);
+  WallTime last;
+  while (const auto chunk = TRY(source.ReadWal(scanner.position()))) {
+    if (stop.stop_requested()) return Fail("it was interrupted");
+    TRY(scanner.Feed(chunk->bytes, [&](const auto& record) { last = record.committed.value_or(last); }));
+  }
+  return last;
+}
+
 }  // namespace
 
 Result<std::string> CheckRestore(const RestorePlan& plan, RestoreSource& source, const PastServer& server,
@@ -70,12 +81,9 @@ Result<std::string> CheckRestore(const RestorePlan& plan, RestoreSource& source,
   const Connect connect = TRY(ConnectToRunningStandby(server.pgdata()));
   Result<Connection> first = connect("postgres");
   Connection home = TRY(first ? std::move(first) : connect("template1"));
-  const Row reached =
-      TRY(OnlyRow(TRY(home.Query("SELECT pg_last_wal_replay_lsn(), pg_last_xact_replay_timestamp() > $1",
-                                 {FormatExactTime(plan.time)})),
-                  2));
-  if (TRY(ParseLsn(reached[0])) != plan.stop) return Fail("replay stopped at " + reached[0]);
-  if (reached[1] == "t") return Fail("a later commit was replayed");
+  const std::string reached = TRY(home.QueryValue("SELECT pg_last_wal_replay_lsn()"));
+  if (TRY(ParseLsn(reached)) != plan.stop) return Fail("replay stopped at " + reached);
+  if (TRY(LastCommitTime(plan, source, stop)) > plan.time) return Fail("a later commit was replayed");
 
   Totals totals;
   const auto databases = TRY(ReadOpenDatabases(home));

@@ -91,7 +91,8 @@ Result<std::vector<Cover>> FindCovers(const std::shared_ptr<PeriodWal>& wal, con
                   {},
                   wal,
                   layout,
-                  layout.SegmentStart(first->start)};
+                  layout.SegmentStart(first->start),
+                  first->consistent_at};
       if (SetTimes(cover, context.served_from, end < next)) covers.push_back(std::move(cover));
     }
   }
@@ -118,6 +119,20 @@ Result<StopPoint> StopAt(const Cover& cover, WallTime time) {
 
 Result<StopPoint> StopAt(const Cover& cover, Lsn lsn) {
   return ScanBlock(cover, TRY(cover.wal->BlockHolding(lsn - 1)), lsn, WallTime::max());
+}
+
+Result<Lsn> EndOfLastTransaction(const Cover& cover, WallTime time, Lsn limit) {
+  std::optional<Lsn> end;
+  const auto note = [&](const CommitScanner::Record& record) {
+    if (record.committed || (record.ended && *record.ended <= time) || record.after < cover.consistent_at)
+      end = record.end;
+  };
+  while (!end && limit > cover.consistent_at) {
+    const Lsn from = std::max(TRY(cover.wal->BlockHolding(limit - 1)).record_end_before, cover.wal_from);
+    CommitScanner scanner(cover.layout, from, SIZE_MAX);
+    TRY(cover.wal->Scan(scanner, std::exchange(limit, from), note));
+  }
+  return end.value_or(limit);
 }
 
 }  // namespace pgdiode::vault

@@ -13,7 +13,8 @@ struct Cover {
   WallTime certain_from;
   std::shared_ptr<PeriodWal> wal;
   WalLayout layout;
-  Lsn wal_from = 0;  // The first byte of the segment in which its first snapshot starts.
+  Lsn wal_from = 0;       // The first byte of the segment in which its first snapshot starts.
+  Lsn consistent_at = 0;  // Of that snapshot.
 };
 
 // With a verifier, only WAL that its keys vouch for counts.
@@ -30,8 +31,13 @@ struct StopPoint {
 
   bool operator==(const StopPoint&) const = default;
 };
-// Both take a target within the cover's span.
+// Both take a target within the cover's span. For a time, the next record is the first later commit, if any
+// is.
 Result<StopPoint> StopAt(const Cover& cover, WallTime time);
 Result<StopPoint> StopAt(const Cover& cover, Lsn lsn);
+// Where a restore of `time` stops, given StopAt()'s `limit`: at the end of the last transaction that had
+// ended by then. Later records may be from after that time, and some act before their commit, as those of
+// DROP DATABASE do. It is never before the cover's first snapshot is consistent.
+Result<Lsn> EndOfLastTransaction(const Cover& cover, WallTime time, Lsn limit);
 
 }  // namespace pgdiode::vault

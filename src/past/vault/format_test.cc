@@ -36,7 +36,8 @@ TEST(VaultFormatTest, EveryVersionRestoresEachMoment) {
       EXPECT_EQ(plan.stop, plant.StopAfter(commit));
       EXPECT_EQ(plan.snapshot.signed_copy, commit < 4);
       EXPECT_EQ(plan.inventory, "inventory");
-      EXPECT_EQ(plan.histories.at(2), plant.wal.HistoryFile(2));
+      const std::map<Timeline, std::string> forked{{2, plant.wal.HistoryFile(2)}};
+      EXPECT_EQ(plan.histories, commit < 2 ? decltype(forked)() : forked);
       EXPECT_TRUE(plant.Check(*vault, plan));
       EXPECT_EQ(plan.proven, version > 1 || commit < 4);
 

@@ -20,9 +20,12 @@ ClockStretch Continue(ClockStretch stretch, bool set_back, Lsn at, WallTime time
 }
 
 // This is the time that recovery_target_time goes by, and never that of a replication origin.
-std::optional<WallTime> CommitTime(const WalRecord& record, ByteView bytes) {
-  if (!RecordHeader{.info = record.info, .rmid = record.rmid}.Commits()) return std::nullopt;
-  const std::optional<int64_t> micros = Leading<int64_t>(MainData(bytes));
+std::optional<WallTime> EndTime(const RecordHeader& header, ByteView bytes) {
+  const bool prepares = header.IsXact(pg::kXlogXactPrepare);
+  if (!prepares && !header.EndsTransaction()) return std::nullopt;
+  const ByteView data = MainData(bytes);
+  const size_t offset = prepares ? 16 : 0;  // Of prepared_at or xact_time, in access/xact.h.
+  const std::optional<int64_t> micros = Leading<int64_t>(data.subspan(std::min(offset, data.size())));
   if (!micros) return std::nullopt;
   // As far as ByteWriter::Time() goes.
   constexpr int64_t kEpochMicros = kPostgresEpoch.time_since_epoch() / 1us;
@@ -46,15 +49,18 @@ ClockStretch AfterQuiet(const ClockStretch& last, Lsn at, WallTime time, WallTim
   return next;
 }
 
-CommitScanner::CommitScanner(const WalLayout& layout, Lsn record_end)
+CommitScanner::CommitScanner(const WalLayout& layout, Lsn record_end, size_t longest_record)
     : scanner_(layout, record_end - record_end % layout.page_bytes), record_end_(record_end) {
-  scanner_.Gather(256);  // It gathers every longer commit by itself.
+  scanner_.Gather(longest_record);  // It gathers every longer commit by itself.
 }
 
 Result<> CommitScanner::Feed(ByteView wal, const std::function<void(const Record&)>& visit) {
   return scanner_.Feed(wal, [&](const WalRecord& record) {
-    if (record.end > record_end_)
-      visit({std::exchange(record_end_, record.end), record.end, CommitTime(record, scanner_.bytes())});
+    if (record.end <= record_end_) return;
+    const RecordHeader header{.info = record.info, .rmid = record.rmid};
+    const std::optional<WallTime> ended = EndTime(header, scanner_.bytes());
+    visit(
+        {std::exchange(record_end_, record.end), record.end, header.Commits() ? ended : std::nullopt, ended});
   });
 }
 

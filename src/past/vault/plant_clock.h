@@ -35,10 +35,12 @@ class CommitScanner {
     Lsn after = 0;  // The end of the record before it.
     Lsn end = 0;
     std::optional<WallTime> committed;
+    std::optional<WallTime> ended;  // By a commit, an abort or PREPARE TRANSACTION.
   };
 
   // It reports the records after `record_end`, but must be fed from the first byte of that page.
-  CommitScanner(const WalLayout& layout, Lsn record_end);
+  // It may miss the time of a record that is longer than `longest_record`, unless that is a commit.
+  CommitScanner(const WalLayout& layout, Lsn record_end, size_t longest_record = 256);
 
   Result<> Feed(ByteView wal, const std::function<void(const Record&)>& visit);
   Lsn position() const { return scanner_.position(); }

@@ -73,7 +73,8 @@ Result<SnapshotId> ChooseSnapshot(const Cover& cover, Lsn stop, Trust trust) {
   return Fail(damage.value_or(Error{"the snapshot before that moment has just expired"}));
 }
 
-Result<RestorePlan> MakePlan(const Cover& cover, Lsn stop, WallTime time, Trust trust) {
+// The plant's settings change without a commit, so they are taken from `settings_at`, which may be later.
+Result<RestorePlan> MakePlan(const Cover& cover, Lsn stop, Lsn settings_at, WallTime time, Trust trust) {
   const SnapshotId snapshot = TRY(ChooseSnapshot(cover, stop, trust));
   WalContext context = TRY(cover.wal->ContextAt(stop - 1));
   std::erase_if(context.histories, [&](const auto& history) {
@@ -86,7 +87,7 @@ Result<RestorePlan> MakePlan(const Cover& cover, Lsn stop, WallTime time, Trust 
                      TRY(cover.wal->ContextAt(snapshot.start)).timeline,
                      context.timeline,
                      std::move(context.histories),
-                     std::move(context.inventory),
+                     TRY(cover.wal->ContextAt(settings_at - 1)).inventory,
                      TRY(IsProven(cover.wal->period(), snapshot))};
 }
 
@@ -184,12 +185,16 @@ class OpenVault final : public Vault {
       if (std::ranges::none_of(meanings, same)) meanings.emplace_back(cover, stop);
     }
     if (meanings.empty()) return WithDamage(RefuseUncovered(covers, at, TRY(FindDistrust(at, period))));
+    const Lsn limit = meanings.front().second.lsn;
+    if constexpr (std::is_same_v<At, WallTime>) {
+      for (auto& [cover, stop] : meanings) stop.lsn = TRY(EndOfLastTransaction(*cover, at, stop.lsn));
+    }
     if (meanings.size() > 1) return RefuseAmbiguous(covers, at, meanings);
     const Cover& cover = *meanings.front().first;
     const StopPoint& stop = meanings.front().second;
     WallTime time = std::max(stop.last_commit, cover.span.from);
     if constexpr (std::is_same_v<At, WallTime>) time = at;
-    return TRY(MakePlan(cover, stop.lsn, time, trust_));
+    return TRY(MakePlan(cover, stop.lsn, limit, time, trust_));
   }
 
   const Trust trust_;

@@ -56,14 +56,14 @@ struct RestorePlan {
   SnapshotId snapshot;
   WalLayout layout;
   // The end of the last record to replay, as pg_last_wal_replay_lsn() will give it. It is never before
-  // `snapshot.consistent_at`. For a time, the next record is the first commit after that time, if any is.
+  // `snapshot.consistent_at`. For a time, it is otherwise the end of the last transaction by then.
   Lsn stop = 0;
   // The time that was asked for. For a position, that of the last commit before it, or the start of its span.
   WallTime time;
   Timeline first_timeline = 0;                // At `snapshot.start`.
   Timeline timeline = 0;                      // Of the last byte before `stop`.
   std::map<Timeline, std::string> histories;  // The history files that are known, up to `timeline`.
-  std::string inventory;                      // For ParseInventory(): the plant's, as of `stop`.
+  std::string inventory;                      // For ParseInventory(): the plant's, as of that moment.
   bool proven = true;                         // If not, the result may have wrong rows.
 };
 

@@ -61,7 +61,7 @@ class VaultTest : public testing::Test {
   std::unique_ptr<WalWriter> writer_ = plant_.Begin(store_, plant_.wal.begin());
 };
 
-TEST_F(VaultTest, EachMomentStopsBeforeTheNextCommit) {
+TEST_F(VaultTest, EachMomentStopsAtTheEndOfItsLastCommit) {
   for (int round = 0; round < 5; ++round) {
     Work(40, 300ms);
     TakeSnapshot();

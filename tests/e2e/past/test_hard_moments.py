@@ -15,8 +15,11 @@ def test_a_moment_inside_a_transaction_that_has_locked_a_catalog(new_lab):
     h.primary.sql("CREATE TABLE t AS SELECT 1 n")
     bring_up(lab)
     wait_until_kept(h)
-    with h.primary.connect() as session:
+    with h.primary.connect() as session, h.primary.connect() as other:
+        commit = "SELECT pg_logical_emit_message(true, 'test', '')"
+        other.execute(commit)  # From now on it needs no catalog.
         session.execute("BEGIN; LOCK pg_class; INSERT INTO t VALUES (2)")
+        other.execute(commit)  # A restore goes only as far as its last commit.
         (then,) = session.execute("SELECT clock_timestamp()").fetchone()
         session.execute("COMMIT")
     later = wait_until_kept(h)

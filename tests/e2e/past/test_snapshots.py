@@ -5,7 +5,7 @@ import re
 import pytest
 from files_tools import PAGE, ask, file_of, fill, make_visible, overwrite, settle
 from restore_tools import KEEPS_PAST, restore, wait_until_kept
-from story import LOSSLESS, wait_for_copy
+from story import LOSSLESS, commit, wait_for_copy
 from test_resumed_copies import slow_first_copy
 from test_vault import periods, take_snapshot
 
@@ -20,6 +20,7 @@ def start(start_lab, **options):
 
 
 def assert_restored(h, rebuilds=False):
+    commit(h)  # A restore uses only a snapshot from before its last commit.
     with restore(h, wait_until_kept(h)) as past:
         right = ask(h.primary)  # Only now, since its hints would put those pages in the WAL.
         assert right and ask(past.operator) == right

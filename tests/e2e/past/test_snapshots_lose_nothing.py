@@ -14,6 +14,8 @@ from verdict import promise
 from lab import wait_for
 from lab.disk import BadDisk
 
+AMPS = "SELECT sum(amps) FROM public.setpoints"
+
 
 def create(new_lab):
     settings = {"autovacuum": "off", "max_wal_size": "2GB"}
@@ -29,7 +31,7 @@ def promise_answer(h, right, query, database="postgres"):
     promise(got == [right, right], f"{got}, where the plant has {right}")
 
 
-def test_a_change_that_reached_the_disk_just_before_a_snapshot_is_in_the_next(new_lab):
+def change_just_before_a_snapshot(new_lab):
     lab, h, mirror = create(new_lab)
     h.primary.sql(
         "CREATE TABLE setpoints WITH (fillfactor = 40) AS SELECT 1 amps FROM generate_series(1, 1000)"
@@ -54,7 +56,11 @@ def test_a_change_that_reached_the_disk_just_before_a_snapshot_is_in_the_next(ne
     wait_for(lambda: time.time() > file.stat().st_ctime + 3, "the file's time of change to count")
     assert "has a snapshot" in mirror.run("past", "--snapshot").stdout
     take_snapshot(h)
-    promise_answer(h, 2000, "SELECT sum(amps) FROM public.setpoints")
+    return h
+
+
+def test_a_change_that_reached_the_disk_just_before_a_snapshot_is_in_the_next(new_lab):
+    promise_answer(change_just_before_a_snapshot(new_lab), 2000, AMPS)
 
 
 def test_an_index_page_with_dead_entries_does_not_stand_in_for_one_with_the_same_keys(new_lab):
