@@ -6,8 +6,10 @@ Each commit adds a row to `readings` and one to `alarms`. A statement is held at
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
+import pyodbc
 import pytest
 from hub_tools import HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows, wait_until_live
+from psycopg.conninfo import conninfo_to_dict
 
 from lab import wait_for
 from lab.daemon import end
@@ -27,6 +29,7 @@ CREATE TABLE events_3 AS SELECT 3 AS n;
 CREATE TABLE events_5 PARTITION OF events FOR VALUES IN (5);
 INSERT INTO events VALUES (1), (2), (5);
 CREATE TABLE swapped AS SELECT 1 AS n;
+CREATE TABLE heat AS SELECT tag, 0 AS c FROM generate_series(1, 100) tag;
 CREATE VIEW shown AS SELECT 1 AS n;
 """
 _FUNCTIONS = """
@@ -42,6 +45,7 @@ CREATE FUNCTION latest_alarms() RETURNS bigint VOLATILE LANGUAGE sql AS 'SELECT 
 _READINGS, _ALARMS = "(SELECT count(*) FROM readings)", "(SELECT count(*) FROM alarms)"
 _DIFFERENCE = f"SELECT {_READINGS} + gate() - {_ALARMS}"
 _RESCANS = "SELECT (SELECT count(*) FROM alarms WHERE n <= g) FROM generate_series(1, 3) g"
+_HOT = "SELECT n FROM generate_series(1, 100) n WHERE 90 < (SELECT max(c) FROM heat WHERE tag = n)"
 _FAR_AHEAD = "(SELECT count(*) FROM {} WHERE ts AT TIME ZONE 'Europe/Oslo' = '2500-07-01 02:00')"
 
 
@@ -130,6 +134,26 @@ def test_each_cursor_keeps_its_moment_while_other_statements_go_on(lab, alice):
     wait_for_transactions(lab, 1)
     alice.execute("ROLLBACK")
     wait_for_transactions(lab, 0)
+
+
+@pytest.mark.parametrize(
+    "meanwhile", ["c = 20 WHERE tag <= 20", "c = 99 WHERE tag <= 10"], ids=["cool", "heat"]
+)
+def test_a_held_cursor_gives_each_row_once(hub, lab, alice, meanwhile):
+    """At the commit, PostgreSQL runs it again, and skips as many rows as it has given."""
+    source = "Driver=PostgreSQL Unicode;Server={host};Port={port};Database={dbname};Uid={user};Pwd={password}"
+    source += ";SSLMode=prefer;UseDeclareFetch=1;Fetch=10"  # Every query is then a cursor WITH HOLD.
+    change(lab, "UPDATE heat SET c = CASE WHEN tag > 10 THEN 95 ELSE 20 END")
+    alice.autocommit = False
+    odbc = pyodbc.connect(source.format(**conninfo_to_dict(hub.dsn)))
+    with contextlib.closing(odbc), alice.cursor("report", withhold=True) as report:
+        odbc.execute("SET pgdiode.allow_stale = on; SET pgdiode.use_audit_mirrors = on")
+        cursors = [report.execute(_HOT), odbc.execute(_HOT)]
+        starts = [cursor.fetchmany(30) for cursor in cursors]
+        change(lab, f"UPDATE heat SET {meanwhile}")
+        for cursor, start in zip(cursors, starts):
+            cursor.connection.commit()
+            assert [row[0] for row in start + cursor.fetchall()] == list(range(11, 101))
 
 
 def test_no_transaction_stays_on_a_mirror_that_no_scan_can_need(lab, alice):
