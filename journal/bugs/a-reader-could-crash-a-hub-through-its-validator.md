@@ -6,6 +6,6 @@
 
 **Cause.** The function read the value of an option that had none, and PostgreSQL lets everybody call a new function.
 
-**Fix.** Only a superuser may call the wrapper's validator and handler. It costs nothing.
+**Fix.** Such an option is an error, and readers may call only the C functions that their queries need. It costs nothing.
 
 **Test.** `test_a_reader_cannot_call_the_wrappers_own_functions` in `tests/e2e/hub/test_plans.py`.

@@ -115,6 +115,12 @@ CREATE VIEW pgdiode.wanted_tables AS
 CREATE TYPE pgdiode.column_definition AS
   (name text COLLATE "C", type oid, typmod int, collation_oid oid, options text[]);
 
+-- A view may have a column with a system column's name, but the foreign table behind it may not.
+CREATE FUNCTION pgdiode.hidden_name(shown text) RETURNS text LANGUAGE sql IMMUTABLE
+  RETURN CASE WHEN shown ~ '^(pgdiode )*(ctid|[cx]min|[cx]max|tableoid)$' THEN 'pgdiode ' || shown ELSE shown END;
+CREATE FUNCTION pgdiode.shown_name(hidden text) RETURNS text LANGUAGE sql IMMUTABLE
+  RETURN CASE WHEN pgdiode.hidden_name(hidden) = hidden THEN hidden ELSE regexp_replace(hidden, '^pgdiode ', '') END;
+
 CREATE VIEW pgdiode.wanted_definitions AS
   SELECT schema_name, table_name,
          ARRAY['schema_name=' || schema_name, 'table_name=' || table_name,
@@ -125,7 +131,7 @@ CREATE VIEW pgdiode.wanted_definitions AS
          coalesce(columns, '{}') AS columns
   FROM pgdiode.wanted_tables LEFT JOIN (
     SELECT schema_name, table_name, max(order_fault || letters_fault) AS column_fault,
-           array_agg((column_name, type, typmod, collation_oid,
+           array_agg((pgdiode.hidden_name(column_name), type, typmod, collation_oid,
                       ARRAY['column_name=' || plant_name, 'absent_at=' || absent_at::text,
                             'order_fault=' || order_fault, 'letters_fault=' || letters_fault]
                      )::pgdiode.column_definition ORDER BY place, plant_name) AS columns

@@ -370,7 +370,10 @@ const char* Deparser::ZonedComparisonSql(const OpExpr& comparison) {
 const char* Deparser::FunctionSql(const FuncExpr& call) {
   if (!IsPortableCall(call)) return ZonedFunctionSql(call);
   if (CountsCharacters(call) && !encodings_.CountCharacters()) return nullptr;
-  return Compose("pg_catalog.%s(%s)", get_func_name(call.funcid), ListSql(call.args));
+  const char* const sql = Compose("pg_catalog.%s(%s)", get_func_name(call.funcid), ListSql(call.args));
+  // A cast's function may give another type with the same bytes, as int4() does for a cast to oid.
+  if (call.funcresulttype == get_func_rettype(call.funcid)) return sql;
+  return Compose("%s::%s", sql, TypeSql(call.funcresulttype));
 }
 
 // Functions that use a time zone's rules.

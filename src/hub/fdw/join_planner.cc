@@ -1,7 +1,6 @@
 #include "hub/fdw/join_planner.h"
 
 #include "hub/fdw/planner.h"
-#include "hub/fdw/plant_views.h"
 #include "hub/fdw/readings.h"
 
 extern "C" {
@@ -132,8 +131,6 @@ void AddJoinPaths(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelOpt
 }  // namespace
 
 void InstallJoinPlanner() {
-  InstallPlantViews();
-  InstallReadings();
   next_join_hook = set_join_pathlist_hook;
   set_join_pathlist_hook = AddJoinPaths;
 }

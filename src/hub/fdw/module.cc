@@ -5,6 +5,8 @@
 #include "hub/fdw/join_planner.h"
 #include "hub/fdw/planner.h"
 #include "hub/fdw/plant_rules.h"
+#include "hub/fdw/plant_views.h"
+#include "hub/fdw/readings.h"
 #include "hub/fdw/report.h"
 #include "hub/fdw/scan.h"
 #include "hub/fdw/settings.h"
@@ -142,6 +144,8 @@ void _PG_init() {  // NOLINT(bugprone-reserved-identifier)
   pgdiode::hub::DefineSettings();
   pgdiode::hub::InstallJoinPlanner();
   pgdiode::hub::InstallPlantRules();
+  pgdiode::hub::InstallPlantViews();
+  pgdiode::hub::InstallReadings();
   ProcessUtility_hook = pgdiode::hub::GuardConfiguration;  // A hub loads no other library.
 }
 

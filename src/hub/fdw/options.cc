@@ -5,6 +5,7 @@ extern "C" {
 #include <catalog/pg_foreign_server.h>
 #include <catalog/pg_foreign_table.h>
 #include <catalog/pg_user_mapping.h>
+#include <commands/defrem.h>
 #include <utils/fmgroids.h>
 }
 
@@ -62,8 +63,8 @@ List* TextList(Datum array) {
 }
 
 const char* TextOption(const List* options, const char* name) {
-  for (const DefElem* option : Each<DefElem>(options)) {
-    if (strcmp(option->defname, name) == 0) return strVal(option->arg);
+  for (DefElem* option : Each<DefElem>(options)) {
+    if (strcmp(option->defname, name) == 0) return defGetString(option);
   }
   return nullptr;
 }

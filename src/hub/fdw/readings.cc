@@ -2,7 +2,10 @@
 
 #include <utility>
 
+#include "hub/fdw/query_tree.h"
+
 extern "C" {
+#include <catalog/objectaccess.h>
 #include <catalog/pg_proc.h>
 #include <executor/executor.h>
 #include <parser/analyze.h>
@@ -18,12 +21,14 @@ struct OpenQuery {
   Snapshot snapshot;
   ResourceOwner owner;  // It holds the snapshot, and is released if the query fails.
   bool finished = false;
+  bool runs_queries = false;     // By a built-in function.
   Readings* readings = nullptr;  // Shared by all that have the snapshot. Null until one of them has a scan.
   OpenQuery* next = nullptr;
 };
 
 OpenQuery* open_queries = nullptr;  // The newest first.
 
+object_access_hook_type next_function_hook = nullptr;
 post_parse_analyze_hook_type next_parse_hook = nullptr;
 ExecutorStart_hook_type next_start_hook = standard_ExecutorStart;
 ExecutorRun_hook_type next_run_hook = standard_ExecutorRun;
@@ -80,6 +85,14 @@ void NoteQueryStart(QueryDesc* query, int flags) {
   next_start_hook(query, flags);
 }
 
+// A query sets up its functions as it starts, when it is the newest.
+void NoteFunction(ObjectAccessType access, Oid catalog, Oid object, int part, void* argument) {
+  if (access == OAT_FUNCTION_EXECUTE && open_queries != nullptr &&
+      FunctionUse{object}.IsNamed({"*_to_xml*", "ts_stat", "ts_rewrite"}))
+    open_queries->runs_queries = true;
+  if (next_function_hook != nullptr) next_function_hook(access, catalog, object, part, argument);
+}
+
 // Within a transaction, a client's query stays open after its last row until the client sends another. The
 // mirrors must not wait for that.
 template <typename... Rest>
@@ -125,6 +138,7 @@ bool MightAskMirrors(Node* node, void* /*context*/) {
 }
 
 void InstallReadings() {
+  next_function_hook = std::exchange(object_access_hook, NoteFunction);
   next_parse_hook = post_parse_analyze_hook;
   post_parse_analyze_hook = MakeExpressionAQuery;
   if (ExecutorStart_hook != nullptr) next_start_hook = ExecutorStart_hook;
@@ -154,6 +168,9 @@ Readings& Readings::Of(const EState& executor) {
 bool Readings::IsLastFetch(const ForeignScanState& scan) const {
   const EState& executor = *scan.ss.ps.state;
   const PlannedStmt& plan = *executor.es_plannedstmt;
+  for (const OpenQuery* each = open_queries; each != nullptr; each = each->next) {
+    if (each->snapshot == executor.es_snapshot && each->runs_queries) return false;
+  }
   return scans_ == 1 && UnfinishedQueriesWith(executor.es_snapshot) == 1 &&
          bms_is_empty(scan.ss.ps.plan->allParam) && plan.commandType == CMD_SELECT && !plan.hasModifyingCTE &&
          plan.rowMarks == NIL && plan.invalItems == NIL;

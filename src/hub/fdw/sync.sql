@@ -98,7 +98,10 @@ BEGIN
                      pgdiode.options_sql(c.options, ''), 'COLLATE ' || nullif(c.collation_oid, 0)::regcollation);
     END IF;
   END LOOP;
-  EXECUTE format('CREATE OR REPLACE VIEW %s WITH (security_invoker) AS SELECT * FROM %s %I', shown, hidden, table_name);
+  EXECUTE format('CREATE OR REPLACE VIEW %s (historian%s) WITH (security_invoker) AS SELECT * FROM %s %I', shown,
+                 (SELECT string_agg(format(', %I', pgdiode.shown_name(name)), '' ORDER BY ordinality)
+                  FROM unnest(wanted.columns) WITH ORDINALITY),
+                 hidden, table_name);
   RETURN outcome;
 END
 $$;
@@ -162,4 +165,4 @@ BEGIN
 END
 $$;
 
-REVOKE ALL ON FUNCTION pgdiode.survey, pgdiode.sync_table, pgdiode.sync_tables FROM PUBLIC;
+REVOKE ALL ON FUNCTION pgdiode.survey, pgdiode.sync_table, pgdiode.sync_tables, pgdiode.widest_type FROM PUBLIC;

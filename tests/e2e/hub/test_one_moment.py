@@ -99,6 +99,8 @@ def test_a_commit_between_two_scans_shows_in_neither(hub, lab, alice):
         " FROM generate_series(1, 2) g) rescans (c)",
         "SELECT count_of('readings') + gate() - count_of('alarms')",
         "SELECT difference()",
+        "SELECT count(*) + gate() - regexp_count(table_to_xml('alarms', true, false, '')::text, '<row>')"
+        " FROM readings",
         "SELECT count(*) + gate() - stable_alarms() FROM readings",
         f"SELECT {_FAR_AHEAD.format('readings')} + gate() - {_ALARMS}",
         f"SELECT {_READINGS} + gate() - {_FAR_AHEAD.format('alarms')}",

@@ -12,6 +12,7 @@ pytestmark = needs_hub
 
 _PLANT = """
 CREATE TABLE readings AS SELECT i AS id, i % 10 AS tag FROM generate_series(1, 100) i;
+CREATE VIEW versions AS SELECT id, xmin, ctid FROM readings;
 CREATE TABLE meter AS SELECT generate_series(1, 3) AS id;
 CREATE TABLE meter_2026 () INHERITS (meter);
 INSERT INTO meter_2026 SELECT generate_series(4, 50);
@@ -103,8 +104,10 @@ def test_a_parallel_plan_can_gather_the_keys(hub):
     )
 
 
-def test_a_reader_cannot_call_the_wrappers_own_functions(sessions):
-    for call in ("validator('{user}', 'pg_user_mapping'::regclass)", "handler()"):
+def test_a_reader_cannot_call_the_wrappers_own_functions(hub, sessions):
+    with fails("42601", "user requires a parameter"):
+        hub.admin.sql("SELECT pgdiode.validator('{user}', 'pg_user_mapping'::regclass)")
+    for call in ("validator('{user}', 'pg_user_mapping'::regclass)", "handler()", "widest_type('{}')"):
         with fails("42501", "permission denied for function"):
             sessions[0].execute(f"SELECT pgdiode.{call}")
 
@@ -159,7 +162,7 @@ def test_a_system_column_is_not_taken_from_an_outer_table(sessions):
     for column in ("xmin", "CTID", '"tableoid"'):
         with fails("0A000", "system columns"):
             sessions[0].execute(query.format(column))
-    _compare(sessions, query.format("few.ctid"))
+    _compare(sessions, query.format("few.ctid"), "SELECT id, xmin::text, ctid::text FROM versions")
 
 
 def test_a_volatile_subquery_of_the_historian_runs_for_each_row(sessions):
@@ -179,6 +182,16 @@ def test_grouping_works_without_grouping_sets(sessions):
 def test_a_report_may_have_more_aggregates_than_a_mirror_can_select(sessions):
     spreads = ", ".join(f"max(id + {i}) - min(id + {i})" for i in range(900))
     _compare(sessions, f"SELECT {spreads} FROM readings")
+
+
+def test_a_cast_keeps_its_type_on_a_mirror(sessions):
+    _compare(
+        sessions,
+        "SELECT max(word::oid::bigint) FROM coded",
+        "SELECT word FROM coded ORDER BY word::oid LIMIT 1",
+        "SELECT code::varchar, count(*) FROM coded GROUP BY 1",
+        "SELECT alarm::bpchar, count(*) FROM coded GROUP BY 1",
+    )
 
 
 def test_a_plants_cast_to_text_changes_no_value(sessions):
