@@ -1,19 +1,18 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <tuple>
 
 namespace pgdiode {
 
-// The standby's log says that a page is invalid. A reader can make it say anything, so this proves nothing.
+// The standby has read a page with a wrong checksum. A write may have been under way, so this proves nothing.
 struct PageAlarm {
   std::string path;
   uint32_t index = 0;  // In that file.
 
-  // Nothing unless the line names a page of a relation's main or init fork.
-  static std::optional<PageAlarm> Parse(std::string_view line);
+  // Whether it names a page of a relation's main or init fork. Any process of the standby could have made it.
+  bool IsValid() const;
   bool operator==(const PageAlarm&) const = default;
   bool operator<(const PageAlarm& other) const {
     return std::tie(path, index) < std::tie(other.path, other.index);

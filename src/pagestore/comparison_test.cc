@@ -393,15 +393,13 @@ TEST_F(ComparisonTest, ATornPageIsMendedOnlyIfItsContentIsProvenOrWillBeReplaced
   for (const auto& [index, page] : mended) EXPECT_EQ(StateOfPage(page, index), PageState::kSound);
 }
 
-TEST(PageAlarmTest, ReadsEachVersionsWordsAndNoOtherPath) {
-  EXPECT_EQ(PageAlarm::Parse("[1] a@b ERROR:  invalid page in block 131075 of relation base/5/16384"),
-            (PageAlarm{"base/5/16384.1", 3}));
-  EXPECT_EQ(
-      PageAlarm::Parse(R"(LOG:  invalid page in block 2 of relation "pg_tblspc/9/PG_18_1/5/7"; zeroing)"),
-      (PageAlarm{"pg_tblspc/9/PG_18_1/5/7", 2}));
-  EXPECT_EQ(PageAlarm::Parse("invalid page in block 2 of relation base/5/7_fsm; zeroing out page"),
-            std::nullopt);
-  EXPECT_EQ(PageAlarm::Parse("invalid page in block 2 of relation base/../../5/7"), std::nullopt);
+TEST(PageAlarmTest, NamesOnlyAPageOfARelation) {
+  EXPECT_TRUE((PageAlarm{"base/5/16384.1", 3}.IsValid()));
+  EXPECT_TRUE((PageAlarm{"pg_tblspc/9/PG_18_1/5/7", 2}.IsValid()));
+  EXPECT_FALSE((PageAlarm{"base/5/7_fsm", 2}.IsValid()));
+  EXPECT_FALSE((PageAlarm{"base/../../5/7", 2}.IsValid()));
+  EXPECT_FALSE((PageAlarm{"/base/5/7", 2}.IsValid()));
+  EXPECT_FALSE((PageAlarm{"base/5/7", kPagesPerSegment}.IsValid()));
 }
 
 }  // namespace

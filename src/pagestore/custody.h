@@ -65,6 +65,9 @@ class Custody {
   // The scrub gives way while replay has a backlog.
   void NoteBacklog(bool backlog) { backlog_ = backlog; }
   Result<> Answer(const PageAlarm& alarm, const std::stop_token& stop);
+  std::vector<PageAlarm> TakeAlarms() {
+    return publisher_ ? publisher_->TakeAlarms() : std::vector<PageAlarm>();
+  }
   // The manifest, for a copy of the files that has just ended.
   Result<ByteSource> Export(const std::stop_token& stop);
   // As in Standby.

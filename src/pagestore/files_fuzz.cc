@@ -11,7 +11,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const ByteView bytes(data, size);
   std::ignore = ParseControlFile(bytes, AsText(bytes));
   ParseStandIn(bytes, {});
-  PageAlarm::Parse(AsText(bytes));
+  PageAlarm{std::string(AsText(bytes))}.IsValid();
   FileName::Of(AsText(bytes));
   PreparedTransactions().Learn(bytes);
   if (const auto notes = CustodyNotes::Parse(bytes)) CHECK(CustodyNotes::Parse(notes->Encode()) == notes);

@@ -1,41 +1,19 @@
 #include "pagestore/page.h"
 
+#include "pagestore/page_checksum.h"
 #include "pgformat/native.h"
 
 namespace pgdiode {
 namespace {
 
 // Offsets in the header.
-constexpr size_t kChecksum = 8, kFlags = 10, kLower = 12, kUpper = 14, kSpecial = 16, kPruneXid = 20;
+constexpr size_t kFlags = 10, kLower = 12, kUpper = 14, kSpecial = 16, kPruneXid = 20;
 constexpr uint16_t kAllVisible = 0x4, kKnownFlags = 0x7;
 
 // From access/htup_details.h. Both bits for xmin together mean frozen, which is no hint.
 constexpr size_t kXmin = 0, kXmax = 4, kInfoMask = 20, kTupleHeaderBytes = 23;
 constexpr uint16_t kXmaxOnlyLocks = 0x0080, kXminCommitted = 0x0100, kXminBits = 0x0300;
 constexpr uint16_t kXmaxCommitted = 0x0400, kXmaxInvalid = 0x0800, kXmaxIsMulti = 0x1000;
-
-// The format of storage/checksum_impl.h: a variant of FNV-1a over 32 columns of words.
-uint16_t Checksum(ByteView page, uint32_t block) {
-  using Row = std::array<uint32_t, 32>;
-  Row sums = {0x5B1F36E9, 0xB8525960, 0x02AB50AA, 0x1DE66D2A, 0x79FF467A, 0x9BB9F8A3, 0x217E7CD2, 0x83E13D2C,
-              0xF8D4474F, 0xE39EB970, 0x42C6AE16, 0x993216FA, 0x7B093B5D, 0x98DAFF3C, 0xF718902A, 0x0B1C9CDB,
-              0xE58F764B, 0x187636BC, 0x5D7B3BB1, 0xE73DE7DE, 0x92BEC979, 0xCCA6C0B2, 0x304A0979, 0x85AA43D4,
-              0x783125BB, 0x6CA8EAA2, 0xE407EAC6, 0x4B5CFC3E, 0x9FBF8C76, 0x15CA20BE, 0xF2CA9FD3, 0x959BD756};
-  const auto mix = [&](const Row& row) {
-    for (size_t column = 0; column < row.size(); ++column) {
-      const uint32_t word = sums[column] ^ row[column];
-      sums[column] = word * 16777619 ^ word >> 17;
-    }
-  };
-  auto first = LoadNative<std::array<uint8_t, sizeof(Row)>>(page, 0);
-  StoreNative<uint16_t>(first, kChecksum, 0);
-  mix(LoadNative<Row>(first, 0));
-  for (size_t at = sizeof(Row); at < kPageBytes; at += sizeof(Row)) mix(LoadNative<Row>(page, at));
-  mix({});
-  mix({});
-  for (const uint32_t sum : sums) block ^= sum;
-  return static_cast<uint16_t>(block % 65535 + 1);
-}
 
 uint16_t Field(ByteView page, size_t offset) { return LoadNative<uint16_t>(page, offset); }
 
@@ -79,15 +57,15 @@ PageState StateOfPage(ByteView page, uint32_t block) {
     return std::memcmp(page.data(), kZeros.data(), kPageBytes) == 0 ? PageState::kZero : PageState::kInvalid;
   }
   const bool sound = (Field(page, kFlags) & ~kKnownFlags) == 0 && HasBounds(page) &&
-                     Field(page, kChecksum) == Checksum(page, block);
+                     Field(page, kChecksumOffset) == PageChecksum(page.data(), block);
   return sound ? PageState::kSound : PageState::kInvalid;
 }
 
 bool SetChecksum(MutableBytes page, uint32_t block) {
   if (Field(page, kUpper) == 0) return false;
-  const uint16_t before = Field(page, kChecksum);
-  StoreNative(page, kChecksum, Checksum(page, block));
-  return Field(page, kChecksum) != before;
+  const uint16_t before = Field(page, kChecksumOffset);
+  StoreNative(page, kChecksumOffset, PageChecksum(page.data(), block));
+  return Field(page, kChecksumOffset) != before;
 }
 
 Lsn PageLsn(ByteView page) {
@@ -96,7 +74,7 @@ Lsn PageLsn(ByteView page) {
 
 bool IsAllVisible(ByteView page) { return Field(page, kFlags) & kAllVisible; }
 
-bool HasChecksum(ByteView page) { return Field(page, kChecksum) != 0; }
+bool HasChecksum(ByteView page) { return Field(page, kChecksumOffset) != 0; }
 
 void SetAllVisible(MutableBytes page, bool all_visible) {
   StoreNative<uint16_t>(page, kFlags, (Field(page, kFlags) & ~kAllVisible) | (all_visible ? kAllVisible : 0));

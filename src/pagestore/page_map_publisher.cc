@@ -135,8 +135,8 @@ std::vector<PageLedger::TagRun> PageMapPublisher::FindRuns(const Manifest& manif
   const Expectation* file = manifest.Find(path);
   if (name.kind != FileName::kPages || file == nullptr || IsUnlogged(manifest, name))
     return {{0, kPagesPerSegment, kUnlearnedTag}};
-  const uint32_t known =
-      std::min<size_t>(file->tags.size(), manifest.UnsettledFrom(path).value_or(kPagesPerSegment));
+  const uint32_t cut = manifest.UnsettledFrom(path).value_or(kPagesPerSegment);
+  const uint32_t known = std::min<size_t>(file->tags.size(), cut);
   std::vector<uint32_t> pages(file->rotten.begin(), file->rotten.end());
   for (const auto& [page, mark] : file->marked) pages.push_back(page);
   for (const auto& [page, steps] : file->steps) pages.push_back(page);
@@ -161,7 +161,9 @@ std::vector<PageLedger::TagRun> PageMapPublisher::FindRuns(const Manifest& manif
       runs.push_back({page, page, tag});
     runs.back().end_page = page + 1;
   }
-  if (known < kPagesPerSegment) runs.push_back({known, kPagesPerSegment, kUnlearnedTag});
+  // The disk may have lost a truncation.
+  if (known < cut) runs.push_back({known, cut, kZeroTag});
+  if (cut < kPagesPerSegment) runs.push_back({cut, kPagesPerSegment, kUnlearnedTag});
   return runs;
 }
 
@@ -217,6 +219,19 @@ Result<> PageMapPublisher::SpillMarks(uint32_t least_buffers) {
 
 bool PageMapPublisher::StillRefuses(const PageLedger::Refusal& refusal) const {
   return !withdrawn_ || !PageLedger::IsTag(refusal.expected) || maps_.contains(refusal.path.data());
+}
+
+std::vector<PageAlarm> PageMapPublisher::TakeAlarms() {
+  std::vector<PageAlarm> alarms;
+  for (std::atomic<uint64_t>& slot : shared_->bad_pages_) {
+    const uint64_t noted = slot.exchange(0);
+    const uint64_t number = noted >> 32;
+    if (number == 0 || number > PageLedger::kMaxFiles) continue;
+    const PageLedger::Name path = shared_->records_[number - 1].path;
+    PageAlarm alarm{{path.data(), strnlen(path.data(), path.size())}, static_cast<uint32_t>(noted)};
+    if (alarm.IsValid()) alarms.push_back(std::move(alarm));
+  }
+  return alarms;
 }
 
 void PageMapPublisher::PublishSlru(std::string_view path, ByteView bytes) {

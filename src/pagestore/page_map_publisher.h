@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/fd.h"
+#include "pagestore/alarm.h"
 #include "pagestore/manifest.h"
 #include "pagestore/mark_spiller.h"
 #include "pagestore/shared_page_map.h"
@@ -33,6 +34,8 @@ class PageMapPublisher {
   void Withdraw(const Manifest& manifest);
   // Whether a read that was refused for this would be again.
   bool StillRefuses(const PageLedger::Refusal& refusal) const;
+  // The bad pages that the standby has read since the last call.
+  std::vector<PageAlarm> TakeAlarms();
   bool has_published() const { return has_published_; }
   // The SLRU segments that Publish() gave no digest, and so need PublishSlru(). The standby verifies the
   // rest.

@@ -17,9 +17,9 @@
 namespace pgdiode {
 
 // One postmaster's index to the page map, by which it verifies each page that it reads. The page must be what
-// it last wrote there, or else have the tag that the mirror has published. Of any other page it knows
-// nothing, and passes whatever comes. Most tags and marks are in blocks of the file, which a BlockReader
-// fetches.
+// it last wrote there, or else have the tag that the mirror has published. A page that was cut off, or was
+// never part of its file, must be zeros. Of any other page it knows nothing, and passes whatever comes. Most
+// tags and marks are in blocks of the file, which a BlockReader fetches.
 //
 // It lies in memory that the mirror shares with all processes of that server, begins as zeros, and takes
 // memory only where it is used. Nobody waits for anybody, so any process may freeze or die at any point.
@@ -66,6 +66,9 @@ class PageLedger {
     record.path = {};
     std::ranges::copy(path, record.path.begin());
     record.is_map = path.find("_vm", path.rfind('/')) != std::string_view::npos;
+    record.segment = 0;
+    if (const size_t dot = path.find('.', path.rfind('/')); dot != std::string_view::npos)
+      std::from_chars(path.begin() + dot + 1, path.end(), record.segment);
     record.pages = record.tagged_pages = std::min(pages, kFilePages);
     std::atomic<uint32_t>& chain = chains_[Hash(path) % chains_.size()];
     record.next = chain.load();
@@ -140,7 +143,7 @@ class PageLedger {
     if (!record.has_chunks) return;
     uint32_t page = pages;
     for (; page < kFilePages && page % WriteMarks::kChunkPages != 0; ++page) {
-      if (written_.HasChunk(file.number - 1, page)) Note(file, page, kUnknown);
+      if (written_.HasChunk(file.number - 1, page)) Note(file, page, MarkOf(file, kZeroHead.data()));
     }
     for (; page < kFilePages; page += WriteMarks::kChunkPages) written_.ClearChunk(file.number - 1, page);
   }
@@ -174,8 +177,7 @@ class PageLedger {
     const auto tag = static_cast<PageTag>(mark & ~kOrUnsettled);
     if (IsMap(file)) return tag == TagOfMap(bytes);
     // PostgreSQL refuses any other page that begins so.
-    constexpr std::array<char, kHeadBytes> kZeros{};
-    if (memcmp(bytes, kZeros.data(), kHeadBytes) == 0) return tag == kZeroTag;
+    if (memcmp(bytes, kZeroHead.data(), kHeadBytes) == 0) return tag == kZeroTag;
     std::array<uint32_t, 2> halves{};
     memcpy(halves.data(), bytes, sizeof halves);
     const uint64_t lsn = uint64_t{halves[0]} << 32 | halves[1];
@@ -193,6 +195,8 @@ class PageLedger {
   }
   static bool IsSlru(File file) { return file.number > kMaxFiles; }
   bool IsMap(File file) const { return file && !IsSlru(file) && records_[file.number - 1].is_map; }
+  // Of a relation's file. A block counts from the start of the relation.
+  uint32_t FirstBlock(File file) const { return records_[file.number - 1].segment * kFilePages; }
 
   // A MiB of a relation's file in which pages may be wrong, so that only replay can read those. Or all of a
   // visibility map, which then reads as empty.
@@ -278,6 +282,11 @@ class PageLedger {
     return refusal;
   }
 
+  // The server has read a relation's page with a wrong checksum. Only the latest of these are kept.
+  void NoteBadPage(File file, uint32_t page) {
+    bad_pages_[bad_pages_noted_++ % bad_pages_.size()] = uint64_t{file.number} << 32 | page;
+  }
+
  private:
   friend class PageMapPublisher;
   static constexpr uint32_t kFilePages = WriteMarks::kFilePages, kSlruFiles = 1 << 18;
@@ -294,6 +303,7 @@ class PageLedger {
   static constexpr Mark kUnwritten = 0, kUnknown = 1, kTagged = 1U << 30, kWritten = 1U << 31;
   // It has a relation's page's LSN and checksum, and PostgreSQL holds the rest against that checksum.
   static constexpr size_t kHeadBytes = 16;
+  static constexpr std::array<char, kHeadBytes> kZeroHead{};
 
   // The tags of kBlockTags pages: a block of the file, or else so many in `tags_`, and then zeros.
   struct TagBlock {
@@ -307,6 +317,7 @@ class PageLedger {
   };
   struct Record {
     Name path;
+    uint32_t segment;
     std::atomic<uint32_t> generation;
     std::atomic<uint32_t> next;  // In its chain, or among the free ones.
     std::atomic<uint32_t> pages;
@@ -385,7 +396,8 @@ class PageLedger {
   }
   std::optional<PageTag> PublishedTag(const Record& record, uint32_t page, BlockReader& reader,
                                       BlockReader::Wait wait) const {
-    if (page >= record.tagged_pages || !record.published) return kUnlearnedTag;
+    if (page >= record.tagged_pages) return record.is_map ? TagOfMap(kZeroHead.data()) : kZeroTag;
+    if (!record.published) return kUnlearnedTag;
     if (record.is_map) return tags_[record.first + page].load();
     const std::span runs = std::span(tag_runs_).subspan(record.first_run, record.runs);
     const auto run = std::ranges::upper_bound(runs, page, {}, &TagRun::end_page);
@@ -413,6 +425,8 @@ class PageLedger {
   std::atomic<uint64_t> settled_;
   std::atomic<Post> post_;
   Refusal refusal_;
+  std::atomic<uint32_t> bad_pages_noted_;
+  std::array<std::atomic<uint64_t>, 64> bad_pages_;
   std::array<Withheld, 4096> withheld_;
   std::atomic<uint32_t> pieces_;
   std::atomic<uint64_t> alerts_;

@@ -51,6 +51,10 @@ class SharedPageMapTest : public testing::Test {
   bool KnowsNothing(PageLedger::File file, uint32_t page) const {
     return Passes(file, page, PageAt(0)) && Passes(file, page, PageAt(12345));
   }
+  bool MustBeZeros(PageLedger::File file, uint32_t page) const {
+    return Passes(file, page, PageAt(0)) && !Passes(file, page, PageAt(500)) &&
+           !Passes(file, page, PageAt(2000));
+  }
   int64_t BytesInUse() const {
     struct stat memory {};
     fstat(publisher_->descriptor(), &memory);
@@ -68,7 +72,7 @@ class SharedPageMapTest : public testing::Test {
 
 TEST_F(SharedPageMapTest, APageMustBeAsItWasLastWritten) {
   for (const uint32_t page : {0U, 31U, 32U, 1024U, kPagesPerSegment - 1}) {
-    EXPECT_TRUE(KnowsNothing(table_, page));
+    EXPECT_TRUE(page < kPages ? KnowsNothing(table_, page) : MustBeZeros(table_, page));
     Write(table_, page, PageAt(2000, 1));
     Write(table_, page, PageAt(2000, 2));
     EXPECT_TRUE(Passes(table_, page, PageAt(2000, 2)));
@@ -121,7 +125,8 @@ TEST_F(SharedPageMapTest, TheManifestVouchesOnlyForWhatItIsCertainOf) {
   manifest_.Apply(effect::Truncation{kTable, 7}, 1200);
   ASSERT_TRUE(publisher_->Publish(manifest_));
   EXPECT_TRUE(Passes(table_, 0, PageAt(0)) && !Passes(table_, 0, PageAt(500)));
-  for (uint32_t page = 1; page <= kPages; ++page) EXPECT_EQ(KnowsNothing(table_, page), page != 6) << page;
+  for (uint32_t page = 1; page < kPages; ++page) EXPECT_EQ(KnowsNothing(table_, page), page != 6) << page;
+  EXPECT_TRUE(MustBeZeros(table_, kPages));
 
   manifest_.Unlearn(kTable, kPages);
   publisher_->Withdraw(manifest_);
@@ -144,13 +149,19 @@ TEST_F(SharedPageMapTest, APageThatReplayWillReadMustBeOnItsWay) {
   EXPECT_TRUE(KnowsNothing(table_, 0) && KnowsNothing(table_, 1));
 }
 
-TEST_F(SharedPageMapTest, WhatIsCutOffIsForgottenForGood) {
+TEST_F(SharedPageMapTest, WhatIsCutOffMustBeZeros) {
   for (const uint32_t page : {9, 20, 35, 5000}) Write(table_, page, PageAt(2000));
   shared().Cut(table_, 10);
   ASSERT_TRUE(publisher_->Publish(manifest_));
   EXPECT_EQ(shared().LeastPages(table_), 10);
   EXPECT_FALSE(KnowsNothing(table_, 8) || KnowsNothing(table_, 9));
-  for (const uint32_t page : {10, 20, 35, 5000}) EXPECT_TRUE(KnowsNothing(table_, page)) << page;
+  for (const uint32_t page : {10, 20, 35, 5000}) EXPECT_TRUE(MustBeZeros(table_, page)) << page;
+}
+
+TEST_F(SharedPageMapTest, WhatTheFileHasBeyondTheManifestsEndMustBeZeros) {
+  manifest_.Edit(kTable).tags.Resize(10);
+  ASSERT_TRUE(publisher_->Publish(manifest_));
+  for (uint32_t page = 0; page <= kPages; ++page) EXPECT_EQ(MustBeZeros(table_, page), page >= 10) << page;
 }
 
 TEST_F(SharedPageMapTest, ANewFileUnderAnOldPathInheritsNothing) {
@@ -164,7 +175,7 @@ TEST_F(SharedPageMapTest, ANewFileUnderAnOldPathInheritsNothing) {
   Write(next, 36, PageAt(3000));
   shared().Cut(table_, 0);
   for (uint32_t page = 0; page < kPages; ++page) {
-    EXPECT_EQ(KnowsNothing(next, page), page != 36) << page;
+    EXPECT_EQ(MustBeZeros(next, page), page != 36) << page;
     EXPECT_TRUE(KnowsNothing(table_, page));
   }
 }
@@ -237,7 +248,8 @@ TEST_F(SharedPageMapTest, SpillsBesideWritesAndCutsChangeNoAnswer) {
       }
       const uint32_t page = any_page();
       const PageLedger::Mark mark = shared().Expected(file, page, *reader);
-      ASSERT_TRUE(shared().Fits(file, mark, PageAt(lsns.contains(page) ? lsns[page] : 1).data()));
+      ASSERT_EQ(shared().Fits(file, mark, PageAt(lsns.contains(page) ? lsns[page] : 1).data()),
+                lsns.contains(page));
       ASSERT_EQ(shared().Fits(file, mark, PageAt(0).data()), !lsns.contains(page));
     }
   };

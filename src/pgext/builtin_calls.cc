@@ -40,7 +40,7 @@ Datum ReplayTime(FunctionCallInfo call, PGFunction stock) {
 
 Datum ZoneNames(FunctionCallInfo call, PGFunction stock) {
   if (!ReadList("incomplete").empty()) {
-    ereport(ERROR, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+    ereport(ERROR, errcode(ERRCODE_SYSTEM_ERROR),
             errmsg_internal("pg_timezone_names would not be as on the plant"), errhint("%s", kCureOfZones));
   }
   return stock(call);

@@ -33,10 +33,9 @@ bool IsClosedToUser(char kind, Oid object) {
   return closed;
 }
 
-// The plant would not have failed, so no handler of exceptions may make an answer of this.
 void RefuseIfClosed(char kind, Oid object, char* (*name_of)(Oid)) {
   if (StopOfThePast() == 0 || superuser() || !IsClosedToUser(kind, object)) return;
-  ereport(IsSubTransaction() ? FATAL : ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+  ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
           errmsg_internal("permission denied for %s on a server of the past", name_of(object)),
           errdetail_internal("It may show what the plant hides today."),
           errhint("The operator can open it with pgdiode restore --allow."));

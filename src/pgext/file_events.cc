@@ -10,8 +10,13 @@ namespace pgdiode {
 void RefuseMissingZone(const char* name) {
   // An error would end the postmaster, or a login of the mirror's own.
   if (!IsTransactionState() || (!IsNormalProcessingMode() && !IsReader())) return;
-  ereport(ERROR, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+  ereport(ERROR, errcode(ERRCODE_SYSTEM_ERROR),
           errmsg_internal("time zone \"%s\" is not as on the plant", name), errhint("%s", kCureOfZones));
+}
+
+void FailForUnopenedSegment(const char* path) {
+  if (!IsTransactionState() && !InRecovery) return;  // No other process asks how long a relation is.
+  ereport(ERROR, errcode(ERRCODE_IO_ERROR), errmsg_internal("could not open file \"%s\": %m", path));
 }
 
 void RefuseNamedWrite() {

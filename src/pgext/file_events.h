@@ -8,6 +8,10 @@ inline constexpr const char* kCureOfZones = "Install the plant's release of tzda
 // Left to itself, PostgreSQL would read a name such as EST5EDT as a rule.
 void RefuseMissingZone(const char* name);
 
+// Left to itself, PostgreSQL would leave out the rows from that segment on, and replay could skip a
+// truncation.
+void FailForUnopenedSegment(const char* path);
+
 // The Sandbox would kill the process for it, and PostgreSQL would then end all others.
 void RefuseNamedWrite();
 

@@ -1,6 +1,9 @@
 #include "pgext/reader_memory.h"
 
+#include <dlfcn.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <climits>
@@ -12,17 +15,45 @@ extern "C" {
 }
 
 extern "C" {
+#include <miscadmin.h>
+#include <storage/ipc.h>
 #include <utils/guc.h>
 }
+
+#include "pgext/refusals.h"
+#include "pgext/shared/allocations.h"
 
 namespace pgdiode {
 namespace {
 
 int reader_memory_mb = 0;
 
+bool IsInServer(const void* code) {
+  Dl_info found{};
+  Dl_info server{};
+  return dladdr(code, &found) != 0 && dladdr(reinterpret_cast<void*>(&palloc), &server) != 0 &&
+         found.dli_fbase == server.dli_fbase;
+}
+
+void BeforeFailedAllocation(const void* caller) {
+  // A library's own thread cannot raise an error, and one in a critical section would restart the server.
+  if (!WorksForReader() || syscall(SYS_gettid) != getpid() || CritSectionCount > 0 || proc_exit_inprogress)
+    return;
+  if (IsInServer(caller)) return ExpectRefusal();
+  before_failed_allocation = [](const void*) {};
+  // Ending the session takes memory too.
+  rlimit limit{};
+  getrlimit(RLIMIT_DATA, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_DATA, &limit);
+  ereport(FATAL, errcode(ERRCODE_OUT_OF_MEMORY), errmsg_internal("out of memory"),
+          errdetail_internal("The session ends because a library needed more than it may have."));
+}
+
 }  // namespace
 
 void DefineReaderMemory() {
+  GuardRefusals();
   DefineCustomIntVariable("pgdiode.reader_memory",
                           "The most private memory that a reader's process may take.", nullptr,
                           &reader_memory_mb, INT_MAX, 1, INT_MAX, PGC_POSTMASTER,
@@ -32,6 +63,7 @@ void DefineReaderMemory() {
 void LimitReaderMemory() {
   static bool limited = false;
   if (std::exchange(limited, true)) return;
+  if (&before_failed_allocation != nullptr) before_failed_allocation = BeforeFailedAllocation;
   rlimit limit{};
   getrlimit(RLIMIT_DATA, &limit);
   limit.rlim_cur = std::min(limit.rlim_cur, static_cast<rlim_t>(reader_memory_mb) << 20);

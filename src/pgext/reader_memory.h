@@ -1,10 +1,14 @@
 // Limits the private memory of each process that works for a reader. work_mem bounds only what can spill to
 // disk, and a reader may raise it. Past this limit malloc() fails, so the query ends with "out of memory"
 // before the kernel has to kill a process, which would restart the standby.
+//
+// Only PostgreSQL's own code is handed that failure. A library such as libxml2 may take it for bad input, or
+// crash, so there the session ends instead.
 #pragma once
 
 namespace pgdiode {
 
+// It also calls GuardRefusals(), without which a function could hide the limit.
 void DefineReaderMemory();
 // Call in a reader's backend or in a parallel worker. Shared memory does not count.
 void LimitReaderMemory();

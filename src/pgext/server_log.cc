@@ -18,11 +18,6 @@ bool WorksForSession() {
   return MyProcPort != nullptr || MyDatabaseId != InvalidOid || IsIoWorker(MyBackendType);
 }
 
-// A reader's RAISE can choose any level and SQLSTATE, but has PL/pgSQL's domain.
-bool IsFromCore(const ErrorData& message) {
-  return message.domain != nullptr && std::string_view(message.domain).starts_with("postgres");
-}
-
 // The messages below the level FATAL have no SQLSTATE, so they are known by the function that reports them.
 void NoteServerMessage(const ErrorData& message, BulletinPage& bulletin) {
   if (!IsUnderPostmaster && message.sqlerrcode == ERRCODE_INVALID_PARAMETER_VALUE) ++bulletin.failed_loads;
@@ -56,11 +51,6 @@ void NoteLogged(const ErrorData& message) {
   if (bulletin == nullptr || message.message == nullptr) return;
   if (!WorksForSession()) NoteServerMessage(message, *bulletin);
   if (MyProc != nullptr && message.sqlerrcode == ERRCODE_OUT_OF_MEMORY) MeasureLockRoom();
-  if (message.sqlerrcode == ERRCODE_DATA_CORRUPTED && IsFromCore(message)) {
-    auto& slot = bulletin->latest_corruptions[bulletin->corruptions++ % bulletin->latest_corruptions.size()];
-    strlcpy(slot.message.data(), message.message, slot.message.size());
-    slot.written = true;
-  }
 }
 
 void RouteMessage(ErrorData& message) {

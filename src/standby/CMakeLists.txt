@@ -6,7 +6,7 @@ get_property(libraries GLOBAL PROPERTY PGDIODE_STANDBY_LIBRARIES)
 list(TRANSFORM libraries REPLACE ".+" "${PROJECT_BINARY_DIR}/\\0.so" OUTPUT_VARIABLE files)
 set_source_files_properties(process/libraries.cc PROPERTIES OBJECT_DEPENDS "${files}"
                             INCLUDE_DIRECTORIES ${PROJECT_BINARY_DIR}/carried
-                            COMPILE_DEFINITIONS SHIM_FILE="${PROJECT_BINARY_DIR}/pgdiode-shim.so")
+                            COMPILE_DEFINITIONS LIBRARY_DIRECTORY="${PROJECT_BINARY_DIR}")
 if(NOT CMAKE_GENERATOR STREQUAL Ninja)  # Ninja knows how to make those files, and compiles the rest meanwhile.
   add_dependencies(standby ${libraries})
 endif()

@@ -28,6 +28,7 @@ FileVerifier::FileVerifier(const Custody::Options& options, WalFeed& feed, std::
       custody_(std::make_unique<Custody>(options, tap_)) {}
 
 Result<> FileVerifier::Clear(const std::stop_token& stop) {
+  custody_.With([&](const auto& custody) { CollectAlarms(*custody); });  // Replay dies of a bad page.
   const Shared before = shared_.Get();
   if (before.condemned) return Fail(*before.damage);
   if (lay_out_past_) {
@@ -108,6 +109,7 @@ void FileVerifier::Run(const std::stop_token& stop) {
 Result<Instant> FileVerifier::Work(Custody& custody, const std::stop_token& stop) {
   if (const auto pages = shared_.With([](const Shared& shared) { return shared.withheld; }))
     TRY(custody.Withhold(*pages));
+  CollectAlarms(custody);
   const std::optional<PageAlarm> alarm = shared_.With([&](Shared& shared) -> std::optional<PageAlarm> {
     if (!shared.consistent || shared.alarms.empty()) return std::nullopt;
     return *shared.alarms.begin();
@@ -138,12 +140,12 @@ void FileVerifier::NoteDamage(const std::string& what) {
   if (news) spdlog::error("{}", damage.Text());
 }
 
-void FileVerifier::NoteLogLine(std::string_view line) {
-  const std::optional<PageAlarm> alarm = PageAlarm::Parse(line);
-  if (!alarm) return;
-  shared_.With([&](Shared& shared) {
-    if (shared.alarms.size() < kMaxAlarms) shared.alarms.insert(*alarm);
-  });
+void FileVerifier::CollectAlarms(Custody& custody) {
+  for (const PageAlarm& alarm : custody.TakeAlarms()) {
+    shared_.With([&](Shared& shared) {
+      if (shared.alarms.size() < kMaxAlarms) shared.alarms.insert(alarm);
+    });
+  }
 }
 
 void FileVerifier::NoteStatus(const StandbyStatus& status) {

@@ -27,7 +27,6 @@ class FileVerifier {
   void Release();
 
   // The rest are for any thread.
-  void NoteLogLine(std::string_view line);
   // Until it is consistent, a bad page that it meets may only be torn.
   void NoteStatus(const StandbyStatus& status);
   // The standby keeps dying with these words. That counts as damage if only its files can explain them.
@@ -70,6 +69,7 @@ class FileVerifier {
 
   void Run(const std::stop_token& stop);
   Result<Instant> Work(Custody& custody, const std::stop_token& stop);
+  void CollectAlarms(Custody& custody);
   void LogWarnings(std::vector<std::string>& logged) const;
   // Calls `use(custody)`, which returns a Result, or fails if the files are not checked.
   template <typename Use>

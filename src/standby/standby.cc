@@ -188,7 +188,6 @@ class SupervisedStandby final : public Standby {
     Decide(Supervisor::Closing{});
     Report({});
     server->Stop(abandoned_ ? SIGQUIT : signal.value_or(SIGQUIT));
-    NoteCorruptions();
     if (abandoned_ && stop.stop_requested()) return {};
     verifier_.Release();
     if (signal) unloadable_.clear();
@@ -225,10 +224,6 @@ class SupervisedStandby final : public Standby {
                 shortage
                     ? shortage->hint
                     : "it is started again by itself; free or repair its disk, or else reseed this mirror");
-  }
-
-  void NoteCorruptions() {
-    for (const std::string& message : directory_.bulletin().TakeCorruptions()) verifier_.NoteLogLine(message);
   }
 
   // Anew for each start, since PostgreSQL may have been updated meanwhile.
@@ -268,7 +263,6 @@ class SupervisedStandby final : public Standby {
     FlushBeforeStop flush(storage.board().flush);
     while (!stop.stop_requested()) {
       NoteFastReplay(directory_.bulletin().page());
-      NoteCorruptions();
       TRY(storage.Check());
       const uint64_t seen = wake_.count();
       RunningServer::Orders orders = shared_.Get().orders;

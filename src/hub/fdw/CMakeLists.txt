@@ -14,7 +14,7 @@ foreach(major IN LISTS PGDIODE_PG_MAJORS)
   set(name pgdiode-hub-pg${major})
   # As one translation unit, PostgreSQL's headers are read once.
   add_library(${name} MODULE ${sources} ${PROJECT_SOURCE_DIR}/src/pgext/reader_log.cc
-              ${PROJECT_SOURCE_DIR}/src/pgext/reader_memory.cc)
+              ${PROJECT_SOURCE_DIR}/src/pgext/reader_memory.cc ${PROJECT_SOURCE_DIR}/src/pgext/refusals.cc)
   target_include_directories(${name} SYSTEM PRIVATE ${PGDIODE_PG${major}_INCLUDES})
   target_link_libraries(${name} PRIVATE PkgConfig::pq)
   set_target_properties(${name} PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0 CXX_VISIBILITY_PRESET hidden

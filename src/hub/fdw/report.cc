@@ -121,11 +121,18 @@ void RequireAllowed(const List* answers, Tolerance tolerance) {
   for (const Answer* answer : Each<Answer>(answers)) {
     if (tolerance.Allows(*answer)) continue;
     const char* const name = answer->historian->name;
-    if (answer->outcome == Outcome::kError)
-      ereport(ERROR, errcode(answer->sqlstate), errmsg("historian \"%s\": %s", name, answer->reason));
+    if (answer->outcome == Outcome::kError) {
+      // With these three, a standby says what it cannot do.
+      const bool refusal = IsOneOf(unpack_sql_state(answer->sqlstate), {"0A000", "25006", "55000"});
+      ereport_domain(ERROR, refusal ? TEXTDOMAIN : kDomainOfPlant, errcode(answer->sqlstate),
+                     errmsg("historian \"%s\": %s", name, answer->reason));
+    }
     const Wording wording = WordingOf(answer->outcome);
-    ereport(ERROR, errcode(wording.sqlstate), errmsg("historian \"%s\" %s", name, wording.predicate),
-            errdetail("%s", DetailOf(*answer)), errhint("%s", wording.hint));
+    const bool by_plants_rights =
+        answer->outcome == Outcome::kRefused && answer->sqlstate == ERRCODE_INSUFFICIENT_PRIVILEGE;
+    ereport_domain(ERROR, by_plants_rights ? kDomainOfPlant : TEXTDOMAIN, errcode(wording.sqlstate),
+                   errmsg("historian \"%s\" %s", name, wording.predicate), errdetail("%s", DetailOf(*answer)),
+                   errhint("%s", wording.hint));
   }
 }
 

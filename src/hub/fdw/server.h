@@ -32,6 +32,8 @@ extern "C" {
 #include <utils/syscache.h>
 }
 
+#include "pgext/compat/error_domain.h"
+
 // Arguments that later versions added to the functions that make paths.
 #if PG_VERSION_NUM >= 170000
 #define SINCE_17(argument) argument,

@@ -91,6 +91,8 @@ extern "C" {
 #endif
 }
 
+#include "pgext/compat/error_domain.h"
+
 namespace pgdiode {
 
 #if PG_VERSION_NUM >= 160000

@@ -109,14 +109,6 @@ struct BulletinPage {
   // The last message in which the server itself, rather than a session, told of a failure.
   using Message = std::array<char, 1024>;
   Message last_failure;
-  // The latest errors with the SQLSTATE of corrupt data. A process takes the next number of `corruptions`,
-  // writes the message and then sets `written`, which the mirror clears.
-  struct Corruption {
-    std::atomic<bool> written;
-    Message message;
-  };
-  std::atomic<uint32_t> corruptions;
-  std::array<Corruption, 64> latest_corruptions;
 
   // The limit on what sessions log: see pgext/server_log.h.
   struct SessionMessages {

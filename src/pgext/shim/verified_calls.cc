@@ -10,6 +10,7 @@
 #include <cerrno>
 #include <span>
 
+#include "pagestore/page_checksum.h"
 #include "pgext/shim/inherited.h"
 #include "pgext/shim/page_reads.h"
 #include "pgext/shim/snapshot_reads.h"
@@ -92,6 +93,19 @@ ssize_t CheckRead(int fd, std::span<const iovec> parts, off_t offset, ssize_t si
   return ForEachPage(parts, offset, size, passes) ? size : -1;
 }
 
+// For a read into the server's buffers. The server rejects a page with a wrong checksum by itself, but a
+// function can keep that from its log. The mirror decides whether it is damage, or the plant's own.
+ssize_t CheckPageRead(int fd, std::span<const iovec> parts, off_t offset, ssize_t size) {
+  size = CheckRead(fd, parts, offset, size);
+  const PageLedger::File file = FileOf(fd);
+  if (!file || PageLedger::IsSlru(file) || shared->IsMap(file)) return size;
+  ForEachPage(parts, offset, size, [&](off_t at, const char* bytes) {
+    if (FailsChecksum(bytes, shared->FirstBlock(file) + PageAt(at))) shared->NoteBadPage(file, PageAt(at));
+    return true;
+  });
+  return size;
+}
+
 // The server would leave out the rows that it lacks.
 off_t CheckedEnd(int fd, PageLedger::File file) {
   // Replay may cut it and fill it again at any time.
@@ -101,6 +115,14 @@ off_t CheckedEnd(int fd, PageLedger::File file) {
     if (end < 0 || PageAt(end) >= std::min(before, shared->LeastPages(file))) return end;
     if (--looks == 0) return Refuse(file, PageAt(end));
   }
+}
+
+// For a file that has pages, and that open() has just failed on.
+int FailToOpen(PageLedger::File file, const char* path) {
+  if (errno == ENOENT) Refuse(file, 0);  // Replay would take a missing log for zeros.
+  // The server would take a relation to end before this segment, whatever errno says.
+  if (!PageLedger::IsSlru(file) && shared->FirstBlock(file) > 0) server_calls.on_unopened_segment(path);
+  return -1;
 }
 
 // As DigestOfLog() in files/expectation.h.
@@ -165,9 +187,7 @@ int OpenVerified(const char* path, int flags, unsigned mode) {
     }
     // Whoever only reads a relation's file is copying it, and only replay has any regard for its writers.
     if (!file || (!PageLedger::IsSlru(file) && (flags & O_ACCMODE) == O_RDONLY && !IsReplay())) return fd;
-    // Replay would take a missing log for zeros.
-    if (fd < 0)
-      return errno == ENOENT && std::min(pages_before, shared->LeastPages(file)) > 0 ? Refuse(file, 0) : fd;
+    if (fd < 0) return std::min(pages_before, shared->LeastPages(file)) > 0 ? FailToOpen(file, path) : fd;
     if (!HasPlace(fd)) {
       close(fd);
       errno = EMFILE;  // The server closes others, and tries again.
@@ -239,12 +259,12 @@ int Close(int fd) asm("close");
 
 ssize_t Read(int fd, void* data, size_t size, off_t offset) {
   const iovec part{data, size};
-  return pgdiode::CheckRead(fd, {&part, 1}, offset, pgdiode::ReadPages(fd, &part, 1, offset));
+  return pgdiode::CheckPageRead(fd, {&part, 1}, offset, pgdiode::ReadPages(fd, &part, 1, offset));
 }
 
 ssize_t ReadParts(int fd, const iovec* parts, int count, off_t offset) {
   const ssize_t size = pgdiode::ReadPages(fd, parts, count, offset);
-  return size < 0 ? size : pgdiode::CheckRead(fd, std::span(parts, count), offset, size);
+  return size < 0 ? size : pgdiode::CheckPageRead(fd, std::span(parts, count), offset, size);
 }
 
 ssize_t ReadOn(int fd, void* data, size_t size) {

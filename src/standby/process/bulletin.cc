@@ -42,14 +42,6 @@ void Bulletin::ExpectServer() {
   page_.activity.worker = 0;
 }
 
-std::vector<std::string> Bulletin::TakeCorruptions() {
-  std::vector<std::string> messages;
-  for (BulletinPage::Corruption& slot : page_.latest_corruptions) {
-    if (slot.written && slot.written.exchange(false)) messages.emplace_back(slot.message.data());
-  }
-  return messages;
-}
-
 Duration Bulletin::TimeSuspended() {
   // We may lose the processor between two clocks.
   while (true) {

@@ -28,8 +28,6 @@ class Bulletin {
   BulletinPage& page() const { return page_; }
   // Call before each start of a server.
   void ExpectServer();
-  // The server's errors about corrupt data since the last call. If there were very many, only the latest.
-  std::vector<std::string> TakeCorruptions();
 
   // `suspended` is how long this machine has been so in all, which an Instant leaves out.
   void PostState(std::string_view state, std::string_view reason, Instant expiry,

@@ -4,7 +4,8 @@
 
 #include "base/embed.h"
 
-EMBED(kShim, SHIM_FILE)
+EMBED(kShim, LIBRARY_DIRECTORY "/pgdiode-shim.so")
+EMBED(kHubShim, LIBRARY_DIRECTORY "/pgdiode-hub-shim.so")
 
 // The build writes extensions.inc, with a CARRY(major, path) for each extension.
 #define CARRY(major, path) EMBED(kExtension##major, path)
@@ -14,6 +15,7 @@ EMBED(kShim, SHIM_FILE)
 namespace pgdiode {
 
 std::string_view ShimLibrary() { return {&kShim[0], &kShimEnd[0]}; }
+std::string_view HubShimLibrary() { return {&kHubShim[0], &kHubShimEnd[0]}; }
 
 Result<std::string_view> ExtensionLibrary(int major) {
 #define CARRY(carried, path) \

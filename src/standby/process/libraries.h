@@ -9,6 +9,8 @@ namespace pgdiode {
 
 // For LD_PRELOAD. It fits any version of PostgreSQL.
 std::string_view ShimLibrary();
+// The same for a hub. It only watches allocations.
+std::string_view HubShimLibrary();
 
 // For shared_preload_libraries. Fails if the build found no headers of that major version.
 Result<std::string_view> ExtensionLibrary(int major);

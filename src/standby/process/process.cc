@@ -79,8 +79,7 @@ Result<Child> Spawn(std::vector<std::string> command, const RootMounts& mounts, 
   inherited.reserve(end_of_inherited);
   for (const std::string_view library : libraries)
     inherited.push_back(TRY(FileInMemory(library, end_of_inherited)));
-  if (!libraries.empty() && !libraries[0].empty())
-    environment.push_back(fmt::format("LD_PRELOAD=/proc/self/fd/{}", kFirstInherited));
+  if (!libraries.empty()) environment.push_back(fmt::format("LD_PRELOAD=/proc/self/fd/{}", kFirstInherited));
   // The shared ones follow, from PageLedger::kFd on. A place that is -1 stays empty.
   inherited.resize(PageLedger::kFd - kFirstInherited);
   if (sandbox != nullptr)
@@ -268,8 +267,8 @@ Result<std::shared_ptr<Postmaster>> Postmaster::Start(const RootDirectory& root,
 
 Result<std::shared_ptr<Postmaster>> Postmaster::StartPlain(const Path& bin_dir, const Path& pgdata,
                                                            const Sandbox& sandbox, std::string_view library) {
-  Child child = TRY(
-      Spawn({bin_dir / "postgres", "-D", pgdata}, {}, pgdata, &sandbox, {"", library}, {}, STDERR_FILENO));
+  Child child = TRY(Spawn({bin_dir / "postgres", "-D", pgdata}, {}, pgdata, &sandbox,
+                          {HubShimLibrary(), library}, {}, STDERR_FILENO));
   return Adopt(child.pid, pgdata, nullptr, std::move(child.errors), std::move(child.output));
 }
 

@@ -47,6 +47,13 @@ def answer(database, question):
     return None
 
 
+def hides_an_error(database, question):
+    """Whether an exception handler around the question gets to run."""
+    block = f"""DO $do$BEGIN EXECUTE $sql${question}$sql$;
+        EXCEPTION WHEN OTHERS THEN PERFORM set_config('a.caught', 'yes', false); END$do$"""
+    return answer(database, f"{block}; SELECT current_setting('a.caught', true)") == ("yes",)
+
+
 def evict(h):
     """Replay fills the standbys' buffers with other pages, several times over."""
     h.primary.sql(
@@ -71,6 +78,7 @@ def never_wrong(h, question):
     yield
 
     def all_answer():
+        assert not any(hides_an_error(mirror, question) for mirror in h.mirrors)
         answers = [answer(mirror, question) for mirror in h.mirrors]
         assert set(answers) <= {None, right}, f"{answers} for {right}"
         return None not in answers

@@ -26,6 +26,7 @@ SHARDS = {
         *rebuilds.indexes(),
         *rebuilds.concurrent_commands(),
     ],
+    "handlers": lambda major: [*rebuilds.within_handlers(SHARDS["rebuilds"](major))],
 }
 # A case whose statements are malformed, or whose reader lacks a right, would be the same everywhere.
 FAULTS_OF_A_CASE = {"error 25001", "error 42601", "error 42501"}

@@ -18,7 +18,7 @@ from files_tools import (
 from forged_pages import forge_first_page
 from plant_tools import PATIENCE
 from story import send_a_copy, wait_for_copy
-from test_pg_reads import SETTINGS, answer, evict
+from test_pg_reads import SETTINGS, answer, evict, hides_an_error
 from test_pg_sound_copies import map_of, on_the_stopped_plant
 from test_proof import IN_DOUBT, SCRUB_OFTEN, warned
 
@@ -60,6 +60,7 @@ def assert_withheld(mirror):
 
     wait_for(goes_on, "a query that needs another page", PATIENCE)
     assert answer(mirror, ALL_ROWS) is None
+    assert not hides_an_error(mirror, ALL_ROWS)
 
 
 def test_a_page_in_doubt_is_withheld_until_a_third_witness_decides(plant):

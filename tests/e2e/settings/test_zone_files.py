@@ -7,6 +7,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
+from handlers import HANDLER, handled, outcome_in
 from steps import within
 from verdict import promise
 
@@ -99,6 +100,7 @@ def test_no_zone_is_silently_missing_or_read_as_a_rule(create_lab, monkeypatch):
         shutil.copy(zones / zone, zones / "localtime")
     (plants / "PST8PDT").unlink()
     primary.restart()
+    primary.sql(HANDLER)
     lab.start()
     lab.wait_until_ready()
 
@@ -111,7 +113,9 @@ def test_no_zone_is_silently_missing_or_read_as_a_rule(create_lab, monkeypatch):
     for name in ("Antarctica/Troll", "EST5EDT"):
         (own / name).unlink()
         wait_for(lambda: "not be as on the plant" in outcome(mirror, NAMES), "the list to be refused")
+        assert outcome_in(mirror.connect(), handled(NAMES)) == "FATAL 58000"
         if name == "EST5EDT":
+            assert outcome_in(mirror.connect(), handled(there(2006, "est5edt"))) == "FATAL 58000"
             assert "not as on the plant" in outcome(mirror, there(2006, "est5edt"))
             assert "not as on the plant" in outcome(mirror, "SELECT", options="-c TimeZone=EST5EDT")
         shutil.copy(plants / name, own / name)

@@ -3,8 +3,10 @@
 A stock standby gives a wrong answer in most of these.
 """
 
-from collections.abc import Iterator
+import dataclasses
+from collections.abc import Iterable, Iterator
 
+from handlers import HANDLER, handled
 from interleavings import FORGET, PAUSE, REPEATABLE, Case, Reader, older
 
 # Pages with room are not pruned, which would be a conflict.
@@ -134,3 +136,19 @@ def concurrent_commands() -> Iterator[Case]:
         {"prepared": Reader([f"PREPARE p AS {missing}", "BEGIN", "EXECUTE p"], after=["EXECUTE p"])},
         rebuilds=True,
     )
+
+
+def within_handlers(cases: Iterable[Case]) -> Iterator[Case]:
+    """The same cases, but a function that catches all errors asks each query that meets the changes."""
+
+    def wrap(sql: str) -> str:
+        return handled(sql) if sql.startswith("SELECT") else sql
+
+    for case in cases:
+        readers = {
+            name: dataclasses.replace(
+                reader, during=reader.during and wrap(reader.during), after=[*map(wrap, reader.after)]
+            )
+            for name, reader in case.readers.items()
+        }
+        yield dataclasses.replace(case, tables=f"{case.tables}; {HANDLER}", readers=readers)

@@ -1,0 +1,150 @@
+// PostgreSQL has no hook for errors. But it calls the error context callbacks before it throws one, and
+// whatever catches an error for good must call FlushErrorState(), which resets ErrorContext.
+#include "pgext/refusals.h"
+
+#include <algorithm>
+#include <initializer_list>
+#include <string_view>
+#include <utility>
+
+// The others need this one first.
+extern "C" {
+#include <postgres.h>
+}
+#undef ENABLE_GSS  // As in compat/server.h.
+
+extern "C" {
+#include <access/parallel.h>
+#include <access/xact.h>
+#include <access/xlog.h>
+#include <libpq/libpq-be.h>
+#include <miscadmin.h>
+#include <storage/ipc.h>
+#include <utils/memutils.h>
+}
+
+#include "pgext/compat/error_domain.h"
+
+namespace pgdiode {
+namespace {
+
+struct {
+  MemoryContext memory = nullptr;  // It keeps a reserve, since the error may be a lack of memory.
+  bool expected = false;
+  bool awaits_flush = false;  // Some error is being thrown.
+  bool thrown = false;        // That error is a refusal, or has yet to be judged.
+  ErrorData* copy = nullptr;
+} refusal;
+
+std::string_view TextOf(const char* text) { return text != nullptr ? text : ""; }
+
+template <typename T>
+bool IsAmong(T value, std::initializer_list<std::type_identity_t<T>> values) {
+  return std::ranges::find(values, value) != values.end();
+}
+
+// A parallel worker adds this line of context, since its leader gets no domain and no message_id.
+constexpr const char* kWorkersVerdict = "an error that the plant would not have raised";
+
+bool IsRefusal(const ErrorData& error) {
+  const int code = error.sqlerrcode;
+  if (error.message_id == nullptr && TextOf(error.context).find(kWorkersVerdict) != std::string_view::npos)
+    return true;
+  if (TextOf(error.domain) == TEXTDOMAIN) return true;
+  // A function can raise any SQLSTATE that it likes.
+  if (TextOf(error.domain) == kDomainOfPlant ||
+      IsAmong(TextOf(error.funcname), {"exec_stmt_raise", "PLy_elog_impl", "PLy_output"}))
+    return false;
+  if (IsAmong(ERRCODE_TO_CATEGORY(code),
+              {ERRCODE_TRANSACTION_ROLLBACK, ERRCODE_INSUFFICIENT_RESOURCES, ERRCODE_SYSTEM_ERROR}) ||
+      IsAmong(code, {ERRCODE_DATA_CORRUPTED, ERRCODE_INDEX_CORRUPTED,
+                     ERRCODE_SQLCLIENT_UNABLE_TO_ESTABLISH_SQLCONNECTION}))
+    return true;
+  // The message as it is in the source, so in no other language and with none of a reader's text.
+  const auto says = [&](const char* words) {
+    return TextOf(error.message_id).find(words) != std::string_view::npos;
+  };
+  // A failed system call, whose SQLSTATE depends on errno.
+  if (says("%m") || IsAmong(TextOf(error.funcname), {"SlruReportIOError", "internal_load_library"}))
+    return true;
+  // What no standby can do, such as to write, or to read an unlogged table.
+  return RecoveryInProgress() && (says("during recovery") || says("recovery is in progress") ||
+                                  (code == ERRCODE_READ_ONLY_SQL_TRANSACTION && !DefaultXactReadOnly));
+}
+
+void EndForCaughtRefusal(ErrorData* error) {
+  constexpr const char* kWhy =
+      "The session ends because a function caught this error, and so might not give the plant's answer.";
+  error_context_stack = nullptr;  // The copy has its context already.
+  MemoryContextSwitchTo(refusal.memory);
+  if (error == nullptr) ereport(FATAL, errcode(ERRCODE_OUT_OF_MEMORY), errmsg_internal("out of memory"));
+  error->elevel = FATAL;
+  error->hint = error->hint != nullptr ? psprintf("%s %s", error->hint, kWhy) : pstrdup(kWhy);
+  ThrowErrorData(error);
+}
+
+void WatchErrors();
+
+// An error that went to the client has aborted its transaction or savepoint by now.
+void AfterFlush(void* /*argument*/) {
+  ErrorData* const copy = std::exchange(refusal.copy, nullptr);
+  refusal.awaits_flush = refusal.expected = false;
+  if (std::exchange(refusal.thrown, false) && IsTransactionState()) EndForCaughtRefusal(copy);
+  MemoryContextReset(refusal.memory);
+  WatchErrors();
+}
+
+void BeforeThrow(void* /*argument*/) {
+  static MemoryContextCallback after_flush{.func = AfterFlush};
+  if (refusal.thrown || geterrcode() == ERRCODE_SUCCESSFUL_COMPLETION) return;
+  if (!std::exchange(refusal.awaits_flush, true))
+    MemoryContextRegisterResetCallback(ErrorContext, &after_flush);
+  refusal.thrown = true;  // In case there is no memory for the copy.
+  MemoryContext before = MemoryContextSwitchTo(refusal.memory);
+  ErrorData* const error = CopyErrorData();
+  MemoryContextSwitchTo(before);
+  refusal.thrown = error->elevel == ERROR && (refusal.expected || IsRefusal(*error));
+  if (refusal.thrown) {
+    refusal.copy = error;
+    if (IsParallelWorker()) errcontext_msg("%s", kWorkersVerdict);
+  } else {
+    MemoryContextReset(refusal.memory);
+  }
+}
+
+// The callback goes to the bottom of the stack, where it stays until an error reaches the client. There it
+// runs last, and so sees the error as the other callbacks have left it.
+void WatchErrors() {
+  static ErrorContextCallback watch{.callback = BeforeThrow};
+  if (!WorksForReader() || proc_exit_inprogress) return;
+  ErrorContextCallback** link = &error_context_stack;
+  while (*link != nullptr && *link != &watch) link = &(*link)->previous;
+  *link = &watch;
+}
+
+}  // namespace
+
+void GuardRefusals() {
+  constexpr Size kReserveBytes = 32 << 10;
+  refusal.memory = AllocSetContextCreateInternal(TopMemoryContext, "pgdiode refusal", kReserveBytes,
+                                                 kReserveBytes, kReserveBytes);
+  MemoryContextAllowInCriticalSection(refusal.memory, true);
+  // The first such event is the end of the login's transaction.
+  RegisterXactCallback(
+      [](XactEvent, void*) {
+        refusal.expected = false;
+        WatchErrors();
+      },
+      nullptr);
+  RegisterSubXactCallback([](SubXactEvent, SubTransactionId, SubTransactionId, void*) { WatchErrors(); },
+                          nullptr);
+}
+
+// A node's own sessions come by a Unix-domain socket.
+bool WorksForReader() {
+  return IsParallelWorker() || (MyProcPort != nullptr && MyProcPort->laddr.addr.ss_family != AF_UNIX);
+}
+
+void ExpectRefusal() { refusal.expected = true; }
+
+}  // namespace pgdiode

@@ -1,0 +1,20 @@
+// A refusal is an error that the plant would not have raised: a conflict with replay, damage, or a limit of
+// this machine. A function that caught one would go on to an answer that the plant never gives. So a reader's
+// session ends if anything but the client takes a refusal, as after PostgreSQL's own recovery conflicts.
+//
+// A hub's library has this file too.
+#pragma once
+
+namespace pgdiode {
+
+// Call once, as the library loads.
+void GuardRefusals();
+
+// Whether this is a reader's backend, or a parallel worker.
+bool WorksForReader();
+
+// The transaction's next error is a refusal, whatever it is called. Some of PostgreSQL's code reports a
+// failed allocation as bad input.
+void ExpectRefusal();
+
+}  // namespace pgdiode
