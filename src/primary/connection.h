@@ -68,6 +68,9 @@ struct ConnectOptions {
   // server. With this, one that has timed out is seen through in the background, and few others follow it
   // meanwhile.
   bool sees_login_through = false;
+  // Those that follow are held back only if they have the same `life` and tag, since one address may lead to
+  // several servers in turn.
+  std::string server_tag;
   // A login heeds no lock_timeout. This is asked before it and every 100 ms of it, and stands in for that.
   std::function<bool()> waits_for_lock;
 };

@@ -1,90 +1,213 @@
 #include "primary/find_primary.h"
 
-#include <netdb.h>
+#include <fmt/ranges.h>
 
-#include <array>
-
-#include "base/thread.h"
-#include "primary/confirmer.h"
-#include "primary/plant_session.h"
+#include <algorithm>
 
 namespace pgdiode {
 namespace {
 
-struct Candidate {
-  ServerLife server;
-  Timeline timeline = 0;
-  bool fit = false;
-};
+// A proxy may turn to another server and leave the stream alone. A login costs the plant milliseconds.
+constexpr Duration kOwnAddressInterval = 10s;
 
-// One for each address of the host's name. If it has none, the host stays as it is, and libpq says why.
-std::vector<ServerAddress> LookUp(ServerAddress server) {
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (getaddrinfo(server["host"].c_str(), nullptr, &hints, &found) != 0) return {server};
-  std::vector<ServerAddress> addresses;
-  for (const addrinfo* each = found; each; each = each->ai_next) {
-    std::array<char, NI_MAXHOST> text{};
-    getnameinfo(each->ai_addr, each->ai_addrlen, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
-    server["hostaddr"] = text.data();
-    if (std::ranges::find(addresses, server) == addresses.end()) addresses.push_back(server);
+tl::unexpected<Error> Stopped() { return Fail(Error{"stopped while looking for the primary", "", kStopped}); }
+
+std::string Name(ServerAddress address) {
+  const std::string& numeric = address["hostaddr"];
+  return fmt::format("{} port {}", numeric.empty() ? address["host"] : numeric, address["port"]);
+}
+
+// For one that may be listed under several addresses.
+bool Answers(const ServerLife& server, const std::vector<Probe>& probes) {
+  return std::ranges::any_of(
+      probes, [&](const Probe& probe) { return probe.answer && probe.answer->server.began == server.began; });
+}
+
+Error NoneIsWritable(const std::vector<Probe>& probes) {
+  Error all;
+  for (const auto& [address, answer] : probes) {
+    all.message += all.message.empty() ? "" : "; ";
+    all.message += answer ? fmt::format("PostgreSQL at {}: server is in hot standby mode", Name(answer->server.address))
+                          : answer.error().message;
+    if (!answer) all.hint = answer.error().hint;
   }
-  freeaddrinfo(found);
-  return addresses;
+  return all;
 }
 
-Result<std::vector<ServerAddress>> AddressesOf(const ServerAddress& server, const std::stop_token& stop) {
-  if (server.empty() || !server.at("hostaddr").empty() || server.at("host").empty() ||
-      server.at("host").find_first_of("/@") == 0)
-    return std::vector<ServerAddress>{server};
-  auto found = TRY(Detached([server] { return LookUp(server); }));
-  while (found.wait_for(100ms) != std::future_status::ready) {
-    if (stop.stop_requested()) return Fail(Error{"stopped while looking up the primary", "", kStopped});
+// Beacons have little room, so the names come early.
+Error Undecided(const std::vector<Contender>& contenders, const std::vector<Probe>& probes) {
+  std::vector<std::string> names;
+  for (const Contender& each : contenders) {
+    const std::string timeline = each.history ? std::to_string(each.history->spans.back().timeline) : "unknown";
+    names.push_back(fmt::format("{} (timeline {}{})", Name(each.server.address), timeline,
+                                Answers(each.server, probes) ? "" : ", no answer"));
   }
-  return found.get();
-}
-
-std::vector<ServerAddress> LastUsedFirst(std::vector<ServerAddress> addresses, const ServerLife& last) {
-  std::stable_partition(addresses.begin(), addresses.end(), [&](const ServerAddress& address) {
-    return !last.address.empty() && std::ranges::all_of(address, [&](const auto& keyword) {
-      return keyword.second.empty() || keyword.second == last.address.at(keyword.first);
-    });
-  });
-  return addresses;
-}
-
-Result<Candidate> Examine(const std::string& conninfo, const ServerAddress& address, bool alone,
-                          Timeline shipped, const std::stop_token& stop) {
-  Connection sql = TRY(OpenPlantSession(conninfo, ConfirmingSession({address}), Need::kEssential, stop));
-  TRY(sql.LearnLife());
-  if (alone) return Candidate{sql.server(), 0, true};
-  const auto timeline = static_cast<Timeline>(TRY(ParseInteger(
-      TRY(sql.QueryValue("SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8")))));
-  return Candidate{sql.server(), timeline, timeline >= shipped && ProveInService(sql)};
+  return {fmt::format("the plant may be {}", fmt::join(names, " or ")),
+          "more than one server has taken writes. Stop the one that is not the plant, or take it out of "
+          "primary.conninfo and reload"};
 }
 
 }  // namespace
 
-Result<ServerLife> FindPrimary(const std::string& conninfo, const std::stop_token& stop, Timeline shipped,
-                               const ServerLife& last) {
-  const std::vector<ServerAddress> hosts = LastUsedFirst(TRY(ListServers(conninfo)), last);
-  std::optional<Candidate> newest;
-  Error errors;
-  for (const ServerAddress& host : hosts) {
-    const std::vector<ServerAddress> addresses = LastUsedFirst(TRY(AddressesOf(host, stop)), last);
-    const bool alone = hosts.size() == 1 && addresses.size() == 1;
-    for (const ServerAddress& address : addresses) {
-      const Result<Candidate> found = Examine(conninfo, address, alone, shipped, stop);
-      if (found && found->fit) return found->server;
-      if (found && (!newest || found->timeline > newest->timeline)) newest = *found;
-      if (found) continue;
-      if (found.error().code == kStopped) return Fail(found.error());
-      errors = {errors.message + (errors.message.empty() ? "" : "; ") + found.error().message,
-                found.error().hint};
+// A server that takes writes keeps its timeline until it stops.
+Result<ServerHistory> PrimaryFinder::HistoryOf(const ServerLife& writable, const std::stop_token& stop) {
+  auto& [life, history] = histories_[writable.address];
+  if (life != writable.began) history = TRY(ReadHistory(conninfo_, writable.address, stop));
+  life = writable.began;
+  return history;
+}
+
+// Without their histories.
+std::vector<Contender> PrimaryFinder::Writable(const std::vector<Probe>& probes, const std::stop_token& stop) {
+  std::vector<Contender> found;
+  for (const Probe& probe : probes) {
+    if (!probe.answer || !probe.answer->writable) continue;
+    const ServerLife& server = probe.answer->server;
+    const Contender contender{
+        .server = server,
+        .flushed = probe.answer->flushed,
+        .stopped_at = [=, this](Lsn lsn) { return StoppedAt(conninfo_, server.address, lsn, stop).value_or(false); },
+        .may_commit = [=, this] { return MayCommit(conninfo_, server, stop); }};
+    const auto same =
+        std::ranges::find(found, server.began, [](const Contender& each) { return each.server.began; });
+    if (same == found.end()) {
+      found.push_back(contender);
+    } else if (server == chosen_) {
+      *same = contender;
     }
   }
-  if (newest) return newest->server;
-  return Fail(errors);
+  return found;
+}
+
+// The rivals that do not answer, but still count. The oldest may be the plant, going on out of our reach
+// beside a drill. So its time runs only while its machine says that it is down.
+std::vector<Contender> PrimaryFinder::Absent(const std::vector<Probe>& probes) {
+  std::vector<Contender> absent;
+  for (auto& [life, rival] : rivals_) {
+    const Contender& known = rival.contender;
+    const auto probe =
+        std::ranges::find_if(probes, [&](const Probe& each) { return LeadsTo(each.address, known.server); });
+    const bool listed = probe != probes.end();
+    if (Answers(known.server, probes) || (listed && probe->answer && probe->answer->writable)) continue;
+    const bool oldest = std::ranges::none_of(
+        rivals_, [&](const auto& other) { return other.second.contender.IsOlderThan(known); });
+    if (oldest && listed && !probe->answer && !probe->Refused()) rival.counts_until = Now() + kRestartTime;
+    if (Now() < rival.counts_until) absent.push_back(known);
+  }
+  return absent;
+}
+
+void PrimaryFinder::Remember(const std::vector<Contender>& left, const std::vector<Probe>& probes) {
+  const std::map<uint64_t, Rival> before = std::exchange(rivals_, {});
+  if (left.size() == 1 && Answers(left[0].server, probes)) return;
+  for (const Contender& each : left) {
+    // More may be shipped from it before it is missed.
+    rivals_[each.server.began] = Answers(each.server, probes)
+                                     ? Rival{{each.server, each.history, UINT64_MAX}, Now() + kRestartTime}
+                                     : before.at(each.server.began);
+  }
+}
+
+Result<ServerLife> PrimaryFinder::Choose(const std::vector<Probe>& probes, const Shipped& shipped,
+                                         const std::stop_token& stop) {
+  std::vector<Contender> left = Writable(probes, stop);
+  std::ranges::copy(Absent(probes), std::back_inserter(left));
+  for (Contender& each : left) {
+    if (left.size() == 1 || each.history) continue;
+    if (const auto history = HistoryOf(each.server, stop)) each.history = *history;
+  }
+  left = DropDeposed(std::move(left), shipped);
+  if (stop.stop_requested()) return Stopped();
+  Remember(left, probes);
+  if (std::ranges::none_of(probes, [](const Probe& each) { return each.answer && each.answer->writable; }))
+    return Fail(NoneIsWritable(probes));
+
+  const Error undecided = Undecided(left, probes);
+  doubt_ = left.size() > 1 ? std::optional(undecided) : std::nullopt;
+  // If only one continues the log, its WAL commits the mirrors to nothing new, and its slot must not
+  // overflow.
+  if (doubt_) std::erase_if(left, [&](const Contender& each) { return each.history && !each.Has(shipped); });
+  if (left.size() != 1 || !Answers(left[0].server, probes)) return Fail(undecided);
+  return left[0].server;
+}
+
+// A restored plant may be on an older timeline. But so is a deposed primary, while the plant restarts.
+Result<> PrimaryFinder::CheckGoingBack(const ServerLife& server, const std::vector<Probe>& probes,
+                                       const Shipped& shipped, const std::stop_token& stop) {
+  if (shipped.lsn == 0 || probes.size() == 1 || server.address == chosen_.address ||
+      going_back_ == GoingBack::kAllowed || !shipped.IsNewerThan(TRY(HistoryOf(server, stop))))
+    return {};
+  for (const auto& [address, answer] : probes) {
+    if (answer && answer->writable) continue;
+    // A cluster manager starts a primary as a standby at first.
+    if (answer && !shipped.LiesOn(TRY(ReadHistory(conninfo_, address, stop)))) continue;
+    GoingBack not_asked = GoingBack::kNotAsked;
+    going_back_.compare_exchange_strong(not_asked, GoingBack::kRefused);
+    return Fail(fmt::format("waiting for {}, since {} has an older history than was shipped", Name(address),
+                            Name(server.address)),
+                "if the plant was restored there, run `pgdiode resend --copy`");
+  }
+  return {};
+}
+
+void PrimaryFinder::AllowGoingBack() {
+  GoingBack refused = GoingBack::kRefused;
+  going_back_.compare_exchange_strong(refused, GoingBack::kAllowed);
+}
+
+Result<ServerLife> PrimaryFinder::Find(const Shipped& shipped, const std::stop_token& stop) {
+  // A silent host takes long to pass over. While the last choice runs on, Review() can do that.
+  const auto runs_on = [&](const Sighting& seen) { return seen.server == chosen_; };
+  const std::vector<Probe> probes = ProbeServers(conninfo_, TRY(ListAddresses(conninfo_, stop)), runs_on, stop);
+  const ServerLife server = TRY(Choose(probes, shipped, stop));
+  TRY(CheckGoingBack(server, probes, shipped, stop));
+  going_back_ = GoingBack::kNotAsked;
+  own_address_due_ = Now() + kOwnAddressInterval;
+  return chosen_ = server;
+}
+
+Result<> PrimaryFinder::Review(const Shipped& shipped, const std::stop_token& stop) {
+  const auto is_other = [&](const Sighting& seen) { return seen.writable && seen.server.began != chosen_.began; };
+  const auto is_rival = [&](const Probe& probe) {
+    if (!probe.answer || !is_other(*probe.answer)) return false;
+    const Result<ServerHistory> history = HistoryOf(probe.answer->server, stop);
+    return !history || !shipped.IsNewerThan(*history);
+  };
+  std::vector<ServerAddress> own;
+  std::vector<ServerAddress> others;
+  for (const ServerAddress& address : TRY(ListAddresses(conninfo_, stop)))
+    (LeadsTo(address, chosen_) ? own : others).push_back(address);
+  std::vector<Probe> probes = ProbeServers(conninfo_, others, is_other, stop);
+  const auto contested = [&] { return !rivals_.empty() || std::ranges::any_of(probes, is_rival); };
+  if (Now() >= own_address_due_ || contested()) {
+    std::ranges::copy(ProbeServers(conninfo_, own, is_other, stop), std::inserter(probes, probes.begin()));
+    own_address_due_ = Now() + kOwnAddressInterval;
+  }
+  if (stop.stop_requested()) return Stopped();
+  if (!contested()) {
+    doubt_.reset();
+    return {};
+  }
+  // A server that streams is not gone, even if it admits nobody.
+  if (!Answers(chosen_, probes) && std::ranges::any_of(probes, [&](const Probe& probe) {
+        return !probe.answer && (own.empty() || LeadsTo(probe.address, chosen_));
+      })) {
+    std::vector<Contender> all = Writable(probes, stop);
+    if (all.empty()) return {};
+    all.insert(all.begin(), {chosen_});
+    doubt_ = Undecided(all, probes);
+    return {};
+  }
+  const ServerLife server = TRY(Choose(probes, shipped, stop));
+  if (server.began == chosen_.began) return {};
+  return Fail(fmt::format("the server at {} has taken the primary's place", Name(server.address)));
+}
+
+Result<ServerLife> FindPrimary(const std::string& conninfo, const std::stop_token& stop, const Shipped& shipped) {
+  PrimaryFinder finder(conninfo);
+  const ServerLife server = TRY(finder.Find(shipped, stop));
+  if (finder.doubt()) return Fail(*finder.doubt());
+  return server;
 }
 
 }  // namespace pgdiode

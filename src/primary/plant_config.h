@@ -14,7 +14,7 @@ namespace pgdiode {
 inline constexpr const char* kUnsafe = "unsafe";
 
 struct PrimaryConfig {
-  // A libpq connection string or URI. Of several hosts, FindPrimary() chooses. The role
+  // A libpq connection string or URI. Of several hosts, a PrimaryFinder chooses. The role
   // needs LOGIN and REPLICATION, and pg_hba.conf must admit it to replication and to the named database
   // ("postgres" if none is named).
   std::string conninfo;
@@ -27,7 +27,6 @@ struct PrimaryConfig {
   // The sender fills in the rest.
   ServerLife server;                        // The one to use. If unknown, it is looked for.
   std::function<void()> on_reload = [] {};  // See Confirmer.
-  Timeline shipped_on = 0;
   bool has_shipped =
       false;  // Mirrors may depend on it, so it does not refuse a server for having no slot limit.
 };

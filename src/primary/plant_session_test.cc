@@ -35,25 +35,7 @@ TEST(PlantSession, IsRefusedByAnotherLifeOfTheServer) {
   server.Start();
   EXPECT_THAT(Connection::Open(conninfo, PlantSession(life)).error().message,
               HasSubstr("restarted or replaced"));
-  EXPECT_NE(FindPrimary(conninfo, {}, 0, life).value(), life);
-}
-
-TEST(PlantSession, ADeposedPrimaryIsPassedOver) {
-  const PostgresServer old;
-  const PostgresServer heir(StandbyOf(old));
-  const std::string both =
-      fmt::format("host=127.0.0.1,127.0.0.1 port={},{} user=pgdiode", old.port(), heir.port());
-  const auto chosen = [&](Timeline shipped) {
-    return std::stoi(FindPrimary(both, {}, shipped).value().address["port"]);
-  };
-  EXPECT_EQ(chosen(2), old.port());
-  heir.Sql("SELECT pg_promote()");
-  EXPECT_EQ(chosen(1), old.port());
-  EXPECT_EQ(chosen(2), heir.port());
-  old.Set("synchronous_standby_names", "gone");
-  ASSERT_TRUE(Eventually([&] { return chosen(1) == heir.port(); }));
-  heir.Set("synchronous_standby_names", "gone");
-  EXPECT_EQ(chosen(0), heir.port());
+  EXPECT_NE(FindPrimary(conninfo, {}).value(), life);
 }
 
 TEST(PlantSession, LoginsDoNotPileUpAtALockedDatabase) {

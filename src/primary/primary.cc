@@ -112,8 +112,7 @@ Result<Slot> Primary::EnsureSlot() {
 
 Result<std::string> Primary::History(Timeline timeline) {
   CHECK(!streaming_);
-  if (timeline == 1) return "";
-  return TRY(OnlyRow(TRY(replication_.Query(fmt::format("TIMELINE_HISTORY {}", timeline))), 2))[1];
+  return ReadHistoryFile(replication_, timeline);
 }
 
 Result<Lsn> Primary::SlotPosition() const {

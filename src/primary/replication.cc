@@ -56,4 +56,9 @@ Result<ServerIdentity> IdentifyServer(Connection& replication) {
   return identity;
 }
 
+Result<std::string> ReadHistoryFile(Connection& replication, Timeline timeline) {
+  if (timeline == 1) return "";
+  return TRY(OnlyRow(TRY(replication.Query(fmt::format("TIMELINE_HISTORY {}", timeline))), 2))[1];
+}
+
 }  // namespace pgdiode

@@ -20,6 +20,8 @@ struct ServerIdentity {
 };
 
 Result<ServerIdentity> IdentifyServer(Connection& replication);
+// For ParseTimelineHistory(). Empty for timeline 1.
+Result<std::string> ReadHistoryFile(Connection& replication, Timeline timeline);
 
 // Ends a stream of WAL, and discards what is on its way. The connection then takes commands again.
 Result<> EndStream(Connection& replication, Duration patience);

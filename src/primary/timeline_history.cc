@@ -1,5 +1,6 @@
 #include "primary/timeline_history.h"
 
+#include <algorithm>
 #include <sstream>
 
 #include "primary/connection.h"
@@ -41,6 +42,11 @@ TimelineSpan SpanHolding(const std::vector<TimelineSpan>& history, Lsn lsn) {
     if (lsn < span.end) return span;
   }
   return history.back();
+}
+
+Lsn LeftTimeline(const std::vector<TimelineSpan>& history, Timeline timeline, Lsn lsn) {
+  const auto span = std::ranges::find(history, timeline, &TimelineSpan::timeline);
+  return span == history.end() || span->begin >= lsn ? lsn - 1 : std::min(span->end, lsn);
 }
 
 }  // namespace pgdiode

@@ -26,5 +26,8 @@ Result<std::vector<TimelineSpan>> ParseTimelineHistory(Timeline timeline, std::s
 
 // The span of a parsed history that holds `lsn`. A switch point belongs to the newer timeline.
 TimelineSpan SpanHolding(const std::vector<TimelineSpan>& history, Lsn lsn);
+// A position after which the history has none of the WAL that leads to `lsn` on `timeline`. It is `lsn` if
+// they agree.
+Lsn LeftTimeline(const std::vector<TimelineSpan>& history, Timeline timeline, Lsn lsn);
 
 }  // namespace pgdiode

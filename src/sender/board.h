@@ -26,6 +26,8 @@ struct Board {
   std::optional<Beacon::Plant>
       plant;  // While the primary streams, and is known to continue what was shipped.
   Instant plant_heard;
+  // Another server may have been the plant since then, so beacons vouch for nothing later.
+  std::optional<Instant> doubted_since;
   WallTime plant_origin;  // As LogSource::clock_origin().
   Timeline timeline = 0;  // The primary's, with its history file.
   std::string history;

@@ -1,7 +1,11 @@
 #include "sender/ledger.h"
 
+#include "link/spool/state_file.h"
+
 namespace pgdiode {
 namespace {
+
+constexpr const char* kLedgerName = "ledger";
 
 void WriteRuns(ByteWriter& out, const std::vector<RunId>& runs) {
   out.U16(runs.size());
@@ -78,5 +82,12 @@ std::optional<Ledger> Ledger::Parse(ByteView bytes) {
   if (!in.rest().empty()) ledger.backfill = Interval{in.U64(), in.U64()};
   return in.ok() ? std::optional(std::move(ledger)) : std::nullopt;
 }
+
+Result<Ledger> Ledger::Load(Disk& disk, const Path& data_dir) {
+  const auto saved = TRY(LoadState(disk, data_dir / kLedgerName));
+  return (saved ? Parse(*saved) : std::nullopt).value_or(Ledger{});
+}
+
+Result<> Ledger::Save(Disk& disk, const Path& data_dir) const { return SaveState(disk, data_dir / kLedgerName, Encode()); }
 
 }  // namespace pgdiode

@@ -4,7 +4,9 @@
 #include <string>
 #include <vector>
 
+#include "base/disk.h"
 #include "link/wire/beacon.h"
+#include "primary/contenders.h"
 
 namespace pgdiode {
 
@@ -52,8 +54,15 @@ struct Ledger {
   // WAL from before the log began that mirrors may wait for, and that Backfill has yet to ship.
   std::optional<Interval> backfill;
 
+  Shipped shipped() const {
+    return log ? Shipped{log->system_id, log->furthest.timeline, log->furthest.lsn} : Shipped{};
+  }
+
   Bytes Encode() const;
   static std::optional<Ledger> Parse(ByteView bytes);
+  // A blank one if the file is missing or damaged.
+  static Result<Ledger> Load(Disk& disk, const Path& data_dir);
+  Result<> Save(Disk& disk, const Path& data_dir) const;
 };
 
 }  // namespace pgdiode

@@ -29,14 +29,6 @@ bool IsPlaced(const WalLayout& layout, const Slot& slot) {
   return layout.SegmentStart(slot.restart_lsn) == slot.restart_lsn;
 }
 
-// A position after which the primary has none of the WAL that leads to `point`, to judge by its timelines.
-// It is the point's own if they agree.
-Lsn LeftTimeline(const std::vector<TimelineSpan>& spans, const LogPoint& point) {
-  const auto span = std::find_if(spans.begin(), spans.end(),
-                                 [&](const TimelineSpan& each) { return each.timeline == point.timeline; });
-  return span == spans.end() || span->begin >= point.lsn ? point.lsn - 1 : std::min(span->end, point.lsn);
-}
-
 }  // namespace
 
 LogShipper::LogShipper(const Shipyard& yard) : yard_(yard) { EndRun(); }
@@ -162,7 +154,7 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   timelines_.spans = TRY(ParseTimelineHistory(source.timeline(), history));
   if (log) {
     const LogPoint& furthest = log->furthest;
-    const Lsn left = LeftTimeline(timelines_.spans, furthest);
+    const Lsn left = LeftTimeline(timelines_.spans, furthest.timeline, furthest.lsn);
     if (source.flushed() < furthest.lsn) {
       return fork(
           fmt::format("the log has forked: the primary's WAL ends at {}, but WAL up to {} was shipped",

@@ -2,14 +2,12 @@
 
 #include <cmath>
 
-#include "link/spool/state_file.h"
 #include "sender/refit.h"
 #include "sender/spare_run.h"
 
 namespace pgdiode {
 namespace {
 
-constexpr const char* kLedgerName = "ledger";
 constexpr const char* kSentFilesName = "sent-files";
 constexpr const char* kOverflowName = "overflow";
 constexpr const char* kWavesName = "waves";
@@ -56,8 +54,7 @@ Result<std::unique_ptr<Sender>> Sender::Open(Disk& disk, const SenderSettings& s
                                              const KeyRing& link_key, const Signer& signer,
                                              const std::function<uint64_t()>& random, Instant now) {
   auto spool = TRY(Spool::Open(disk, settings.data_dir / "spool", signer.verifier()));
-  const auto saved = TRY(LoadState(disk, settings.data_dir / kLedgerName));
-  Ledger ledger = (saved ? Ledger::Parse(*saved) : std::nullopt).value_or(Ledger{});
+  Ledger ledger = TRY(Ledger::Load(disk, settings.data_dir));
   if (ledger.last_copy == 0 && ledger.copies.needed_at == 0s) ledger.copies.needed_at = ledger.clock;
   if (const Intervals held = spool->Held(ledger.run); ledger.log && !held.empty()) {
     Spool::Cursor cursor;
@@ -194,6 +191,7 @@ Beacon Sender::Describe(Instant now, WallTime wall) {
     if (board.plant_origin != WallTime()) beacon.plant->clock = board.plant_origin + now.time_since_epoch();
     beacon.plant->silence =
         now - (board.inventory_lease ? board.inventory_lease->Limit(board.plant_heard) : board.plant_heard);
+    if (board.doubted_since) beacon.plant->silence = std::max(beacon.plant->silence, now - *board.doubted_since);
     beacon.plant->run_start = board.log_start;
     // What is not yet both sent and durable would be read from the slot again, if the spool lost it.
     const Lsn unsent = board.ledger.log ? std::max(board.ledger.log->sent, board.log_start) : board.log_start;
@@ -302,7 +300,7 @@ Result<> Sender::Save() {
   const bool broken = transmitter_.Broken(board.copy.run);
   const bool copied = board.finished_copy && !broken;
   if (copied) board.EnterFinishedCopy();
-  TRY(SaveState(disk_, settings_.data_dir / kLedgerName, board.ledger.Encode()));
+  TRY(board.ledger.Save(disk_, settings_.data_dir));
   board_.With([&](Board& b) {
     if (advanced && b.log_run == board.log_run) b.NoteSent(b.log_durable = progress.sent);
     if (b.copy.run == board.copy.run && !broken) b.copy_durable = board.copy.bytes;

@@ -8,6 +8,7 @@
 #include "base/crypto/secret.h"
 #include "base/owned.h"
 #include "hub/node/people.h"
+#include "primary/find_primary.h"
 #include "primary/plant_checks.h"
 
 namespace pgdiode {
@@ -147,11 +148,13 @@ Result<std::vector<DatabaseSql>> PlantSql(const PlantGrants& grants, std::option
 }
 
 Result<Connection> ConnectAsSuperuser(const std::string& conninfo, const std::string& database) {
-  return WithHint(Connection::Open(conninfo, {.keywords = {{"dbname", database},
-                                                           {"target_session_attrs", "primary"},
-                                                           {"client_encoding", "UTF8"}},
-                                              .timeout = 60s}),
-                  "give a superuser's connection string with --primary, or use --sql=print");
+  constexpr const char* kHint = "give a superuser's connection string with --primary, or use --sql=print";
+  ConnectOptions options{
+      .keywords = {{"dbname", database}, {"target_session_attrs", "primary"}, {"client_encoding", "UTF8"}},
+      .timeout = 60s};
+  if (TRY(WithHint(ListAddresses(conninfo, {}), kHint)).size() > 1)
+    options.keywords.merge(TRY(WithHint(FindPrimary(conninfo, {}), kHint)).address);
+  return WithHint(Connection::Open(conninfo, options), kHint);
 }
 
 // Nothing if the server's limit is to stay.

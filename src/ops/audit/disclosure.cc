@@ -56,8 +56,8 @@ Result<> Walk(const Path& top, const std::string& prefix, std::vector<PlantFile>
 
 }  // namespace
 
-Result<Disclosure> SurveyDisclosure(const std::string& conninfo) {
-  Connection sql = TRY(Connection::Open(conninfo, PlantSession(TRY(FindPrimary(conninfo, {})))));
+Result<Disclosure> SurveyDisclosure(const std::string& conninfo, const Shipped& shipped) {
+  Connection sql = TRY(Connection::Open(conninfo, PlantSession(TRY(FindPrimary(conninfo, {}, shipped)))));
   TRY(CheckVersion(sql.server_version()));
   Disclosure disclosure{
       .roles = TRY(ReadRoles(sql)),

@@ -3,6 +3,7 @@
 
 #include "base/disk.h"
 #include "pgformat/inventory.h"
+#include "primary/contenders.h"
 
 namespace pgdiode {
 
@@ -24,7 +25,7 @@ struct Disclosure {
   Inventory inventory;
 };
 
-Result<Disclosure> SurveyDisclosure(const std::string& conninfo);
+Result<Disclosure> SurveyDisclosure(const std::string& conninfo, const Shipped& shipped = {});
 
 struct PlantFile {
   std::string path;  // Relative to the data directory.

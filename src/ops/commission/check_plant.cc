@@ -131,10 +131,10 @@ Result<> CheckStandby(const PrimaryConfig& config, const ServerAddress& address,
   return {};
 }
 
-void CheckPrimary(PrimaryConfig config, Checkup& checkup) {
+void CheckPrimary(PrimaryConfig config, const Shipped& shipped, Checkup& checkup) {
   Checklist& found = checkup.found;
   auto sql = [&]() -> Result<Connection> {
-    config.server = TRY(FindPrimary(config.conninfo, {}));
+    config.server = TRY(FindPrimary(config.conninfo, {}, shipped));
     return Connection::Open(config.conninfo, PlantSession(config.server));
   }();
   if (!found.Expect(sql, "primary", "check primary.conninfo, the password and pg_hba.conf")) return;
@@ -163,7 +163,7 @@ Result<Checklist> CheckDestination(const Endpoint& to, const LinkBudget& budget)
 
 void CheckSender(const SenderConfig& config, Checkup& checkup) {
   NeedSpace(config, config.settings.quota, checkup);
-  CheckPrimary(config.primary, checkup);
+  CheckPrimary(config.primary, Ledger::Load(RealDisk(), config.data_dir).value_or(Ledger{}).shipped(), checkup);
   for (const Endpoint& to : config.to) {
     const auto judged = CheckDestination(to, config.settings.budget);
     if (checkup.found.Expect(judged, "route", "correct link.to")) checkup.found.Add(*judged);

@@ -114,6 +114,7 @@ class SenderNode final : public Node {
     Lsn to = 0;
     words >> verb >> from >> to;
     if (verb == kCopyCommand) {
+      if (from == 0) finder_.AllowGoingBack();
       duty_ ? duty_->RequestCopy(from) : sender_->RequestCopy(from);
       return StoreCommand([this] { return sender_->Save(); });
     }
@@ -147,6 +148,7 @@ class SenderNode final : public Node {
       if (const Ledger ledger = sender_->ledger(); ledger.last_break_time != last_break)
         config_.logbook->Note("break", ledger.last_break);
       if (!stop.stop_requested() && term == Term()) sender_->NoteError("primary", error);
+      sender_->troubles().Set("failover", "");
       if (error.code == kUnconfirmed) escort_->Doubt();
       // A sender that has shipped before must stay up to repair that, and to say what is wrong.
       if (error.code == kUnsafe && sender_->yard().spool.bytes() == 0) fatal_.Set(error);
@@ -157,20 +159,40 @@ class SenderNode final : public Node {
 
   Result<std::unique_ptr<LogSource>> Connect(const std::stop_token& stop) {
     PrimaryConfig primary = config_.primary;
-    primary.server = server_.Get();
-    primary.shipped_on = sender_->ledger().log.value_or(Ledger::Log{}).furthest.timeline;
+    if (connect_) return connect_(primary, stop);
+    TRY(CheckSlotName(primary.slot));
+    primary.server = TRY(finder_.Find(sender_->ledger().shipped(), stop));
+    NoteDoubt();
     primary.has_shipped = sender_->yard().spool.bytes() > 0;
     primary.on_reload = [this] {
       NoteReload(*sender_);
       reloaded_ = true;
     };
-    auto source = connect_(primary, stop);
+    Result<Primary> connected = Primary::Connect(primary, stop);
     if (primary.server != server_.Get()) {
       escort_.emplace(*sender_, duty_ ? &*duty_ : nullptr, primary);
       server_.Set(primary.server);
     }
     if (escort_) escort_->TakeUnsafe();
-    return source;
+    return std::make_unique<PrimarySource>(TRY(std::move(connected)));
+  }
+
+  void NoteDoubt() {
+    const std::optional<Error>& doubt = finder_.doubt();
+    sender_->troubles().Set("failover", doubt ? doubt->Text() : "");
+    sender_->yard().board.With([&](Board& board) {
+      if (!doubt) board.doubted_since.reset();
+      if (doubt && !board.doubted_since) board.doubted_since = Now() - PrimaryFinder::kReviewInterval;
+    });
+  }
+
+  // Returns when to review again.
+  Instant ReviewPrimary(Guarded<Result<>>& verdict, const std::stop_token& stop) {
+    const Result<> reviewed = finder_.Review(sender_->ledger().shipped(), stop);
+    verdict.Set(reviewed);
+    if (!reviewed) return Instant::max();
+    NoteDoubt();
+    return Now() + PrimaryFinder::kReviewInterval;
   }
 
   // Returns only with an error.
@@ -181,9 +203,12 @@ class SenderNode final : public Node {
       TRY(source->EnsureSlot());  // A standby that was promoted must keep its WAL meanwhile.
       return Fail(Error{});
     }
+    Guarded<Result<>> verdict;
+    const Task reviewing([&](const std::stop_token& ended) { return ReviewPrimary(verdict, ended); });
     TRY(log.Attach(*source, WallNow(), &SharedPackers()));
     for (bool reported = false;;) {
       const StreamEvent event = TRY(log.Read(*source, std::min(log.deadline(), Now() + 100ms)));
+      TRY(verdict.Get());
       const uint64_t news = log.news().count();
       TRY(log.Take(*source, event, Now(), WallNow()));
       if (log.news().count() != news) announcing_->Wake();
@@ -204,6 +229,7 @@ class SenderNode final : public Node {
   const std::unique_ptr<Sender> sender_;
   std::optional<Duty> duty_;    // Only if it has a partner.
   Guarded<ServerLife> server_;  // The one that the log comes from. The board has no other's inventory.
+  PrimaryFinder finder_{config_.primary.conninfo};
   std::optional<Escort> escort_;
   std::atomic<bool> reloaded_ = false;  // The mirrors grow older until the escort has read the new settings.
   Guarded<std::optional<Error>> fatal_;
@@ -232,12 +258,6 @@ Result<> CheckAgreement(const std::vector<Path>& files) {
       return Fail(found.error());
   }
   return {};
-}
-
-Result<std::unique_ptr<LogSource>> ConnectPrimary(PrimaryConfig& config, const std::stop_token& stop) {
-  TRY(CheckSlotName(config.slot));
-  config.server = TRY(FindPrimary(config.conninfo, stop, config.shipped_on, config.server));
-  return std::make_unique<PrimarySource>(TRY(Primary::Connect(config, stop)));
 }
 
 Result<> CheckSharing(const std::vector<Path>& files) {

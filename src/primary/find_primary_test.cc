@@ -1,0 +1,99 @@
+#include "primary/find_primary.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/testing/postgres_server.h"
+
+namespace pgdiode {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::HasSubstr;
+
+class FindPrimaryTest : public ::testing::Test {
+ protected:
+  static Shipped AllOfWal(const PostgresServer& server, Timeline timeline) {
+    return {std::stoull(server.Sql("SELECT system_identifier FROM pg_control_system()")), timeline,
+            ParseLsn(server.Sql("SELECT pg_current_wal_flush_lsn()")).value()};
+  }
+
+  void SetUp() override {
+    shared = AllOfWal(old, 1);
+    ASSERT_TRUE(
+        Eventually([&] { return ParseLsn(heir.Sql("SELECT pg_last_wal_replay_lsn()")).value() >= shared.lsn; }));
+  }
+
+  std::string Name(const Result<ServerLife>& found) const {
+    if (!found) return found.error().message;
+    return std::stoi(found->address.at("port")) == old.port() ? "old" : "heir";
+  }
+  std::string Chosen(const Shipped& shipped) const { return Name(FindPrimary(both, {}, shipped)); }
+  auto NamesBoth() const {
+    return AllOf(HasSubstr(fmt::format("port {}", old.port())), HasSubstr(fmt::format("port {}", heir.port())));
+  }
+
+  PostgresServer old;
+  PostgresServer heir{StandbyOf(old)};
+  const std::string both = fmt::format("host=127.0.0.1,127.0.0.1 port={},{} user=pgdiode", old.port(), heir.port());
+  PrimaryFinder finder{both};
+  Shipped shared;
+};
+
+TEST_F(FindPrimaryTest, ADeposedPrimaryIsPassedOverOnlyOnProof) {
+  EXPECT_EQ(Chosen(shared), "old");
+  EXPECT_EQ(Chosen({shared.system_id, 2, shared.lsn}), "old");  // Both were restored.
+  heir.Sql("SELECT pg_promote()");
+  EXPECT_THAT(Chosen(shared), NamesBoth());
+  EXPECT_THAT(Chosen({}), NamesBoth());
+  EXPECT_EQ(Chosen(AllOfWal(heir, 2)), "heir");
+  old.Set("synchronous_standby_names", "gone");
+  ASSERT_TRUE(Eventually([&] { return Chosen(shared) == "heir"; }));
+  heir.Set("synchronous_standby_names", "gone");
+  EXPECT_EQ(Chosen({}), "heir");
+}
+
+TEST_F(FindPrimaryTest, OneThatBootsAgainIsPassedOverUntilItCommits) {
+  old.Stop();
+  heir.Sql("SELECT pg_promote()");
+  old.Start();
+  EXPECT_EQ(Chosen(shared), "heir");
+  EXPECT_EQ(Chosen({}), "heir");
+  old.Sql("CREATE TABLE t ()");
+  EXPECT_THAT(Chosen(shared), NamesBoth());
+}
+
+TEST_F(FindPrimaryTest, OneServerAtTwoAddressesIsNoRivalOfItself) {
+  PrimaryFinder twice(fmt::format("host=127.0.0.1,localhost port={} user=pgdiode", old.port()));
+  EXPECT_EQ(Name(twice.Find(shared, {})), "old");
+  EXPECT_TRUE(twice.Review(shared, {}));
+  EXPECT_FALSE(twice.doubt());
+}
+
+TEST_F(FindPrimaryTest, ItGoesBackPastAnAbsentServerOnlyOnAnOrderThatFollowsTheRefusal) {
+  heir.Sql("SELECT pg_promote()");
+  const Shipped shipped = AllOfWal(heir, 2);
+  heir.Stop();
+  finder.AllowGoingBack();
+  EXPECT_THAT(Name(finder.Find(shipped, {})), AllOf(NamesBoth(), HasSubstr("older history")));
+  finder.AllowGoingBack();
+  EXPECT_EQ(Name(finder.Find(shipped, {})), "old");
+}
+
+TEST_F(FindPrimaryTest, ANewerClusterIsTakenThoughItsTimelineIsOlder) {
+  heir.Stop();
+  EXPECT_EQ(Chosen({shared.system_id - 1, 5, shared.lsn}), "old");
+  EXPECT_THAT(Chosen({shared.system_id + 1, 1, shared.lsn}), HasSubstr("older history"));
+}
+
+TEST_F(FindPrimaryTest, ThePlantIsShippedInDoubtBesideADrill) {
+  EXPECT_EQ(Name(finder.Find(shared, {})), "old");
+  heir.Sql("SELECT pg_promote()");
+  old.Sql("CREATE TABLE t ()");
+  ASSERT_TRUE(finder.Review(AllOfWal(old, 1), {}));
+  EXPECT_THAT(finder.doubt().value_or(Error{}).message, NamesBoth());
+  // While both continue the log, WAL from either would bind the mirrors to it.
+  EXPECT_FALSE(finder.Review(shared, {}));
+}
+
+}  // namespace
+}  // namespace pgdiode

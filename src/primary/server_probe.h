@@ -1,0 +1,47 @@
+// Asks the servers that a connection string names what they are.
+#pragma once
+
+#include "primary/connection.h"
+#include "primary/timeline_history.h"
+
+namespace pgdiode {
+
+// Each address of each host.
+Result<std::vector<ServerAddress>> ListAddresses(const std::string& conninfo, const std::stop_token& stop);
+// Whether `listed`, which may leave keywords blank, is the address at which `server` was reached.
+bool LeadsTo(const ServerAddress& listed, const ServerLife& server);
+
+struct Sighting {
+  ServerLife server;
+  bool writable = false;
+  Lsn flushed = 0;  // Only if it is writable.
+};
+
+struct Probe {
+  ServerAddress address;
+  Result<Sighting> answer;
+
+  // Whether the machine says that no server listens there.
+  bool Refused() const;
+};
+// Asks all at once. After an answer that `suffices`, the rest get one second more.
+std::vector<Probe> ProbeServers(const std::string& conninfo, const std::vector<ServerAddress>& addresses,
+                                const std::function<bool(const Sighting&)>& suffices,
+                                const std::stop_token& stop);
+
+struct ServerHistory {
+  uint64_t system_id = 0;
+  std::vector<TimelineSpan> spans;  // As ParseTimelineHistory() gives them.
+};
+Result<ServerHistory> ReadHistory(const std::string& conninfo, const ServerAddress& address,
+                                  const std::stop_token& stop);
+
+// Whether the server's WAL shows that it stopped or crashed at or after `lsn`, and has no commit from there
+// on.
+Result<bool> StoppedAt(const std::string& conninfo, const ServerAddress& address, Lsn lsn,
+                       const std::stop_token& stop);
+
+// False only if its commits are shown to wait for a synchronous standby that does not answer.
+bool MayCommit(const std::string& conninfo, const ServerLife& server, const std::stop_token& stop);
+
+}  // namespace pgdiode
