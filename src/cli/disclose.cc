@@ -88,7 +88,8 @@ Json FileGroups(const std::vector<PlantFile>& files, bool crossing, bool every_f
 }
 
 Result<Json> Report(const SenderConfig& config, const Path& pgdata, bool every_file) {
-  const Disclosure plant = TRY(SurveyDisclosure(config.primary.conninfo, Ledger::Load(RealDisk(), config.data_dir).value_or(Ledger{}).shipped()));
+  const Disclosure plant = TRY(SurveyDisclosure(
+      config.primary.conninfo, Ledger::Load(RealDisk(), config.data_dir).value_or(Ledger{}).shipped()));
   Json json = {{"historian", config.keys.verifier.historian()}};
   for (const char* list : {"to", "databases", "roles"}) json[list] = Json::array();
   for (const Endpoint& to : config.to) json["to"].push_back(to.Text());

@@ -21,17 +21,11 @@ std::optional<Interval> Unobtainable(const Situation& situation, const SenderRun
 }
 
 std::optional<Halt> Fork(const Situation& situation, const SenderRuns& runs, bool later) {
-  constexpr const char* kHint =
-      "run `pgdiode reseed` here. If the sender was restored too, run `pgdiode resend --copy` on the plant "
-      "side first";
   const Beacon& beacon = situation.outlook.heard->beacon;
   const Beacon::Plant& plant = *beacon.plant;
   const Tip& tip = situation.log.tip;
-  const auto fork = [&](const std::string& how) {
-    return Halt{Halt::kFork, "the log has forked: " + how, kHint, true};
-  };
   if (plant.system_id != situation.log.system_id)
-    return fork("the plant now runs a different database cluster");
+    return ForkHalt("the plant now runs a different database cluster");
   if (situation.log.rotten.contains(beacon.run)) {
     return Halt{
         Halt::kFork, "the sender signed WAL that was damaged on the plant",
@@ -39,17 +33,17 @@ std::optional<Halt> Fork(const Situation& situation, const SenderRuns& runs, boo
         true};
   }
   if (situation.log.foreign.contains(beacon.run) && later)
-    return fork("the plant's WAL contradicts the WAL held here");
+    return ForkHalt("the plant's WAL contradicts the WAL held here");
   // The plant's new history need not overlap this one.
   if (situation.log.Includes(beacon.left.run, beacon.left.lsn) && Unobtainable(situation, runs, later))
-    return fork("the sender found that the primary had left the WAL held here");
+    return ForkHalt("the sender found that the primary had left the WAL held here");
   // Frames overtake beacons all the time, so only a later beacon of another run can show that the plant went
   // back.
   if (beacon.run == situation.log.run || !later) return std::nullopt;
   if (plant.flushed < tip.point.lsn && tip.point.timeline != 0)
-    return fork("the plant's WAL ends before the WAL held here");
+    return ForkHalt("the plant's WAL ends before the WAL held here");
   if (Compare(plant.cut, tip.point) == Kinship::kDiffers)
-    return fork("the plant's WAL differs from the WAL held here");
+    return ForkHalt("the plant's WAL differs from the WAL held here");
   return std::nullopt;
 }
 
@@ -100,6 +94,14 @@ std::optional<Halt> Gap(const Situation& situation, const SenderRuns& runs, bool
 }
 
 }  // namespace
+
+Halt ForkHalt(const std::string& how) {
+  return {
+      Halt::kFork, "the log has forked: " + how,
+      "run `pgdiode reseed` here. If the sender was restored too, run `pgdiode resend --copy` on the plant "
+      "side first",
+      true};
+}
 
 Health Halt::At(Lsn lsn) const {
   const char* name = cause == kGap ? "gap" : cause == kFork ? "fork" : "replay";

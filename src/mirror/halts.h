@@ -19,6 +19,8 @@ struct Halt {
   Health At(Lsn lsn) const;
 };
 
+Halt ForkHalt(const std::string& how);
+
 // A fork if the plant's history is proven to differ from the WAL held here, and otherwise a gap if nothing
 // can continue that WAL. The latest beacon must be fresh and tell of a streaming primary. `later` says
 // whether it was made after the mirror's last frame.

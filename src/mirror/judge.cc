@@ -57,6 +57,25 @@ void Judge::TrackLag(const Situation& situation) {
   }
 }
 
+// Returns the halt as it stands in the light of what was known before.
+std::optional<Halt> Judge::TrackDescent(const Situation& situation, std::optional<Halt> halt) {
+  const Beacon& beacon = situation.outlook.heard->beacon;
+  const Life life = beacon.life();
+  if (halt && halt->contradicted) {
+    descent_.forked = true;
+    return halt;
+  }
+  if (situation.OnBranch()) descent_ = {life};
+  // The sender names only its last run before a fork, and that run may have been lost in the gap.
+  descent_.forked |= halt && life != descent_.life && beacon.left.run != 0 &&
+                     beacon.left.lsn <= situation.tip() && beacon.forked_at > situation.log.tip.time;
+  if (halt && descent_.forked) return ForkHalt("the plant was found to have left the WAL held here");
+  if (halt && life != descent_.life) {
+    halt->hint += ". If the plant was restored or has failed over meanwhile, first dump what it has lost";
+  }
+  return halt;
+}
+
 void Judge::TrackHalt(const Situation& situation, bool stale) {
   const auto& heard = situation.outlook.heard;
   if (std::exchange(last_tip_, situation.tip()) != situation.tip()) {
@@ -87,7 +106,7 @@ void Judge::TrackHalt(const Situation& situation, bool stale) {
   const bool later =
       made - silence - tip_moved_at_ >= (beacon.time - silence > situation.log.tip.time ? 0s : kLiveLimit);
   if (later) undecided_ = false;
-  auto halt = LogHalt(situation, sender_runs_, later);
+  auto halt = TrackDescent(situation, LogHalt(situation, sender_runs_, later));
   // The plant may yet vouch for the run that has the next WAL.
   if (halt && !halt->contradicted && !sender_runs_.AllDescribed() &&
       Holds(HeldLog(situation.outlook.withheld, situation.log.system_id), situation.tip()))

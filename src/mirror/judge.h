@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "mirror/descent.h"
 #include "mirror/halts.h"
 
 namespace pgdiode {
@@ -28,6 +29,9 @@ class Judge {
   Lsn gap_end() const { return halt_ ? halt_->gap_end : 0; }
   // Whether the plant is not known to be on this branch, and no beacon so far could have shown a fork.
   bool undecided() const { return undecided_; }
+  const Descent& descent() const { return descent_; }
+  // Takes what was known before a restart.
+  void Recall(const Descent& descent) { descent_ = descent; }
 
  private:
   struct Milestone {
@@ -41,6 +45,7 @@ class Judge {
   void Backdate(const HeardBeacon& heard);
   void TrackLag(const Situation& situation);
   void TrackHalt(const Situation& situation, bool stale);
+  std::optional<Halt> TrackDescent(const Situation& situation, std::optional<Halt> halt);
 
   std::pair<RunId, uint64_t> last_beacon_;
   std::deque<Milestone> milestones_;
@@ -49,6 +54,7 @@ class Judge {
   Instant halted_at_ = Instant::min();  // What was heard before this cannot make the mirror live again.
   RunId halt_run_ = 0;                  // The last that was heard, and when its sender had last found a fork.
   WallTime halt_forked_at_;
+  Descent descent_;
   SenderRuns sender_runs_;
   Lsn last_tip_ = 0;
   Instant tip_moved_at_;

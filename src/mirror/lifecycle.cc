@@ -239,7 +239,8 @@ void Lifecycle::NoteFirstBuild() {
   const std::optional<Branch>& patched = seeder_.successor();
   std::unique_lock lock(mutex_);
   notes_ = {.service = patched ? MirrorNotes::kInService : MirrorNotes::kExpendable,
-            .reseeded_at = notes_.reseeded_at};
+            .reseeded_at = notes_.reseeded_at,
+            .descent = {patched ? notes_.descent.life : 0}};
   overruled_ = false;
   const WallTime just_before = notes_.reseeded_at - 1us;
   lock.unlock();
@@ -259,6 +260,7 @@ Result<> Lifecycle::Launch(const Path& directory, Running& place) {
   if (!replica) return Discard(directory);
   if (mark) current_directory_ = directory;
   const std::lock_guard lock(mutex_);
+  if (mark) replica->Recall(notes_.descent);
   place.replica = std::move(replica);
   if (mark && std::exchange(overruled_, false)) place.replica->Overrule();
   return {};
@@ -307,6 +309,7 @@ Result<> Lifecycle::Patch() {
 Result<> Lifecycle::Switch(const Path& from, const Path& to) {
   std::unique_lock lock(mutex_);
   if (!HasTurn()) return {};
+  const Descent descent = staged_.report.descent;
   lock.unlock();
   Retire(staged_);
   lock.lock();
@@ -326,6 +329,7 @@ Result<> Lifecycle::Switch(const Path& from, const Path& to) {
   TRY(Follower::Destroy(machine_.disk(), from));
   lock.lock();
   notes_.order.reset();
+  notes_.descent = descent;
   if (may_pass && notes_.replaceable()) notes_.service = MirrorNotes::kExpendable;
   lock.unlock();
   TRY(WriteNotes());
@@ -373,6 +377,8 @@ void Lifecycle::ReviewCurrent(const Outlook& outlook, Instant now) {
       standby.damage && !AtGapOrFork(current) &&
       (current.undecided || current.log.full || Staleness(outlook.For(current.log.run).heard, now));
   current_.ahead = HasMetFork(current) || blind ? Discontinuity::kFork : Discontinuity::kGap;
+  notes_.descent = current.descent;
+  ReviewUnaskedOrder(outlook);
   ReviewOrder(outlook);
   if (WantsAnother()) {
     const Outlook own = outlook.For(current.log.run);
@@ -399,14 +405,27 @@ void Lifecycle::ReviewCurrent(const Outlook& outlook, Instant now) {
   }
 }
 
+// A gap may hide a fork, so `at_a_gap` passes it only on proof that there is none.
+void Lifecycle::ReviewUnaskedOrder(const Outlook& outlook) {
+  const Replica::Report& current = current_.report;
+  const Life life = outlook.heard ? outlook.heard->beacon.life() : 0;
+  if (life == 0) return;
+  if (notes_.descent.ProvenIn(life)) {
+    if (AtGap(current) && settings_.skips_gaps && current.log.unproven.empty() &&
+        notes_.service != MirrorNotes::kExpendable)
+      WantPastGap(/*unasked=*/!notes_.MayPass(Discontinuity::kGap) || notes_.order->unasked);
+  } else if (notes_.order && notes_.order->unasked) {
+    spdlog::info("the reseed is withdrawn, since the plant is no longer proven to have this history");
+    notes_.order =
+        notes_.order->scope == ReseedOrder::kOnlyForGap ? std::nullopt : std::optional(ReseedOrder());
+  }
+}
+
 // An order is for what had stopped the mirror when it was given.
 void Lifecycle::ReviewOrder(const Outlook& outlook) {
   const Replica::Report& current = current_.report;
-  if (AtGap(current) && settings_.skips_gaps && current.log.unproven.empty() &&
-      notes_.service != MirrorNotes::kExpendable)
-    WantPastGap();
   if (!notes_.order) return;
-  auto& [scope, gap_end] = *notes_.order;
+  auto& [scope, gap_end, unasked] = *notes_.order;
   const Lsn tip = current.log.tip.point.lsn;
   if (scope == ReseedOrder::kOnlyForGap && gap_end == 0) gap_end = tip + 1;  // An earlier release stored it.
   // A halt can end with the fibre cut, with the primary down, or under a wrong clock.
@@ -493,7 +512,7 @@ void Lifecycle::Reseed() {
   } else if (current_.replica || notes_.order ||
              !notes_.replaceable()) {  // A first build is as new as can be.
     const bool awaits_order = AwaitsOrder();
-    auto [scope, gap_end] = notes_.order.value_or(ReseedOrder());
+    auto [scope, gap_end, unasked] = notes_.order.value_or(ReseedOrder());
     if (scope == ReseedOrder::kOnlyForGap) scope = ReseedOrder::kPastGap;
     if (HasStopped(current.health) || awaits_order) {
       // It passes a fork only if the status has told the operator of one.
@@ -508,10 +527,10 @@ void Lifecycle::Reseed() {
   SaveNotes();
 }
 
-void Lifecycle::WantPastGap() {
-  const auto [scope, gap_end] = notes_.order.value_or(ReseedOrder{ReseedOrder::kOnlyForGap});
-  notes_.order = {scope == ReseedOrder::kSameHistory ? ReseedOrder::kPastGap : scope,
-                  std::max(gap_end, GapEnd(current_.report))};
+void Lifecycle::WantPastGap(bool unasked) {
+  const ReseedOrder before = notes_.order.value_or(ReseedOrder{ReseedOrder::kOnlyForGap});
+  notes_.order = {before.scope == ReseedOrder::kSameHistory ? ReseedOrder::kPastGap : before.scope,
+                  std::max(before.gap_end, GapEnd(current_.report)), unasked};
 }
 
 Result<bool> Lifecycle::ReseedIfAtGap() {

@@ -106,8 +106,9 @@ class Lifecycle {
   bool StepRepair();
   void NoteFirstBuild();
   // These are called with `mutex_` held.
-  void WantPastGap();
+  void WantPastGap(bool unasked = false);
   void ReviewCurrent(const Outlook& outlook, Instant now);
+  void ReviewUnaskedOrder(const Outlook& outlook);
   void ReviewOrder(const Outlook& outlook);
   Seeder::Progress Building() const;
   bool MaySwitch() const { return staged_.continues || notes_.MayPass(current_.ahead); }

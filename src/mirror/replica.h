@@ -31,6 +31,7 @@ class Replica {
     Follower::View log;
     StandbyStatus standby;
     std::optional<Judge::Current> current;
+    Descent descent;
   };
   // Tells the standby its state, and what is known of its history. One that is `replaceable` stays closed: at
   // a dead end for good, and otherwise until its owner has seen it cleared.
@@ -38,6 +39,8 @@ class Replica {
   // Until then, one that came from a sibling stays closed. Thread-safe.
   Result<> NoteCompared();
   bool uncompared() const { return uncompared_; }
+  // Before the first Tick().
+  void Recall(const Descent& descent) { judge_.Recall(descent); }
   // An operator's decision.
   void Overrule();
   // While it rests it asks for no WAL, which receivers would keep for it at the cost of a base copy.

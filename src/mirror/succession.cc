@@ -40,11 +40,14 @@ Result<MirrorNotes> MirrorNotes::Load(Disk& disk, const Path& data_dir) {
   ByteReader in(*saved);
   const uint8_t scope = in.U8();
   MirrorNotes notes{.service = std::min(static_cast<Service>(in.U8()), kDamaged), .reseeded_at = in.Time()};
+  const bool only_for_gap = in.U8() != 0;
+  const Lsn gap_end = in.U64();
+  const bool unasked = in.U8() != 0;
+  notes.descent = {in.U64(), in.U8() != 0};
   if (scope == 0) return notes;
   using enum ReseedOrder::Scope;
-  const bool only_for_gap = in.U8() != 0;
   notes.order = {scope == 1 ? kSameHistory : std::min(static_cast<ReseedOrder::Scope>(scope), kPastFork),
-                 in.U64()};
+                 gap_end, unasked};
   if (only_for_gap) notes.order->scope = kOnlyForGap;
   return notes;
 }
@@ -52,13 +55,19 @@ Result<MirrorNotes> MirrorNotes::Load(Disk& disk, const Path& data_dir) {
 Result<> MirrorNotes::Save(Disk& disk, const Path& data_dir) const {
   Bytes bytes;
   ByteWriter out(bytes);
-  const auto [scope, gap_end] = order.value_or(ReseedOrder());
+  const auto [scope, gap_end, unasked] = order.value_or(ReseedOrder());
   const bool only_for_gap = scope == ReseedOrder::kOnlyForGap;
   out.U8(order ? std::max<uint8_t>(scope, 1) : 0);
   out.U8(service);
   out.Time(reseeded_at);
-  if (only_for_gap || gap_end != 0) out.U8(only_for_gap);
-  if (gap_end != 0) out.U64(gap_end);
+  const bool has_descent = unasked || descent != Descent{};
+  if (only_for_gap || gap_end != 0 || has_descent) out.U8(only_for_gap);
+  if (gap_end != 0 || has_descent) out.U64(gap_end);
+  if (has_descent) {
+    out.U8(unasked);
+    out.U64(descent.life);
+    out.U8(descent.forked);
+  }
   return SaveState(disk, data_dir / kNotesName, bytes);
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/disk.h"
 #include "link/plants/health.h"
+#include "mirror/descent.h"
 
 namespace pgdiode {
 
@@ -32,7 +33,8 @@ struct ReseedOrder {
   };
 
   Scope scope = kSameHistory;
-  Lsn gap_end = 0;  // If it was ordered for missing WAL, where that WAL ends.
+  Lsn gap_end = 0;       // If it was ordered for missing WAL, where that WAL ends.
+  bool unasked = false;  // The setting `at_a_gap` gave it, so it lasts only while the Descent is proven.
 
   bool operator==(const ReseedOrder&) const = default;
 };
@@ -52,6 +54,7 @@ struct MirrorNotes {
   std::optional<ReseedOrder> order;
   Service service = kInService;
   WallTime reseeded_at;
+  Descent descent;  // Of the current database.
 
   // Blank ones if the file is missing or damaged.
   static Result<MirrorNotes> Load(Disk& disk, const Path& data_dir);

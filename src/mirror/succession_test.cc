@@ -36,5 +36,27 @@ TEST(SuccessionTest, EachScopeOfAnOrderIsStoredAsEarlierReleasesStoredIt) {
   }
 }
 
+TEST(SuccessionTest, TheDescentIsStoredAfterAllThatEarlierReleasesRead) {
+  MemoryDisk disk;
+  ASSERT_TRUE(disk.MakeDirectories("/mirror"));
+  for (const bool ordered : {false, true}) {
+    MirrorNotes notes{.descent = {0x0102030405060708, !ordered}};
+    if (ordered) notes.order = {ReseedOrder::kPastGap, 0, true};
+    ASSERT_TRUE(notes.Save(disk, "/mirror"));
+    Bytes expected;
+    ByteWriter out(expected);
+    out.U8(ordered ? 2 : 0);
+    out.U8(0);
+    out.Time({});
+    out.U8(0);
+    out.U64(0);
+    out.U8(ordered);
+    out.U64(0x0102030405060708);
+    out.U8(!ordered);
+    EXPECT_EQ(LoadState(disk, "/mirror/notes").value(), expected);
+    EXPECT_EQ(MirrorNotes::Load(disk, "/mirror").value(), notes);
+  }
+}
+
 }  // namespace
 }  // namespace pgdiode

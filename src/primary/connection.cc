@@ -293,7 +293,8 @@ Result<Connection> Connection::Open(const std::string& conninfo, const ConnectOp
   if (options.sees_login_through && HasOneAddress(keywords)) {
     static WaitingLogins logins;
     deadline = Now() + options.timeout;
-    ticket = logins.Admit({keywords["host"], keywords["hostaddr"], keywords["port"], keywords["dbname"], std::to_string(options.life), options.server_tag},
+    ticket = logins.Admit({keywords["host"], keywords["hostaddr"], keywords["port"], keywords["dbname"],
+                           std::to_string(options.life), options.server_tag},
                           Now(), deadline);
     if (!ticket) return Unanswered(keywords, "an earlier login is still unanswered");
     keywords.try_emplace("tcp_user_timeout", std::to_string(options.timeout / 1ms));

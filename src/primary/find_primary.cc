@@ -27,8 +27,9 @@ Error NoneIsWritable(const std::vector<Probe>& probes) {
   Error all;
   for (const auto& [address, answer] : probes) {
     all.message += all.message.empty() ? "" : "; ";
-    all.message += answer ? fmt::format("PostgreSQL at {}: server is in hot standby mode", Name(answer->server.address))
-                          : answer.error().message;
+    all.message +=
+        answer ? fmt::format("PostgreSQL at {}: server is in hot standby mode", Name(answer->server.address))
+               : answer.error().message;
     if (!answer) all.hint = answer.error().hint;
   }
   return all;
@@ -38,7 +39,8 @@ Error NoneIsWritable(const std::vector<Probe>& probes) {
 Error Undecided(const std::vector<Contender>& contenders, const std::vector<Probe>& probes) {
   std::vector<std::string> names;
   for (const Contender& each : contenders) {
-    const std::string timeline = each.history ? std::to_string(each.history->spans.back().timeline) : "unknown";
+    const std::string timeline =
+        each.history ? std::to_string(each.history->spans.back().timeline) : "unknown";
     names.push_back(fmt::format("{} (timeline {}{})", Name(each.server.address), timeline,
                                 Answers(each.server, probes) ? "" : ", no answer"));
   }
@@ -58,7 +60,8 @@ Result<ServerHistory> PrimaryFinder::HistoryOf(const ServerLife& writable, const
 }
 
 // Without their histories.
-std::vector<Contender> PrimaryFinder::Writable(const std::vector<Probe>& probes, const std::stop_token& stop) {
+std::vector<Contender> PrimaryFinder::Writable(const std::vector<Probe>& probes,
+                                               const std::stop_token& stop) {
   std::vector<Contender> found;
   for (const Probe& probe : probes) {
     if (!probe.answer || !probe.answer->writable) continue;
@@ -66,7 +69,8 @@ std::vector<Contender> PrimaryFinder::Writable(const std::vector<Probe>& probes,
     const Contender contender{
         .server = server,
         .flushed = probe.answer->flushed,
-        .stopped_at = [=, this](Lsn lsn) { return StoppedAt(conninfo_, server.address, lsn, stop).value_or(false); },
+        .stopped_at =
+            [=, this](Lsn lsn) { return StoppedAt(conninfo_, server.address, lsn, stop).value_or(false); },
         .may_commit = [=, this] { return MayCommit(conninfo_, server, stop); }};
     const auto same =
         std::ranges::find(found, server.began, [](const Contender& each) { return each.server.began; });
@@ -158,7 +162,8 @@ void PrimaryFinder::AllowGoingBack() {
 Result<ServerLife> PrimaryFinder::Find(const Shipped& shipped, const std::stop_token& stop) {
   // A silent host takes long to pass over. While the last choice runs on, Review() can do that.
   const auto runs_on = [&](const Sighting& seen) { return seen.server == chosen_; };
-  const std::vector<Probe> probes = ProbeServers(conninfo_, TRY(ListAddresses(conninfo_, stop)), runs_on, stop);
+  const std::vector<Probe> probes =
+      ProbeServers(conninfo_, TRY(ListAddresses(conninfo_, stop)), runs_on, stop);
   const ServerLife server = TRY(Choose(probes, shipped, stop));
   TRY(CheckGoingBack(server, probes, shipped, stop));
   going_back_ = GoingBack::kNotAsked;
@@ -167,7 +172,9 @@ Result<ServerLife> PrimaryFinder::Find(const Shipped& shipped, const std::stop_t
 }
 
 Result<> PrimaryFinder::Review(const Shipped& shipped, const std::stop_token& stop) {
-  const auto is_other = [&](const Sighting& seen) { return seen.writable && seen.server.began != chosen_.began; };
+  const auto is_other = [&](const Sighting& seen) {
+    return seen.writable && seen.server.began != chosen_.began;
+  };
   const auto is_rival = [&](const Probe& probe) {
     if (!probe.answer || !is_other(*probe.answer)) return false;
     const Result<ServerHistory> history = HistoryOf(probe.answer->server, stop);
@@ -203,7 +210,8 @@ Result<> PrimaryFinder::Review(const Shipped& shipped, const std::stop_token& st
   return Fail(fmt::format("the server at {} has taken the primary's place", Name(server.address)));
 }
 
-Result<ServerLife> FindPrimary(const std::string& conninfo, const std::stop_token& stop, const Shipped& shipped) {
+Result<ServerLife> FindPrimary(const std::string& conninfo, const std::stop_token& stop,
+                               const Shipped& shipped) {
   PrimaryFinder finder(conninfo);
   const ServerLife server = TRY(finder.Find(shipped, stop));
   if (finder.doubt()) return Fail(*finder.doubt());

@@ -19,8 +19,8 @@ class FindPrimaryTest : public ::testing::Test {
 
   void SetUp() override {
     shared = AllOfWal(old, 1);
-    ASSERT_TRUE(
-        Eventually([&] { return ParseLsn(heir.Sql("SELECT pg_last_wal_replay_lsn()")).value() >= shared.lsn; }));
+    ASSERT_TRUE(Eventually(
+        [&] { return ParseLsn(heir.Sql("SELECT pg_last_wal_replay_lsn()")).value() >= shared.lsn; }));
   }
 
   std::string Name(const Result<ServerLife>& found) const {
@@ -29,12 +29,14 @@ class FindPrimaryTest : public ::testing::Test {
   }
   std::string Chosen(const Shipped& shipped) const { return Name(FindPrimary(both, {}, shipped)); }
   auto NamesBoth() const {
-    return AllOf(HasSubstr(fmt::format("port {}", old.port())), HasSubstr(fmt::format("port {}", heir.port())));
+    return AllOf(HasSubstr(fmt::format("port {}", old.port())),
+                 HasSubstr(fmt::format("port {}", heir.port())));
   }
 
   PostgresServer old;
   PostgresServer heir{StandbyOf(old)};
-  const std::string both = fmt::format("host=127.0.0.1,127.0.0.1 port={},{} user=pgdiode", old.port(), heir.port());
+  const std::string both =
+      fmt::format("host=127.0.0.1,127.0.0.1 port={},{} user=pgdiode", old.port(), heir.port());
   PrimaryFinder finder{both};
   Shipped shared;
 };

@@ -67,7 +67,8 @@ Result<Connection> OpenSession(const std::string& conninfo, const ServerAddress&
   return Connection::Open(conninfo, options, stop);
 }
 
-Result<Sighting> Sight(const std::string& conninfo, const ServerAddress& address, const std::stop_token& stop) {
+Result<Sighting> Sight(const std::string& conninfo, const ServerAddress& address,
+                       const std::stop_token& stop) {
   Connection sql = TRY(OpenSession(conninfo, address, stop));
   TRY(sql.LearnLife());
   const std::string flushed =

@@ -88,6 +88,8 @@ Result<Ledger> Ledger::Load(Disk& disk, const Path& data_dir) {
   return (saved ? Parse(*saved) : std::nullopt).value_or(Ledger{});
 }
 
-Result<> Ledger::Save(Disk& disk, const Path& data_dir) const { return SaveState(disk, data_dir / kLedgerName, Encode()); }
+Result<> Ledger::Save(Disk& disk, const Path& data_dir) const {
+  return SaveState(disk, data_dir / kLedgerName, Encode());
+}
 
 }  // namespace pgdiode

@@ -35,7 +35,7 @@ struct Ledger {
   WallTime last_break_time;
   WallTime last_fork_time;
   RunId run = 0;   // The run being written, whose last frames may be further than `log` says.
-  Departure left;  // If the last break was a fork.
+  Departure left;  // Of the last fork.
 
   struct Copies {
     Lsn patch_since = 0;             // Unless zero, the copy that is owed may be a patch.

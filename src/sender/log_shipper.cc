@@ -56,7 +56,7 @@ tl::unexpected<Error> LogShipper::Break(const std::string& reason, WallTime wall
   readable_from_ = overflow_from_ = 0;
   yard_.board.With([&](Board& board) {
     Ledger& ledger = board.ledger;
-    ledger.left = forked_by && ledger.log ? Departure{ledger.log->furthest_run, *forked_by} : Departure{};
+    if (forked_by && ledger.log) ledger.left = {ledger.log->furthest_run, *forked_by};
     ledger.log.reset();
     ledger.last_break = reason;
     ledger.last_break_time = wall;

@@ -163,7 +163,8 @@ Result<Checklist> CheckDestination(const Endpoint& to, const LinkBudget& budget)
 
 void CheckSender(const SenderConfig& config, Checkup& checkup) {
   NeedSpace(config, config.settings.quota, checkup);
-  CheckPrimary(config.primary, Ledger::Load(RealDisk(), config.data_dir).value_or(Ledger{}).shipped(), checkup);
+  CheckPrimary(config.primary, Ledger::Load(RealDisk(), config.data_dir).value_or(Ledger{}).shipped(),
+               checkup);
   for (const Endpoint& to : config.to) {
     const auto judged = CheckDestination(to, config.settings.budget);
     if (checkup.found.Expect(judged, "route", "correct link.to")) checkup.found.Add(*judged);

@@ -6,7 +6,8 @@
 namespace pgdiode {
 
 // A source of WAL in place of the primary. The headroom benchmark has one that is faster than a database.
-using ConnectLog = std::function<Result<std::unique_ptr<LogSource>>(const PrimaryConfig&, const std::stop_token&)>;
+using ConnectLog =
+    std::function<Result<std::unique_ptr<LogSource>>(const PrimaryConfig&, const std::stop_token&)>;
 
 // When two files disagree about their fibre, nothing says which is right, so neither may start. Any other
 // error stops only its own historian, later. It sends nothing.
