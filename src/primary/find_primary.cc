@@ -18,12 +18,13 @@ std::string Name(ServerAddress address) {
 }
 
 // For one that may be listed under several addresses.
-bool Answers(const ServerLife& server, const std::vector<Probe>& probes) {
-  return std::ranges::any_of(
-      probes, [&](const Probe& probe) { return probe.answer && probe.answer->server.began == server.began; });
+bool Answers(const ServerLife& server, const std::vector<ServerProbe>& probes) {
+  return std::ranges::any_of(probes, [&](const ServerProbe& probe) {
+    return probe.answer && probe.answer->server.began == server.began;
+  });
 }
 
-Error NoneIsWritable(const std::vector<Probe>& probes) {
+Error NoneIsWritable(const std::vector<ServerProbe>& probes) {
   Error all;
   for (const auto& [address, answer] : probes) {
     all.message += all.message.empty() ? "" : "; ";
@@ -36,7 +37,7 @@ Error NoneIsWritable(const std::vector<Probe>& probes) {
 }
 
 // Beacons have little room, so the names come early.
-Error Undecided(const std::vector<Contender>& contenders, const std::vector<Probe>& probes) {
+Error Undecided(const std::vector<Contender>& contenders, const std::vector<ServerProbe>& probes) {
   std::vector<std::string> names;
   for (const Contender& each : contenders) {
     const std::string timeline =
@@ -60,10 +61,10 @@ Result<ServerHistory> PrimaryFinder::HistoryOf(const ServerLife& writable, const
 }
 
 // Without their histories.
-std::vector<Contender> PrimaryFinder::Writable(const std::vector<Probe>& probes,
+std::vector<Contender> PrimaryFinder::Writable(const std::vector<ServerProbe>& probes,
                                                const std::stop_token& stop) {
   std::vector<Contender> found;
-  for (const Probe& probe : probes) {
+  for (const ServerProbe& probe : probes) {
     if (!probe.answer || !probe.answer->writable) continue;
     const ServerLife& server = probe.answer->server;
     const Contender contender{
@@ -85,12 +86,12 @@ std::vector<Contender> PrimaryFinder::Writable(const std::vector<Probe>& probes,
 
 // The rivals that do not answer, but still count. The oldest may be the plant, going on out of our reach
 // beside a drill. So its time runs only while its machine says that it is down.
-std::vector<Contender> PrimaryFinder::Absent(const std::vector<Probe>& probes) {
+std::vector<Contender> PrimaryFinder::Absent(const std::vector<ServerProbe>& probes) {
   std::vector<Contender> absent;
   for (auto& [life, rival] : rivals_) {
     const Contender& known = rival.contender;
-    const auto probe =
-        std::ranges::find_if(probes, [&](const Probe& each) { return LeadsTo(each.address, known.server); });
+    const auto probe = std::ranges::find_if(
+        probes, [&](const ServerProbe& each) { return LeadsTo(each.address, known.server); });
     const bool listed = probe != probes.end();
     if (Answers(known.server, probes) || (listed && probe->answer && probe->answer->writable)) continue;
     const bool oldest = std::ranges::none_of(
@@ -101,7 +102,7 @@ std::vector<Contender> PrimaryFinder::Absent(const std::vector<Probe>& probes) {
   return absent;
 }
 
-void PrimaryFinder::Remember(const std::vector<Contender>& left, const std::vector<Probe>& probes) {
+void PrimaryFinder::Remember(const std::vector<Contender>& left, const std::vector<ServerProbe>& probes) {
   const std::map<uint64_t, Rival> before = std::exchange(rivals_, {});
   if (left.size() == 1 && Answers(left[0].server, probes)) return;
   for (const Contender& each : left) {
@@ -112,7 +113,7 @@ void PrimaryFinder::Remember(const std::vector<Contender>& left, const std::vect
   }
 }
 
-Result<ServerLife> PrimaryFinder::Choose(const std::vector<Probe>& probes, const Shipped& shipped,
+Result<ServerLife> PrimaryFinder::Choose(const std::vector<ServerProbe>& probes, const Shipped& shipped,
                                          const std::stop_token& stop) {
   std::vector<Contender> left = Writable(probes, stop);
   std::ranges::copy(Absent(probes), std::back_inserter(left));
@@ -123,7 +124,8 @@ Result<ServerLife> PrimaryFinder::Choose(const std::vector<Probe>& probes, const
   left = DropDeposed(std::move(left), shipped);
   if (stop.stop_requested()) return Stopped();
   Remember(left, probes);
-  if (std::ranges::none_of(probes, [](const Probe& each) { return each.answer && each.answer->writable; }))
+  if (std::ranges::none_of(probes,
+                           [](const ServerProbe& each) { return each.answer && each.answer->writable; }))
     return Fail(NoneIsWritable(probes));
 
   const Error undecided = Undecided(left, probes);
@@ -136,7 +138,7 @@ Result<ServerLife> PrimaryFinder::Choose(const std::vector<Probe>& probes, const
 }
 
 // A restored plant may be on an older timeline. But so is a deposed primary, while the plant restarts.
-Result<> PrimaryFinder::CheckGoingBack(const ServerLife& server, const std::vector<Probe>& probes,
+Result<> PrimaryFinder::CheckGoingBack(const ServerLife& server, const std::vector<ServerProbe>& probes,
                                        const Shipped& shipped, const std::stop_token& stop) {
   if (shipped.lsn == 0 || probes.size() == 1 || server.address == chosen_.address ||
       going_back_ == GoingBack::kAllowed || !shipped.IsNewerThan(TRY(HistoryOf(server, stop))))
@@ -162,7 +164,7 @@ void PrimaryFinder::AllowGoingBack() {
 Result<ServerLife> PrimaryFinder::Find(const Shipped& shipped, const std::stop_token& stop) {
   // A silent host takes long to pass over. While the last choice runs on, Review() can do that.
   const auto runs_on = [&](const Sighting& seen) { return seen.server == chosen_; };
-  const std::vector<Probe> probes =
+  const std::vector<ServerProbe> probes =
       ProbeServers(conninfo_, TRY(ListAddresses(conninfo_, stop)), runs_on, stop);
   const ServerLife server = TRY(Choose(probes, shipped, stop));
   TRY(CheckGoingBack(server, probes, shipped, stop));
@@ -175,7 +177,7 @@ Result<> PrimaryFinder::Review(const Shipped& shipped, const std::stop_token& st
   const auto is_other = [&](const Sighting& seen) {
     return seen.writable && seen.server.began != chosen_.began;
   };
-  const auto is_rival = [&](const Probe& probe) {
+  const auto is_rival = [&](const ServerProbe& probe) {
     if (!probe.answer || !is_other(*probe.answer)) return false;
     const Result<ServerHistory> history = HistoryOf(probe.answer->server, stop);
     return !history || !shipped.IsNewerThan(*history);
@@ -184,7 +186,7 @@ Result<> PrimaryFinder::Review(const Shipped& shipped, const std::stop_token& st
   std::vector<ServerAddress> others;
   for (const ServerAddress& address : TRY(ListAddresses(conninfo_, stop)))
     (LeadsTo(address, chosen_) ? own : others).push_back(address);
-  std::vector<Probe> probes = ProbeServers(conninfo_, others, is_other, stop);
+  std::vector<ServerProbe> probes = ProbeServers(conninfo_, others, is_other, stop);
   const auto contested = [&] { return !rivals_.empty() || std::ranges::any_of(probes, is_rival); };
   if (Now() >= own_address_due_ || contested()) {
     std::ranges::copy(ProbeServers(conninfo_, own, is_other, stop), std::inserter(probes, probes.begin()));
@@ -196,7 +198,7 @@ Result<> PrimaryFinder::Review(const Shipped& shipped, const std::stop_token& st
     return {};
   }
   // A server that streams is not gone, even if it admits nobody.
-  if (!Answers(chosen_, probes) && std::ranges::any_of(probes, [&](const Probe& probe) {
+  if (!Answers(chosen_, probes) && std::ranges::any_of(probes, [&](const ServerProbe& probe) {
         return !probe.answer && (own.empty() || LeadsTo(probe.address, chosen_));
       })) {
     std::vector<Contender> all = Writable(probes, stop);

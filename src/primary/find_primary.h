@@ -35,13 +35,13 @@ class PrimaryFinder {
   };
 
   Result<ServerHistory> HistoryOf(const ServerLife& writable, const std::stop_token& stop);
-  std::vector<Contender> Writable(const std::vector<Probe>& probes, const std::stop_token& stop);
-  std::vector<Contender> Absent(const std::vector<Probe>& probes);
-  void Remember(const std::vector<Contender>& left, const std::vector<Probe>& probes);
-  Result<ServerLife> Choose(const std::vector<Probe>& probes, const Shipped& shipped,
+  std::vector<Contender> Writable(const std::vector<ServerProbe>& probes, const std::stop_token& stop);
+  std::vector<Contender> Absent(const std::vector<ServerProbe>& probes);
+  void Remember(const std::vector<Contender>& left, const std::vector<ServerProbe>& probes);
+  Result<ServerLife> Choose(const std::vector<ServerProbe>& probes, const Shipped& shipped,
                             const std::stop_token& stop);
-  Result<> CheckGoingBack(const ServerLife& server, const std::vector<Probe>& probes, const Shipped& shipped,
-                          const std::stop_token& stop);
+  Result<> CheckGoingBack(const ServerLife& server, const std::vector<ServerProbe>& probes,
+                          const Shipped& shipped, const std::stop_token& stop);
 
   const std::string conninfo_;
   ServerLife chosen_;

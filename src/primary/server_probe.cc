@@ -94,16 +94,17 @@ bool LeadsTo(const ServerAddress& listed, const ServerLife& server) {
 }
 
 // libpq gives the system's words, and no number. A Unix-domain socket goes with its server.
-bool Probe::Refused() const {
+bool ServerProbe::Refused() const {
   return !answer && std::ranges::any_of(std::array{ECONNREFUSED, ENOENT}, [&](int number) {
     return answer.error().message.find("failed: " + std::generic_category().message(number)) !=
            std::string::npos;
   });
 }
 
-std::vector<Probe> ProbeServers(const std::string& conninfo, const std::vector<ServerAddress>& addresses,
-                                const std::function<bool(const Sighting&)>& suffices,
-                                const std::stop_token& stop) {
+std::vector<ServerProbe> ProbeServers(const std::string& conninfo,
+                                      const std::vector<ServerAddress>& addresses,
+                                      const std::function<bool(const Sighting&)>& suffices,
+                                      const std::stop_token& stop) {
   if (addresses.size() == 1) return {{addresses[0], Sight(conninfo, addresses[0], stop)}};
   Guarded<std::map<size_t, Result<Sighting>>> answers;
   Signal answered;
@@ -124,7 +125,7 @@ std::vector<Probe> ProbeServers(const std::string& conninfo, const std::vector<S
       deadline = std::min(deadline, Now() + kStragglersTime);
     answered.Wait(seen, std::min(deadline, Now() + 1h), stop);
   }
-  std::vector<Probe> probes;
+  std::vector<ServerProbe> probes;
   for (size_t i = 0; i < addresses.size(); ++i) {
     known.try_emplace(i, Fail("a server is slow to answer"));
     probes.push_back({addresses[i], known.at(i)});

@@ -17,7 +17,7 @@ struct Sighting {
   Lsn flushed = 0;  // Only if it is writable.
 };
 
-struct Probe {
+struct ServerProbe {
   ServerAddress address;
   Result<Sighting> answer;
 
@@ -25,9 +25,10 @@ struct Probe {
   bool Refused() const;
 };
 // Asks all at once. After an answer that `suffices`, the rest get one second more.
-std::vector<Probe> ProbeServers(const std::string& conninfo, const std::vector<ServerAddress>& addresses,
-                                const std::function<bool(const Sighting&)>& suffices,
-                                const std::stop_token& stop);
+std::vector<ServerProbe> ProbeServers(const std::string& conninfo,
+                                      const std::vector<ServerAddress>& addresses,
+                                      const std::function<bool(const Sighting&)>& suffices,
+                                      const std::stop_token& stop);
 
 struct ServerHistory {
   uint64_t system_id = 0;

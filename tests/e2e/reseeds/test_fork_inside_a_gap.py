@@ -1,4 +1,4 @@
-"""With at_a_gap = "reseed", a mirror keeps rows that the plant has lost, even if no WAL is left to compare."""
+"""With at_a_gap = "reseed", a mirror keeps rows that the plant has lost, even with no WAL to compare."""
 
 import pytest
 from small_labs import FOR_COPIES, bring_up
