@@ -52,7 +52,11 @@ TEST(PinnedScenarioTest, ANewMirrorDoesNotBuildFromACloneThatAnotherRemembers) {
 TEST(PinnedScenarioTest, AMirrorOnAHistoryThatThePlantLeftMayHaltBesideTheNewOnesWal) {
   ExpectToPassThrough(Plan::FromSeed(41006088),
                       {"FAULT the plant is restored to 0/40078", "FAULT sender: empty disk (1.33 s)",
-                       "FAULT sender: old disk (1.46 s)", "They hold another history there"});
+                       "FAULT sender: old disk (1.46 s)", "was found to have left the WAL held here"});
+  // Here the mirror never learns of the fork.
+  ExpectToPassThrough(Plan::FromSeed(41006028),
+                      {"FAULT the plant is restored to 0/35638", "They hold another history there"},
+                      /*maintenance=*/true);
 }
 
 TEST(PinnedScenarioTest, ADatabaseThatStartsOnAClonesRunFollowsItNoFurtherThanItsProof) {
