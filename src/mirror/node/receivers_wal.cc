@@ -1,6 +1,7 @@
 #include "mirror/node/receivers_wal.h"
 
 #include "link/channel/client.h"
+#include "link/plants/health.h"
 
 namespace pgdiode {
 
@@ -37,7 +38,29 @@ bool ReceiversWal::Save() {
   return saved_ == wanted;
 }
 
-Result<Intervals> ReceiversWal::Survey() { return HeldLog(TRY(reader_.Survey()), system_id_); }
+Result<Intervals> ReceiversWal::Survey() {
+  std::vector<RunSummary> runs = TRY(reader_.Survey());
+  run_limits_.erase(sources_.live_runs().latest);
+  for (RunSummary& run : runs)
+    run.held &= Interval(0, run_limits_.try_emplace(run.run, UINT64_MAX).first->second);
+  return HeldLog(runs, system_id_);
+}
+
+std::optional<Lsn> ReceiversWal::PlantsEnd(Instant since) {
+  const Instant now = Now();
+  const Outlook outlook = sources_.outlook(now);
+  if (outlook.plants != Plants::kOne || Staleness(outlook.heard, now)) return std::nullopt;
+  const HeardBeacon& heard = *outlook.heard;
+  const Beacon::Plant& plant = *heard.beacon.plant;
+  if (plant.system_id != system_id_ || !heard.made_after || *heard.made_after - plant.silence < since)
+    return std::nullopt;
+  return plant.flushed;
+}
+
+void ReceiversWal::Abandon(Lsn end) {
+  for (auto& [run, limit] : run_limits_) limit = std::min(limit, end);
+  run_limits_.erase(sources_.live_runs().latest);
+}
 
 std::optional<WalFeed::Chunk> ReceiversWal::ReadFrom(Lsn from) {
   // An empty branch, since a revocation counts even on a history that this mirror cannot follow.

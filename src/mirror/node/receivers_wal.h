@@ -24,6 +24,8 @@ class ReceiversWal final : public WalAhead {
     wanted_.Set(std::make_shared<RightsReport>(found));
     changed_.Notify();
   }
+  std::optional<Lsn> PlantsEnd(Instant since) override;
+  void Abandon(Lsn end) override;
 
  private:
   // False if the disk refused.
@@ -32,6 +34,7 @@ class ReceiversWal final : public WalAhead {
   const Sources& sources_;
   const uint64_t system_id_;
   WalReader reader_;
+  std::map<RunId, Lsn> run_limits_;  // Of each run in a survey: from where on the plant has abandoned it.
   RightsAssembler assembler_;
   RightsReport rights_;
   const Path notes_;

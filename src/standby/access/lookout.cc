@@ -13,6 +13,8 @@ constexpr Duration kPollInterval = 200ms;
 constexpr Duration kReplayDue = 3s;
 constexpr Duration kReportDue = 5s;
 constexpr Duration kRepairDue = 5s;
+// A report bears a position that the plant may not have flushed yet.
+constexpr Duration kFlushDue = 1s;
 // So much is read again on both sides of a hole, for the records that cross its ends.
 constexpr Lsn kOverlap = WalFilter::kMaxHeldBytes;
 constexpr size_t kMostUpdates = 100'000;
@@ -20,6 +22,12 @@ constexpr size_t kMostUpdates = 100'000;
 size_t ForgetUpTo(auto& found, Lsn position) {
   return std::erase_if(found, [&](const auto& entry) { return entry.second <= position; });
 }
+
+void ForgetBeyond(auto& found, Lsn position) {
+  std::erase_if(found, [&](const auto& entry) { return entry.second > position; });
+}
+
+void ForgetKeysBeyond(auto& found, Lsn position) { found.erase(found.upper_bound(position), found.end()); }
 
 }  // namespace
 
@@ -97,8 +105,9 @@ void Lookout::Run(const OpenWalAhead& open, const std::stop_token& stop) {
       if (from && (whole || failing.Over(kRepairDue)))
         shared.changed |= !std::exchange(shared.found.looked, true);
     });
+    const bool ahead = ForgetAbandoned(*wal);
     Save(*wal);
-    begun_.Wait(seen, Now() + (from ? kPollInterval : 1h), stop);
+    begun_.Wait(seen, Now() + (from || ahead ? kPollInterval : 1h), stop);
   }
   Save(*wal);
 }
@@ -127,6 +136,40 @@ bool Lookout::Read(WalAhead& wal, const Intervals& held, Lsn from, const std::st
     }
   }
   return whole;
+}
+
+// If the plant's WAL ends before what was read here earlier, the plant has lost that, and replay will never
+// get to it.
+bool Lookout::ForgetAbandoned(WalAhead& wal) {
+  const Lsn furthest = shared_.With([](const Shared& shared) {
+    Lsn most = shared.position;
+    for (const auto& [securable, holders] : shared.found.rights) most = std::max(most, holders.at);
+    for (const auto& [role, at] : shared.found.roles) most = std::max(most, at);
+    return most;
+  });
+  if (std::exchange(furthest_, furthest) != furthest) furthest_at_ = Now();
+  const Lsn own = replayable_.end().lsn;
+  if (furthest <= own) return false;
+  const Lsn end = std::max(own, wal.PlantsEnd(furthest_at_ + kFlushDue).value_or(furthest));
+  if (end >= furthest) return true;
+
+  wal.Abandon(end);
+  read_.clear();  // The plant's new WAL has the same positions.
+  filter_.reset();
+  shared_.With([&](Shared& shared) {
+    Revocations& found = shared.found;
+    std::erase_if(found.rights, [&](const auto& entry) { return entry.second.at > end; });
+    ForgetBeyond(found.roles, end);
+    ForgetBeyond(found.memberships, end);
+    ForgetBeyond(found.dropped, end);
+    ForgetKeysBeyond(found.role_updates, end);
+    ForgetKeysBeyond(shared.awaited, end);
+    ForgetKeysBeyond(shared.alterations, end);
+    shared.position = std::min(shared.position, end);
+    shared.reported = std::min(shared.reported, own);
+    shared.changed = true;
+  });
+  return true;
 }
 
 void Lookout::Save(WalAhead& wal) {

@@ -51,6 +51,8 @@ class Lookout {
   void Run(const OpenWalAhead& open, const std::stop_token& stop);
   // Returns false if some of `held` could not be had.
   bool Read(WalAhead& wal, const Intervals& held, Lsn from, const std::stop_token& stop);
+  // Returns whether anything is still known from beyond the mirror's own WAL.
+  bool ForgetAbandoned(WalAhead& wal);
   void Save(WalAhead& wal);
   void BeginAt(Lsn lsn);
   void Note(RightsReport report);
@@ -73,8 +75,10 @@ class Lookout {
   std::shared_ptr<const Revocations> published_ = std::make_shared<Revocations>();
 
   // For thread_ alone.
-  Intervals read_;  // Or replayed.
-  Lsn next_ = 0;    // After the last chunk. The filter may wait for a later page.
+  Intervals read_;    // Or replayed.
+  Lsn next_ = 0;      // After the last chunk. The filter may wait for a later page.
+  Lsn furthest_ = 0;  // Of all that is known, since `furthest_at_`.
+  Instant furthest_at_;
   std::optional<WalFilter> filter_;
   std::map<Lsn, SharedRowUpdate> updates_;  // Since the last commit that altered roles.
   std::jthread thread_;

@@ -57,6 +57,10 @@ class WalAhead {
   virtual RightsReport TakeRights() = 0;
   // Keeps what was found for the next start, whose first TakeRights() has it. It never waits for the disk.
   virtual void Remember(const RightsReport& /*found*/) {}
+  // Where the plant's WAL ends, if it is known to have said so after `since`.
+  virtual std::optional<Lsn> PlantsEnd(Instant /*since*/) { return std::nullopt; }
+  // The plant has gone back to that end. Surveys leave out what its earlier history has beyond it.
+  virtual void Abandon(Lsn /*end*/) {}
 };
 using OpenWalAhead = std::function<std::unique_ptr<WalAhead>(const std::stop_token& stop)>;
 
