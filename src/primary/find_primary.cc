@@ -149,8 +149,10 @@ Result<> PrimaryFinder::CheckGoingBack(const ServerLife& server, const std::vect
     if (answer && !shipped.LiesOn(TRY(ReadHistory(conninfo_, address, stop)))) continue;
     GoingBack not_asked = GoingBack::kNotAsked;
     going_back_.compare_exchange_strong(not_asked, GoingBack::kRefused);
-    return Fail(fmt::format("waiting for {}, since {} has an older history than was shipped", Name(address),
-                            Name(server.address)),
+    const char* const besides =
+        MayCommit(conninfo_, server, stop) ? "" : ", and its synchronous standby does not confirm new WAL";
+    return Fail(fmt::format("waiting for {}, since {} has an older history than was shipped{}", Name(address),
+                            Name(server.address), besides),
                 "if the plant was restored there, run `pgdiode resend --copy`");
   }
   return {};
