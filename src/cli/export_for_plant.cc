@@ -147,8 +147,7 @@ Result<> ExportForPlant(const Path& config, const Path& out, bool partial) {
   };
   const Gathered gathered = TRY(Gather(survey.holders(), survey.keys().verifier, begin, emit));
   progress.reset();
-  const Tip& tip = gathered.chain.branch().tip;
-  const std::string end = fmt::format("{} ({})", FormatLsn(tip.point.lsn), FormatTime(tip.time));
+  const std::string end = gathered.chain.DescribeEnd();
   if (!gathered.left_behind.empty() && !partial) {
     return Fail(fmt::format("the WAL after the last whole base copy ends at {}, and does not lead on to the "
                             "newer WAL from {}",

@@ -63,9 +63,9 @@ Result<> RestoreForPlant(const Path& from, const Path& key_file, const std::vect
     return frame;
   }));
   fmt::print(
-      "{} is a stopped primary, with every commit that had crossed by {} ({}).\n"
+      "{} is a stopped primary, with every commit that had crossed by {}.\n"
       "Next, put back its postgresql.conf and pg_hba.conf, start it, and start the sender.\n",
-      primary.pgdata.string(), FormatTime(chain.branch().tip.time), FormatLsn(chain.end()));
+      primary.pgdata.string(), chain.DescribeEnd());
   return {};
 }
 

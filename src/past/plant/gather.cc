@@ -5,9 +5,6 @@
 namespace pgdiode {
 namespace {
 
-// A frame's waves leave over seconds, so a sender that dies under load leaves holes in its last WAL.
-constexpr Duration kInFlight = 10s;
-
 class Gatherer {
  public:
   Gatherer(const FrameHolders& holders, const std::vector<RunSummary>& runs, const Verifier& verifier,
@@ -59,15 +56,7 @@ class Gatherer {
     for (const RunSummary& run : wal_runs) {
       if (run.facts.time <= taken_until || run.held.empty()) continue;
       const std::vector<Frame> last = TRY(FromReceivers({run.run, run.held.rbegin()->upper() - 1}));
-      const Intervals newer = last.empty() ? run.held : NotTaken({run.held, last.front().header()});
-      const bool in_flight = run.run == chain_.branch().legs.back().run && !last.empty() &&
-                             last.front().header().time - taken_until < kInFlight;
-      if (!in_flight) {
-        left += newer;
-      } else if (!newer.empty()) {
-        spdlog::warn("the sender's last WAL, from {} to {}, arrived only in part, and is left out",
-                     FormatLsn(chain_.end()), FormatLsn(newer.rbegin()->upper()));
-      }
+      left += last.empty() ? run.held : NotTaken({run.held, last.front().header()});
     }
     return left;
   }

@@ -47,6 +47,7 @@ class PrimaryBuilder {
   Result<> Finish() {
     if (!chain_.consistent()) return Fail("the frames end before the base copy is consistent");
     TRY(CheckMachine());
+    TRY(CheckTablespaces());
     TRY(wal_->Finish(chain_.branch().histories));
     TRY(RealDisk().ReplaceFile(pgdata_ / kControlFile, AsText(control_)));
     TRY(Recover());
@@ -72,6 +73,20 @@ class PrimaryBuilder {
     return objection
                ? Fail(objection->message, "use the operating system release and locales that the plant had")
                : Result<>();
+  }
+
+  // Replay would write into the lost plant's files, and leave their later pages in place.
+  Result<> CheckTablespaces() const {
+    const std::string ours = fmt::format("PG_{}_", inventory_.version / 10000);
+    for (const Path& place : chain_.tablespaces()) {
+      for (const std::string& name : RealDisk().List(place).value_or(std::vector<std::string>())) {
+        if (name.starts_with(ours) && !TRY(RealDisk().List(place / name)).empty()) {
+          return Fail(fmt::format("the plant had a tablespace in {}, which is not empty", place.string()),
+                      "if no server uses it, move its content elsewhere");
+        }
+      }
+    }
+    return {};
   }
 
   Result<> Put(CopyPiece& piece) {

@@ -1,6 +1,8 @@
 #include "past/plant/signed_chain.h"
 
+#include "base/units.h"
 #include "link/wire/copy_basis.h"
+#include "standby/feed/wal_records.h"
 
 namespace pgdiode {
 
@@ -38,6 +40,8 @@ Result<> SignedChain::AddToCopy(const FrameHeader& header, const FrameNotes& not
   branch_ = branch_.Offshoot(header.timeline, header.mark, notes.consistent_at);
   branch_.legs.front().from = end();
   copy_ = header;
+  records_.emplace(branch_.layout, end()).Gather(branch_.layout.page_bytes);
+  commits_.emplace(branch_.layout, end());
   return {};
 }
 
@@ -54,10 +58,34 @@ Result<> SignedChain::AddToWal(const FrameHeader& header, Frame::Opened& opened)
                        opened.content.end() - static_cast<ptrdiff_t>(header.end - end()));
   WalProver prover = prover_;
   TRY(prover.Add(header.timeline, end(), opened.content));
+  TRY(Scan(opened.content));
   prover_ = std::move(prover);
   hasher_ = std::move(hasher);
   branch_.Advance(header, opened.notes);
   return {};
+}
+
+Result<> SignedChain::Scan(ByteView wal) {
+  RecordScanner records = *records_;
+  std::set<Path> tablespaces;
+  bool minimal = false;
+  TRY(records.Feed(wal, [&](const WalRecord& record) {
+    if (record.start < copy_->mark) return;
+    minimal |= ChangesParameters(record.rmid, record.info) && LowersWalLevel(records.bytes());
+    if (CreatesTablespace(record.rmid, record.info)) tablespaces.insert(TablespacePath(records.bytes()));
+  }));
+  if (minimal) return Fail("the plant went on with wal_level = minimal, so its WAL lacks changes");
+  TRY(commits_->Feed(wal, [&](const vault::CommitScanner::Record& record) {
+    if (record.committed) last_commit_ = record.committed;
+  }));
+  records_.emplace(std::move(records));
+  tablespaces_.merge(tablespaces);
+  return {};
+}
+
+std::string SignedChain::DescribeEnd() const {
+  return fmt::format("{} ({})", last_commit_ ? FormatTime(*last_commit_) : "the base copy's start",
+                     FormatLsn(end()));
 }
 
 }  // namespace pgdiode

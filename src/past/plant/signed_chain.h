@@ -1,6 +1,10 @@
 #pragma once
 
+#include <set>
+
+#include "base/disk.h"
 #include "mirror/branch.h"
+#include "past/vault/plant_clock.h"
 #include "pgformat/wal_prover.h"
 
 namespace pgdiode {
@@ -22,10 +26,16 @@ class SignedChain {
   bool consistent() const { return hasher_ && end() >= branch_.pinned_until; }
   // Once it is consistent().
   const LogHasher& hasher() const { return *hasher_; }
+  // For the operator: its position, and the time of its last commit. A frame's time would be too late by the
+  // sender's backlog.
+  std::string DescribeEnd() const;
+  // The directories in which replay will make tablespaces.
+  const std::set<Path>& tablespaces() const { return tablespaces_; }
 
  private:
   Result<> AddToCopy(const FrameHeader& header, const FrameNotes& notes);
   Result<> AddToWal(const FrameHeader& header, Frame::Opened& opened);
+  Result<> Scan(ByteView wal);
 
   Verifier verifier_;
   RunId pass_ = 0;
@@ -34,6 +44,10 @@ class SignedChain {
   Branch branch_;
   std::optional<LogHasher> hasher_;
   WalProver prover_;
+  std::optional<RecordScanner> records_;
+  std::optional<vault::CommitScanner> commits_;
+  std::optional<WallTime> last_commit_;
+  std::set<Path> tablespaces_;
 };
 
 }  // namespace pgdiode

@@ -123,6 +123,12 @@ bool CreatesTablespace(uint8_t rmid, uint8_t info) {
   return rmid == pg::kRmTblspcId && KindOf(info) == pg::kXlogTblspcCreate;
 }
 
+std::string TablespacePath(ByteView record) {
+  std::string_view path = AsText(MainData(record));
+  path.remove_prefix(std::min(sizeof(pg::XlTblspcCreateRec), path.size()));
+  return std::string(path.substr(0, path.find('\0')));
+}
+
 bool MakeTablespaceInPlace(MutableBytes record) {
   const size_t size = MainData(record).size();
   constexpr size_t kPathOffset = sizeof(pg::XlTblspcCreateRec);

@@ -80,6 +80,7 @@ std::optional<Landmark::Kind> LandmarkKind(uint8_t rmid, uint8_t info);
 Lsn WhereItBegan(ByteView record);
 
 bool CreatesTablespace(uint8_t rmid, uint8_t info);
+std::string TablespacePath(ByteView record);
 // Empties the record's path, which asks for a plain directory in pg_tblspc, and corrects its CRC. The result
 // depends on neither the old CRC nor the path's first byte. Returns false if the record is malformed.
 bool MakeTablespaceInPlace(MutableBytes record);

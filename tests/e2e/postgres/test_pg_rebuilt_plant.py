@@ -68,7 +68,11 @@ def test_mirrors_follow_a_rebuilt_plant_with_no_copy(start_lab, fires):
         for number, burn in enumerate(fires):
             fire = burn(lab)
             shown = mirror.wait_until(lambda status: status["replayed_lsn"], "report")["replayed_lsn"]
-            fire.rebuild()
+            if (done := fire.export(check=False)).returncode != 0:  # Frames were in flight.
+                assert "does not lead on to the newer WAL" in done.stderr
+                fire.export("--partial")
+            fire.restore()
+            fire.start_primary()
             assert lsn_number(h.primary.lsn()) > lsn_number(shown)
             h.primary.sql(f"CREATE TABLE after_fire_{number} AS SELECT 1 AS n")
             plant.recycle_wal(h.primary)

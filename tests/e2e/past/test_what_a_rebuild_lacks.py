@@ -1,0 +1,80 @@
+"""A rebuild leaves out no commit unasked, and overstates nothing."""
+
+import re
+from datetime import datetime
+
+from burnt_plant import Fire
+from steps import noise
+from story import LOSSLESS, assert_mirrored, commit, position, wait_for_cause, wait_until_sent
+from verdict import promise
+
+from lab import plant
+
+
+def holds_the_end(h):
+    end = position(h.primary.lsn())
+    h.receivers[0].wait_until(lambda s: position(s["spool"]["wal"][-1][1]) >= end, "hold the last commit")
+
+
+def test_the_printed_time_is_before_every_commit_that_is_lost(start_lab):
+    """The sender cuts the first commit's frame only after the last commit."""
+    lab = start_lab(receivers=1)
+    h = lab.historian
+    h.sender.stop()
+    h.primary.sql("CREATE TABLE crossed ()")
+    crossed = h.primary.lsn()
+    noise(h, 100)
+    lost_at = h.primary.value("SELECT now()")
+    h.sender.configure({"link.rate_mbit": 10})
+    h.sender.start()
+    h.mirrors[0].wait_for_lsn(crossed)
+    fire = Fire(lab)
+    said = [fire.export("--partial").stdout, fire.restore().stdout]
+    times = [datetime.fromisoformat(re.findall(r"[\d-]+T[\d:.]+Z", words)[-1]) for words in said]
+    promise(max(times) < lost_at, said)
+
+
+def test_commits_beyond_a_hole_are_left_out_only_on_the_operators_word(start_lab):
+    lab = start_lab(receivers=1, diode_args=LOSSLESS, config={"sender": {"link.rate_mbit": 20}})
+    h = lab.historian
+    assert_mirrored(h)
+    h.proxy.cut()
+    noise(h, 5)
+    wait_until_sent(h)
+    h.proxy.mend()
+    h.primary.sql("CREATE TABLE late ()")
+    holds_the_end(h)
+    fire = Fire(lab)
+    done = fire.export(check=False)
+    if done.returncode != 0:
+        assert "--partial" in done.stderr
+        fire.export("--partial")
+    fire.restore()
+    fire.start_primary()
+    promise(done.returncode != 0 or h.primary.value("SELECT to_regclass('late')"), done.stderr)
+
+
+def test_no_rebuild_goes_through_a_spell_of_minimal_wal(start_lab):
+    lab = start_lab(receivers=1, primary_settings={"wal_keep_size": "1GB"})
+    h = lab.historian
+    assert_mirrored(h)
+    h.sender.stop()
+    plant.drop_slot(h.primary)
+    h.primary.configure({"wal_level": "minimal", "max_wal_senders": 0})
+    h.primary.restart()
+    h.primary.sql("CREATE TABLE loaded AS SELECT generate_series(1, 200000) n")
+    h.primary.configure({"wal_level": "replica", "max_wal_senders": 10})
+    h.primary.restart()
+    h.sender.start()
+    commit(h)
+    holds_the_end(h)
+    wait_for_cause(h.mirrors[0], "halted", "replay")
+    fire = Fire(lab)
+    done = fire.export(check=False)
+    if done.returncode != 0:
+        fire.export("--partial")
+    fire.restore()
+    fire.start_primary()
+    made = h.primary.value("SELECT to_regclass('loaded')")
+    rows = made and h.primary.value("SELECT count(*) FROM loaded")
+    promise(rows == (200000 if done.returncode == 0 else None), f"{rows} rows. {done.stderr}")
