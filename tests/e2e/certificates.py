@@ -22,5 +22,17 @@ def issue(site, name, authority=None):
     return made
 
 
+def revocation_list(site, authority, *revoked):
+    """Its text, in which `authority` revokes those identities."""
+    index, settings, made = (site.home / name for name in ("index", "ca.conf", "list.pem"))
+    index.write_text("")
+    settings.write_text(f"[ca]\ndefault_ca = ca\ndatabase = {index}\ndefault_md = sha256\n")
+    ca = ["openssl", "ca", "-config", settings, "-cert", authority.certificate, "-keyfile", authority.key]
+    for identity in revoked:
+        site.run([*ca, "-revoke", identity.certificate])
+    site.run([*ca, "-gencrl", "-crldays", "9", "-out", made])
+    return made.read_text()
+
+
 def present(mirror, identity):
     mirror.configure({"tls.certificate": str(identity.certificate), "tls.key": str(identity.key)})

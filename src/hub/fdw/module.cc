@@ -10,6 +10,7 @@
 #include "hub/fdw/report.h"
 #include "hub/fdw/scan.h"
 #include "hub/fdw/settings.h"
+#include "hub/fdw/sql_files.h"
 #include "pgext/reader_log.h"
 #include "pgext/reader_memory.h"
 
@@ -147,6 +148,7 @@ void _PG_init() {  // NOLINT(bugprone-reserved-identifier)
   pgdiode::hub::InstallPlantViews();
   pgdiode::hub::InstallReadings();
   ProcessUtility_hook = pgdiode::hub::GuardConfiguration;  // A hub loads no other library.
+  pgdiode::hub::InstallSqlFileHooks();
 }
 
 PG_FUNCTION_INFO_V1(pgdiode_handler);

@@ -121,6 +121,24 @@ BEGIN ATOMIC
   SELECT usename FROM blockers WHERE pg_terminate_backend(pid);
 END;
 
+CREATE FUNCTION pgdiode_supervisor.temp_schema_pid(oid) RETURNS int
+  LANGUAGE c STRICT AS 'pgdiode_hub', 'pgdiode_temp_schema_pid';
+
+-- Ends the sessions whose temporary objects, or parts of them, the open transaction of `changer` has dropped by
+-- CASCADE. It holds a lock on each. Call this from another session, which still sees them.
+CREATE FUNCTION pgdiode_supervisor.end_dependent_sessions(changer int) RETURNS SETOF name
+BEGIN ATOMIC
+  WITH dependent AS MATERIALIZED (
+    SELECT pid, usename FROM pg_stat_activity WHERE pid <> changer AND pid IN (
+      SELECT pgdiode_supervisor.temp_schema_pid(to_regnamespace(o.schema))
+      FROM (SELECT coalesce(classid, 'pg_class'::regclass), coalesce(objid, relation) FROM pg_locks l
+            WHERE l.pid = changer AND mode = 'AccessExclusiveLock' AND locktype IN ('relation', 'object')
+            OFFSET 0) locked (classid, objid),
+           pg_identify_object(classid, objid, 0) o)
+  )
+  SELECT usename FROM dependent WHERE pg_terminate_backend(pid);
+END;
+
 -- Each of those historians' state, and whether its tables differ from what the hub last read.
 CREATE FUNCTION pgdiode_supervisor.look(historians text[])
 RETURNS TABLE (historian text, state text, reason text, changed boolean)

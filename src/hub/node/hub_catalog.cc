@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/text/quote.h"
 
 namespace pgdiode {
@@ -32,7 +34,7 @@ Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlF
   for (const auto& [name, look] : looks) {
     if (look.tables_changed) unread.insert(name);
   }
-  const bool retry = blocked_since_ && !looks.empty();
+  const bool retry = (blocked_since_ || applied_.files_due) && !looks.empty();
   if (unread.empty() && !retry && !applied_.settings_changed && declared == applied_.declared &&
       files == applied_.files)
     return {};
@@ -41,6 +43,7 @@ Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlF
   TRY(Query("BEGIN"));
   Result<> outcome = Change(declared, files, unread, retry, next);
   if (outcome && on_failing_file == OnFailingFile::kRefuse) outcome = RefuseNewFailures(next);
+  if (outcome) outcome = EndDependentSessions();
   if (!outcome) {
     if (session_ && !session_->Query("ROLLBACK")) Disconnect();
     if (!IsLockConflict(outcome.error())) return outcome;
@@ -55,20 +58,59 @@ Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlF
   return {};
 }
 
+Result<> HubCatalog::ForceUpdate(const Declarations& declared, const std::vector<SqlFile>& files,
+                                 const HistorianLooks& looks) {
+  forcing_ = true;
+  Result<> outcome = Update(declared, files, looks, OnFailingFile::kRefuse);
+  forcing_ = false;
+  return outcome;
+}
+
+Result<bool> HubCatalog::OnlyAdds(const Declarations& declared, const std::vector<SqlFile>& files) {
+  const Declarations& old = applied_.declared;
+  if (declared.roles != old.roles || declared.memberships != old.memberships ||
+      declared.mappings != old.mappings)
+    return false;
+  std::map<Path, std::string> additions;
+  for (const SqlFile& file : files) additions[file.path] = file.text;
+  for (const SqlFile& file : applied_.files) {
+    if (!additions[file.path].starts_with(file.text)) return false;
+    additions[file.path].erase(0, file.text.size());
+  }
+  for (const auto& [path, commands] : additions) {
+    if (!TRY(OnlyAdds(commands))) return false;
+  }
+  return true;
+}
+
+Result<bool> HubCatalog::OnlyAdds(const std::string& commands) {
+  return TRY(Query("SELECT pgdiode_supervisor.only_adds($1)", {commands}))[0][0] == "t";
+}
+
+Result<> HubCatalog::UpdateRoles(const Declarations& declared) { return ChangeRoles(declared, applied_); }
+
+Result<> HubCatalog::ChangeRoles(const Declarations& declared, Applied& next) {
+  if (declared.roles == next.declared.roles && declared.memberships == next.declared.memberships) return {};
+  const Rows lost_grantee = TRY(Query("SELECT pgdiode_supervisor.declare_roles($1, $2)",
+                                      {Dump(declared.roles), Dump(declared.memberships)}));
+  next.declared.roles = declared.roles;
+  next.declared.memberships = declared.memberships;
+  next.files_due |= lost_grantee[0][0] == "t" || next.files_read_configuration;
+  return {};
+}
+
 Result<> HubCatalog::Change(const Declarations& declared, const std::vector<SqlFile>& files,
                             std::set<std::string> unread, bool retry, Applied& next) {
   const Declarations& old = applied_.declared;
-  if (declared.roles != old.roles || declared.memberships != old.memberships) {
-    const Rows lost_grantee = TRY(Query("SELECT pgdiode_supervisor.declare_roles($1, $2)",
-                                        {Dump(declared.roles), Dump(declared.memberships)}));
-    next.files_due |= lost_grantee[0][0] == "t" || !next.failed_files.empty();
-  }
+  TRY(ChangeRoles(declared, next));
   TRY(Query("CALL pgdiode_supervisor.declare_servers($1, $2)",
             {Dump(declared.servers), Dump(declared.mappings)}));
   for (const auto& [name, options] : declared.servers) {
     if (!old.servers.contains(name) || At(old.servers.at(name), "dbname") != At(options, "dbname"))
       unread.insert(name);
   }
+  next.files_due |= next.files_read_configuration &&
+                    !std::ranges::equal(declared.servers | std::views::keys, old.servers | std::views::keys);
   next.declared = declared;
   next.files = files;
   next.files_due |= std::exchange(next.settings_changed, false);
@@ -108,7 +150,7 @@ Result<> HubCatalog::SyncTables(const std::set<std::string>& historians, Applied
       next.failed_tables[subject] = row[2];
       next.files_due |= !failed_before.contains(subject);
     } else {
-      next.files_due |= outcome != "created" || !next.failed_files.empty();
+      next.files_due = true;
     }
   }
   return {};
@@ -125,23 +167,35 @@ Result<> HubCatalog::RunSqlFiles(Applied& next) {
   }
   TRY(Query(begin));
   next.failed_files.clear();
+  next.restricting_file.reset();
+  next.files_read_configuration = false;
   for (const SqlFile& file : next.files) {
-    const Rows error = TRY(Query("SELECT pgdiode_supervisor.try_sql_file($1)", {file.text}));
-    if (!error[0][0].empty()) next.failed_files[file.path] = error[0][0];
+    const Row ran = TRY(Query("SELECT * FROM pgdiode_supervisor.try_sql_file($1)", {file.text}))[0];
+    if (!ran[0].empty()) next.failed_files[file.path] = ran[0];
+    next.files_read_configuration |= ran[1] != "f";  // A file may also have failed for want of a role.
   }
   TRY(Query(end));
   next.files_due = false;
 
   // Everybody may read what a file makes, so the others must not stand without a file that restricts that.
   for (const SqlFile& file : next.files) {
-    if (!next.failed_files.contains(file.path)) continue;
-    if (TRY(Query("SELECT pgdiode_supervisor.restricts_rights($1)", {file.text}))[0][0] != "t") continue;
-    const std::string reason = fmt::format("{} restricts rights, and fails: {}",
-                                           file.path.filename().string(), next.failed_files.at(file.path));
-    for (const SqlFile& other : next.files) next.failed_files.try_emplace(other.path, reason);
+    if (!next.failed_files.contains(file.path) || TRY(OnlyAdds(file.text))) continue;
+    next.restricting_file = file.path;
     TRY(Query(drop_all));
     break;
   }
+  return {};
+}
+
+// Such a session would go on without a column of its table, or read the hub's table in place of its view.
+Result<> HubCatalog::EndDependentSessions() {
+  CHECK(session_ && second_session_);
+  const Result<Rows> ended = second_session_->Query("SELECT pgdiode_supervisor.end_dependent_sessions($1)",
+                                                    {std::to_string(session_->server_pid())});
+  if (!ended) Disconnect();
+  for (const Row& row : TRY(ended))
+    spdlog::warn("ending a session of {}: a temporary object of its own uses what the hub makes again",
+                 Quoted(row[0]));
   return {};
 }
 
@@ -176,6 +230,11 @@ std::vector<std::string> HubCatalog::Warnings() const {
   std::vector<std::string> warnings = applied_.declared.warnings;
   for (const auto& [path, error] : applied_.failed_files)
     warnings.push_back(fmt::format("{} is left out: {}", path.string(), error));
+  for (const SqlFile& file : applied_.files) {
+    if (!applied_.restricting_file || applied_.failed_files.contains(file.path)) continue;
+    warnings.push_back(fmt::format("{} is left out: {} may restrict rights, and fails", file.path.string(),
+                                   applied_.restricting_file->filename().string()));
+  }
   for (const auto& [table, reason] : applied_.failed_tables)
     warnings.push_back(fmt::format("table {} does not follow the plants': {}", table, reason));
   for (const std::string& table : applied_.busy_tables)
@@ -200,7 +259,7 @@ Result<Rows> HubCatalog::QueryOnce(const std::string& sql, const std::vector<std
   if (!second_session_) second_session_ = TRY(connect_());
   TRY(session_->Send(sql, params));
   while (!TRY(session_->Answers(Now() + 150ms))) {
-    const bool running_too = blocked_since_ && Now() - *blocked_since_ > kRunningQueryGrace;
+    const bool running_too = forcing_ || (blocked_since_ && Now() - *blocked_since_ > kRunningQueryGrace);
     const Rows ended =
         TRY(second_session_->Query("SELECT pgdiode_supervisor.end_blockers($1, $2)",
                                    {std::to_string(session_->server_pid()), running_too ? "t" : "f"}));

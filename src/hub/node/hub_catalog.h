@@ -30,12 +30,21 @@ class HubCatalog {
   // Makes all the changes in one transaction, or none. It reads the catalog of each historian that is new, or
   // has changed by `looks`. With kRefuse, only a file that has failed already may fail.
   // Without `looks`, it does not try again a change of a table that had to wait.
+  // Sessions that lose a temporary object by the change are ended.
   Result<> Update(const Declarations& declared, const std::vector<SqlFile>& files,
                   const HistorianLooks& looks, OnFailingFile on_failing_file);
 
   Result<PlantDefaults> ReadDefaults(const HubConfig& config, bool needs_utf8);
   // The server's settings have changed, so the next Update() runs the SQL files under the new ones.
   void NoteNewSettings();
+
+  // As Update() with kRefuse, but it ends every session that is in its way.
+  Result<> ForceUpdate(const Declarations& declared, const std::vector<SqlFile>& files,
+                       const HistorianLooks& looks);
+  // Whether those changes are proven to take nothing from any reader.
+  Result<bool> OnlyAdds(const Declarations& declared, const std::vector<SqlFile>& files);
+  // Changes only roles and memberships, so it waits for no reader.
+  Result<> UpdateRoles(const Declarations& declared);
 
   // Ends the sessions of people who have been removed, or whose login has changed. Returns how many others
   // there are.
@@ -53,6 +62,8 @@ class HubCatalog {
     std::vector<SqlFile> files;
     std::map<std::string, std::string> failed_tables;  // These two have the reasons.
     std::map<Path, std::string> failed_files;
+    std::optional<Path> restricting_file;   // A failed file for which all others are left out.
+    bool files_read_configuration = false;  // What they make may depend on the people and historians.
     std::set<std::string> busy_tables;
     bool files_due = false;  // They must run again.
     bool settings_changed = false;
@@ -60,8 +71,11 @@ class HubCatalog {
 
   Result<> Change(const Declarations& declared, const std::vector<SqlFile>& files,
                   std::set<std::string> unread, bool retry, Applied& next);
+  Result<> ChangeRoles(const Declarations& declared, Applied& next);
   Result<> SyncTables(const std::set<std::string>& historians, Applied& next);
   Result<> RunSqlFiles(Applied& next);
+  Result<bool> OnlyAdds(const std::string& commands);
+  Result<> EndDependentSessions();
   Result<> RefuseNewFailures(const Applied& next) const;
   // While the statement waits for a lock, this ends the sessions that have held it for too long.
   Result<Rows> Query(const std::string& sql, const std::vector<std::string>& params = {});
@@ -72,6 +86,7 @@ class HubCatalog {
   std::optional<Connection> second_session_;
   Applied applied_;
   std::optional<Instant> blocked_since_;
+  bool forcing_ = false;
 };
 
 }  // namespace pgdiode

@@ -1,12 +1,14 @@
 #include "hub/node/hub_files.h"
 
 #include <fmt/ranges.h>
+#include <openssl/err.h>
 #include <openssl/pem.h>
 
 #include "base/crypto/sha256.h"
 #include "hub/node/declarations.h"
 #include "hub/node/hub_settings.h"
 #include "ops/keys/key_file.h"
+#include "standby/process/certificate_fault.h"
 #include "standby/process/conf_files.h"
 
 namespace pgdiode {
@@ -109,18 +111,39 @@ std::string LdapOptions(const LdapConfig& ldap) {
   return text;
 }
 
-// The server would only log that it cannot use a file like these, and go on with the old one.
+// Reads every block as the server will, which would only log that it cannot use the file, and go on with all
+// its old TLS settings. Returns how many revocation lists there are.
+Result<int> CheckBlocks(const Path& path, const std::string& text) {
+  const Owned<BIO, BIO_free> buffer(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+  STACK_OF(X509_INFO)* const blocks = PEM_X509_INFO_read_bio(
+      buffer.get(), nullptr, [](char*, int, int, void*) { return 0; }, nullptr);
+  ERR_clear_error();
+  if (blocks == nullptr)
+    return Fail(path.string() + " has a damaged block", "copy it again, with its BEGIN and END lines");
+  int lists = 0;
+  for (int i = 0; i < sk_X509_INFO_num(blocks); ++i)
+    lists += sk_X509_INFO_value(blocks, i)->crl != nullptr ? 1 : 0;
+  sk_X509_INFO_pop_free(blocks, X509_INFO_free);
+  return lists;
+}
+
 Result<std::string> ReadAuthorities(const Path& path) {
   if (TRY(LoadCertificates(path)).empty()) return Fail(path.string() + " holds no certificate in PEM form");
-  return RealDisk().ReadFile(path);
+  std::string text = TRY(RealDisk().ReadFile(path));
+  TRY(CheckBlocks(path, text));
+  return text;
 }
 
 Result<std::string> ReadRevocationList(const Path& path) {
   std::string text = TRY(RealDisk().ReadFile(path));
-  const Owned<BIO, BIO_free> buffer(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
-  const Owned<X509_CRL, X509_CRL_free> list(PEM_read_bio_X509_CRL(buffer.get(), nullptr, nullptr, nullptr));
-  if (!list) return Fail(path.string() + " holds no revocation list in PEM form");
+  if (TRY(CheckBlocks(path, text)) == 0) return Fail(path.string() + " holds no revocation list in PEM form");
   return text;
+}
+
+Result<std::string> ReadIdentity(const TlsFiles& files, const std::string& held) {
+  std::string identity = TRY(LoadIdentity(files));
+  if (identity != held) TRY(CheckRenewal(files, identity, held));
+  return identity;
 }
 
 Result<std::string> ReadKey(const HubHistorian& historian) {
@@ -153,29 +176,43 @@ HubFiles::Times HubFiles::SourceTimes(const HubConfig& config) {
   return times;
 }
 
-Result<HubFiles> HubFiles::Render(const HubConfig& config) {
+Result<HubFiles> HubFiles::Render(const HubConfig& config, const std::string& held_identity) {
   HubFiles files;
-  files.inert = {{"postgresql.conf", Settings(config)}, {"pg_hba.conf", Logins(config)}};
-  files.inert[kIdentity] = TRY(LoadIdentity(config.tls));
+  files.inert = {
+      {"postgresql.conf", Settings(config)}, {"pg_hba.conf", Logins(config)}, {kIdentity, held_identity}};
   for (const HubHistorian& historian : config.historians) {
     Sha256 hash;
     hash.Add(AsBytes(historian.key_file.native()));
     const Sha256::Value digest = hash.value();
-    const std::string name = fmt::format("{:02x}.key", fmt::join(std::span(digest).first(12), ""));
-    files.inert[name] = TRY(ReadKey(historian));
-    files.key_files[historian.name] = name;
+    files.key_files[historian.name] = fmt::format("{:02x}.key", fmt::join(std::span(digest).first(12), ""));
   }
-  const People& people = config.people;
-  if (!people.client_ca.empty()) files.inert[kClientCa] = TRY(ReadAuthorities(people.client_ca));
-  if (!people.client_crl.empty()) files.inert[kClientCrl] = TRY(ReadRevocationList(people.client_crl));
-  if (people.kerberos) files.live[kKeytab] = TRY(RealDisk().ReadFile(people.kerberos->keytab));
-  if (people.ldap) {
-    files.inert[kLdapOptions] = LdapOptions(*people.ldap);
-    files.live[kLdapCa] = TRY(ReadAuthorities(people.ldap->ca));
+  if (config.people.ldap) {
+    files.inert[kLdapOptions] = LdapOptions(*config.people.ldap);
     files.live[kLdapSettings] = fmt::format(
         "TLS_REQCERT demand\nTLS_CACERT {}\nREFERRALS off\nNETWORK_TIMEOUT 5\nTIMEOUT 5\n", kLdapCa);
   }
+  TRY(files.Reread(config));
   return files;
+}
+
+Result<> HubFiles::Reread(const HubConfig& config) {
+  Result<> outcome;
+  const auto take = [&](std::string& copy, Result<std::string> text) {
+    if (text) {
+      copy = std::move(*text);
+    } else if (outcome) {
+      outcome = Fail(text.error());
+    }
+  };
+  const People& people = config.people;
+  if (!people.client_crl.empty()) take(inert[kClientCrl], ReadRevocationList(people.client_crl));
+  take(inert[kIdentity], ReadIdentity(config.tls, inert[kIdentity]));
+  for (const HubHistorian& historian : config.historians)
+    take(inert[key_files.at(historian.name)], ReadKey(historian));
+  if (!people.client_ca.empty()) take(inert[kClientCa], ReadAuthorities(people.client_ca));
+  if (people.kerberos) take(live[kKeytab], RealDisk().ReadFile(people.kerberos->keytab));
+  if (people.ldap) take(live[kLdapCa], ReadAuthorities(people.ldap->ca));
+  return outcome;
 }
 
 }  // namespace pgdiode

@@ -13,7 +13,10 @@ struct HubFiles {
   static constexpr const char* kLdapSettings = "ldap.conf";
 
   // Reads and checks every file that `config` names. Writes nothing.
-  static Result<HubFiles> Render(const HubConfig& config);
+  // Fails too if clients would refuse the certificate, and not `held_identity`, which the server has now.
+  static Result<HubFiles> Render(const HubConfig& config, const std::string& held_identity = "");
+  // Reads the keys and certificates again. One that is of no use keeps its old copy, and holds up no other.
+  Result<> Reread(const HubConfig& config);
   // When each of those files was last written.
   using Times = std::vector<std::filesystem::file_time_type>;
   static Times SourceTimes(const HubConfig& config);

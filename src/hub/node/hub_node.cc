@@ -22,18 +22,18 @@ bool LacksCharacter(const Result<>& outcome) {
 
 // A configuration, with all that was read for it.
 struct Setup {
-  static Result<Setup> Read(HubConfig config) {
+  static Result<Setup> Read(HubConfig config, const std::string& held_identity = "") {
     if (config.tls.key.empty()) config.tls = TRY(KeepOwnIdentity(config.data_dir, config.name));
     const auto times = HubFiles::SourceTimes(config);
-    HubFiles files = TRY(HubFiles::Render(config));
-    std::string fingerprint = TRY(Fingerprint(config.tls));
-    return Setup{std::move(config), std::move(files), times, std::move(fingerprint)};
+    HubFiles files = TRY(HubFiles::Render(config, held_identity));
+    return Setup{std::move(config), std::move(files), times};
   }
+
+  const std::string& identity() const { return files.inert.at(HubFiles::kIdentity); }
 
   HubConfig config;
   HubFiles files;
   HubFiles::Times source_times;
-  std::string fingerprint;
   DirectoryMembers directory;
 };
 
@@ -163,15 +163,12 @@ class RunningHub final : public HubNode {
     return catalog_->Look(reachable);
   }
 
-  // If one is of no use, the server keeps all the old ones.
   Result<> RereadKeys() {
-    if (HubFiles::SourceTimes(setup_.config) == setup_.source_times) return {};
-    Setup next = TRY(Setup::Read(setup_.config));
-    TRY(CheckRenewal(next.config.tls, next.files.inert.at(HubFiles::kIdentity),
-                     setup_.files.inert.at(HubFiles::kIdentity)));
-    next.directory = std::move(setup_.directory);
-    setup_ = std::move(next);
-    return {};
+    HubFiles::Times times = HubFiles::SourceTimes(setup_.config);
+    if (times == std::exchange(setup_.source_times, times)) return {};
+    Result<> outcome = setup_.files.Reread(setup_.config);
+    if (!outcome) setup_.source_times.clear();
+    return outcome;
   }
 
   // Takes up what has changed on the plants, among the mirrors and in the directory.
@@ -211,7 +208,7 @@ class RunningHub final : public HubNode {
 
   void Publish(const std::optional<HubObservation>& seen) {
     Json status = HubStatus(setup_.config, seen);
-    status["tls_fingerprint"] = setup_.fingerprint;
+    status["tls_fingerprint"] = Fingerprint({.own = setup_.identity()}).value_or("");
     const Json before = At(status_.Get(), "warnings");
     for (const Json& warning : At(status, "warnings")) {
       if (std::find(before.begin(), before.end(), warning) == before.end())
@@ -221,10 +218,18 @@ class RunningHub final : public HubNode {
     status_.Set(std::move(status));
   }
 
+  // This counts even if the rest of the reload is refused. Should it fail, Follow() does it.
+  void ShutOut(const People& next) {
+    setup_.config.people.ShutOutAs(next);
+    if (catalog_ && catalog_->UpdateRoles(DeclarationsOf(setup_)))
+      std::ignore = catalog_->EndRevokedSessions();
+  }
+
   Result<> Adopt(const HubConfig& config) {
     const std::lock_guard lock(mutex_);
+    ShutOut(config.people);
     TRY(CheckReloadable(setup_.config, config));
-    Setup next = TRY(Setup::Read(config));
+    Setup next = TRY(Setup::Read(config, setup_.identity()));
     if (!server_) {  // The first Build() has yet to begin.
       setup_ = std::move(next);
       return {};
@@ -256,9 +261,19 @@ class RunningHub final : public HubNode {
     // A new file may use a table that a plant has only just made.
     const HistorianLooks looks =
         next.config.sql_files != setup_.config.sql_files ? TRY(Look(known)) : HistorianLooks();
+    const Declarations declared = DeclarationsOf(next);
+    const std::vector<SqlFile>& files = next.config.sql_files;
+    Result<> outcome = WhileBusy(
+        [&] { return catalog_->Update(declared, files, looks, HubCatalog::OnFailingFile::kRefuse); });
+    if (outcome || outcome.error().code != kCatalogBusy || TRY(catalog_->OnlyAdds(declared, files)))
+      return outcome;
+    // No reader may decide how long they keep a right.
+    return WhileBusy([&] { return catalog_->ForceUpdate(declared, files, looks); });
+  }
+
+  Result<> WhileBusy(const std::function<Result<>()>& update) {
     for (const Instant deadline = Now() + kReloadPatience;;) {
-      Result<> outcome = catalog_->Update(DeclarationsOf(next), next.config.sql_files, looks,
-                                          HubCatalog::OnFailingFile::kRefuse);
+      Result<> outcome = update();
       if (outcome || outcome.error().code != kCatalogBusy || Now() > deadline ||
           !Sleep(500ms, stop_.get_token()))
         return outcome;

@@ -164,6 +164,28 @@ std::string People::CatalogRole(const std::string& historian) const {
   return role;
 }
 
+void People::ShutOutAs(const People& next) {
+  for (Person& person : listed) {
+    const auto kept = std::ranges::find(next.listed, person.name, &Person::name);
+    if (kept == next.listed.end() || kept->login == LoginMethod::kNone) {
+      person.login = LoginMethod::kNone;
+      continue;
+    }
+    if (kept->login == person.login) person.verifier = kept->verifier;
+    std::erase_if(person.groups,
+                  [&](const std::string& group) { return std::ranges::count(kept->groups, group) == 0; });
+  }
+  for (const Person& person : next.listed) {  // These come from the directory.
+    if (person.login == LoginMethod::kNone && std::ranges::count(listed, person.name, &Person::name) == 0 &&
+        std::ranges::count(groups, person.name, &PeopleGroup::name) == 0)
+      listed.push_back({person.name});
+  }
+  for (PeopleGroup& group : groups) {
+    const auto kept = std::ranges::find(next.groups, group.name, &PeopleGroup::name);
+    if (kept == next.groups.end() || kept->ldap_filter.empty()) group.ldap_filter.clear();
+  }
+}
+
 People ReadPeople(TomlFile& file) { return PeopleReader(file).Read(); }
 
 Result<> CheckSqlName(const std::string& name) {

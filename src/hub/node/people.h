@@ -65,6 +65,9 @@ struct People {
 
   // The role as which the hub reads that historian's catalog: that of the last mapping there. Empty if none.
   std::string CatalogRole(const std::string& historian) const;
+  // Takes up from `next` only what ends sessions: removed people, memberships and directory groups, and new
+  // passwords. Every role stays, since an SQL file may name it.
+  void ShutOutAs(const People& next);
 };
 
 // Reads [[person]], [[group]], [[mapping]], [ldap], [kerberos] and [client_certificates].

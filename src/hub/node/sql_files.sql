@@ -4,13 +4,16 @@
 
 CREATE ROLE pgdiode_sql_files;
 
+-- The files' objects, and their tables' columns and policies, which can be dropped alone with a plant's table.
 CREATE FUNCTION pgdiode_supervisor.count_shared_objects() RETURNS bigint LANGUAGE sql RETURN (
-  SELECT count(*) FROM pg_shdepend
-  WHERE (refclassid, refobjid, deptype) = ('pg_authid'::regclass, to_regrole('pgdiode_sql_files'), 'o'));
+  WITH owned AS (SELECT objid FROM pg_shdepend
+                 WHERE (refclassid, refobjid, deptype) = ('pg_authid'::regclass, to_regrole('pgdiode_sql_files'), 'o'))
+  SELECT (SELECT count(*) FROM owned) + (SELECT count(*) FROM pg_policy WHERE polrelid IN (TABLE owned))
+         + (SELECT count(*) FROM pg_attribute WHERE attrelid IN (TABLE owned) AND NOT attisdropped));
 
--- Within a SECURITY DEFINER function, PostgreSQL refuses COMMIT, SET ROLE and SET SESSION AUTHORIZATION.
-CREATE FUNCTION pgdiode.run_sql_file(text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = public
-  AS 'BEGIN EXECUTE $1; END';
+-- It lends no rights. PostgreSQL only warns of a REVOKE that does nothing, and the library hears what is logged.
+CREATE FUNCTION pgdiode.run_sql_file(text) RETURNS boolean
+  LANGUAGE c STRICT SET search_path = public AS 'pgdiode_hub', 'pgdiode_run_sql_file';
 REVOKE ALL ON FUNCTION pgdiode.run_sql_file FROM PUBLIC;
 
 -- Drops all that the files have made, and prepares for them to run.
@@ -23,42 +26,61 @@ BEGIN
     EXECUTE format('ALTER SCHEMA %1$I OWNER TO CURRENT_USER; GRANT USAGE ON SCHEMA %1$I TO PUBLIC', schema_name);
   END LOOP;
   DROP OWNED BY pgdiode_sql_files CASCADE;
+  FOR schema_name IN  -- The plants no longer have these, so a file may make them again.
+    SELECT nspname FROM pg_namespace n WHERE nspname <> ALL (plant_schemas) AND NOT starts_with(nspname, 'pg_')
+      AND NOT EXISTS (SELECT FROM pg_depend WHERE (refclassid, refobjid) = ('pg_namespace'::regclass, n.oid))
+  LOOP
+    EXECUTE format('DROP SCHEMA %I', schema_name);
+  END LOOP;
   FOREACH schema_name IN ARRAY plant_schemas LOOP
     EXECUTE format('GRANT CREATE ON SCHEMA %I TO pgdiode_sql_files', schema_name);
   END LOOP;
   EXECUTE format('GRANT CREATE ON DATABASE %I TO pgdiode_sql_files', current_database());
   ALTER DEFAULT PRIVILEGES FOR ROLE pgdiode_sql_files GRANT SELECT ON TABLES TO PUBLIC;
   ALTER DEFAULT PRIVILEGES FOR ROLE pgdiode_sql_files GRANT USAGE ON SCHEMAS TO PUBLIC;
-  ALTER FUNCTION pgdiode.run_sql_file OWNER TO pgdiode_sql_files;
+  GRANT EXECUTE ON FUNCTION pgdiode.run_sql_file TO pgdiode_sql_files;
+  DEALLOCATE ALL;
 END
 $$;
 
 -- Runs one file whole, or not at all and returns the error.
-CREATE FUNCTION pgdiode_supervisor.try_sql_file(content text) RETURNS text LANGUAGE plpgsql AS $$
+CREATE FUNCTION pgdiode_supervisor.try_sql_file(content text, OUT error text, OUT may_read_configuration boolean)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET log_min_messages = warning AS $$
 BEGIN
   SET SESSION AUTHORIZATION pgdiode_sql_files;
-  PERFORM pgdiode.run_sql_file(content);
-  SET CONSTRAINTS ALL IMMEDIATE;
+  may_read_configuration := pgdiode.run_sql_file(content);
   RESET SESSION AUTHORIZATION;
   RESET ALL;
-  RETURN NULL;
 EXCEPTION
   WHEN lock_not_available OR deadlock_detected THEN
     RAISE;
   WHEN OTHERS OR query_canceled OR assert_failure THEN
-    RETURN SQLERRM;
+    error := coalesce(nullif(SQLERRM, ''), SQLSTATE);
 END
 $$;
 
--- Whether a file may close something that another has made.
-CREATE FUNCTION pgdiode_supervisor.restricts_rights(content text) RETURNS boolean
-  RETURN content ~* '\m(revoke|policy|row\s+level\s+security)\M';
+CREATE FUNCTION pgdiode_supervisor.views_made_by(text) RETURNS text[]
+  LANGUAGE c STRICT AS 'pgdiode_hub', 'pgdiode_views_made_by';
 
-CREATE PROCEDURE pgdiode_supervisor.end_sql_files() LANGUAGE plpgsql AS $$
+-- Whether commands that have not run are proven to take nothing from any reader: they only grant, and make views
+-- that can neither replace nor hide what the files have made.
+CREATE FUNCTION pgdiode_supervisor.only_adds(content text) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  views text[];
+BEGIN
+  views := pgdiode_supervisor.views_made_by(content);
+  RETURN views IS NOT NULL AND NOT EXISTS (
+    SELECT FROM pg_class WHERE relname = ANY (views::name[]) AND relowner = to_regrole('pgdiode_sql_files'));
+EXCEPTION WHEN OTHERS THEN
+  RETURN false;
+END
+$$;
+
+CREATE PROCEDURE pgdiode_supervisor.end_sql_files() LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   r record;
 BEGIN
-  ALTER FUNCTION pgdiode.run_sql_file OWNER TO CURRENT_USER;
+  DISCARD TEMP;  -- A file's temporary table could hide a catalog from the superuser, whose session this is.
   FOR r IN SELECT oid::regclass AS relation, relkind FROM pg_class
            WHERE relowner = to_regrole('pgdiode_sql_files') AND relkind IN ('r', 'p', 'm', 'v') LOOP
     EXECUTE format(CASE r.relkind WHEN 'v' THEN 'ALTER VIEW %s SET (security_invoker)' ELSE 'ANALYZE %s' END,

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from certificates import issue
+from certificates import issue, revocation_list
 from corporate_servers import REALM, SEARCH_PASSWORD, Directory, Kdc
 from hub_tools import change, fails, hub_over, refused_reload, rows, wait_until_ended
 from steps import records
@@ -111,7 +111,7 @@ def test_a_file_that_is_left_out_opens_nothing_that_it_had_closed(hub, lab):
     hub.reload()
     with fails("42P01", '"tariffs" does not exist'):
         hub.sql("TABLE tariffs")
-    assert "1.sql is left out: 2.sql restricts rights, and fails" in str(hub.status()["warnings"])
+    assert "1.sql is left out: 2.sql may restrict rights, and fails" in str(hub.status()["warnings"])
     change(lab, "ALTER TABLE meters RENAME mwh TO kwh")
     hub.reload()
     with fails("42501", "permission denied for table tariffs"):
@@ -175,7 +175,8 @@ def test_a_certificate_logs_in_only_the_person_that_it_names(hub, authority):
 
     people = [hub.person("alice"), *({"name": name, "login": "certificate"} for name in ("carl", "cora"))]
     hub.reload({"client_certificates.ca": str(authority.certificate), "person": people})
-    carls = showing(issue(hub.site, "carl", authority))
+    carl = issue(hub.site, "carl", authority)
+    carls = showing(carl)
     assert reads_as(hub, "carl", **carls) == reads_as(hub, "alice") == ["reader"] * 2
     with refused("certificate authentication failed"):
         hub.session("cora", **carls)
@@ -184,12 +185,8 @@ def test_a_certificate_logs_in_only_the_person_that_it_names(hub, authority):
     with refused(""):
         hub.session("cora", **showing(issue(hub.site, "cora")))
 
-    index, settings, revoked = (hub.site.home / name for name in ("index", "ca.conf", "revoked.pem"))
-    index.touch()
-    settings.write_text(f"[ca]\ndefault_ca = ca\ndatabase = {index}\ndefault_md = sha256\n")
-    ca = ["openssl", "ca", "-config", settings, "-cert", authority.certificate, "-keyfile", authority.key]
-    hub.site.run([*ca, "-revoke", carls["sslcert"]])
-    hub.site.run([*ca, "-gencrl", "-crldays", "9", "-out", revoked])
+    revoked = hub.site.home / "revoked.pem"
+    revoked.write_text(revocation_list(hub.site, authority, carl))
     hub.reload({"client_certificates.crl": str(revoked)})
     with refused(""):
         hub.session("carl", **carls)

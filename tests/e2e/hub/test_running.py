@@ -131,7 +131,8 @@ def test_a_reload_with_a_mistake_changes_nothing(hub, labs):
     file.write_text("CREATE VIEW kept AS SELECT 1")
     hub.reload()
     north = hub.config()["historian"][0]
-    rest = {"historian": [north], "person": [hub.person("bob")], "postgres.settings.work_mem": "9MB"}
+    people = [hub.person("alice"), hub.person("bob")]
+    rest = {"historian": [north], "person": people, "postgres.settings.work_mem": "9MB"}
     mirror_key = str(labs["north"].historian.key_file("mirror"))
     with hub.session() as alice:
         for mistake, words in (
@@ -144,13 +145,14 @@ def test_a_reload_with_a_mistake_changes_nothing(hub, labs):
             assert words in refused_reload(hub, rest | mistake)
         for text, words in (
             ("CREATE VIEW v AS TABLE missing", 'a.sql: relation "missing" does not exist'),
-            ("COMMIT", "a.sql: EXECUTE of transaction commands"),
+            ("COMMIT", "a.sql: an SQL file cannot use transaction commands"),
             ("RESET SESSION AUTHORIZATION; CREATE USER eve", "a.sql: cannot set parameter"),
             ("CREATE TABLE copied AS TABLE notes", 'a.sql: historian "north" refuses this reader'),
         ):
             file.write_text(text)
             assert words in refused_reload(hub, rest)
         assert "the last reload" in hub.status()["trouble"]
+        assert hub.value("SELECT to_regrole('bob')") is None
         assert rows(alice, _SUMS) == _BOTH
     assert hub.sql("SELECT current_setting('work_mem') FROM kept") == [("4MB",)]
     file.unlink()

@@ -1,0 +1,192 @@
+#include "hub/fdw/sql_files.h"
+
+#include <utility>
+
+extern "C" {
+#include <access/xact.h>
+#include <catalog/namespace.h>
+#include <catalog/pg_class.h>
+#include <executor/executor.h>
+#include <executor/spi.h>
+#include <parser/parser.h>
+#include <tcop/utility.h>
+#include <utils/acl.h>
+#include <utils/snapmgr.h>
+}
+
+namespace pgdiode::hub {
+namespace {
+
+ExecutorCheckPerms_hook_type next_relations_hook = nullptr;
+ProcessUtility_hook_type next_command_hook = standard_ProcessUtility;
+emit_log_hook_type next_message_hook = nullptr;
+
+struct FileRun {
+  MemoryContext memory = CurrentMemoryContext;
+  const char* failed_revoke = nullptr;  // PostgreSQL's warning.
+  List* restricted_tables = NIL;        // SELECT was revoked from a named role, or on a column.
+  bool may_read_configuration = false;
+};
+FileRun* file_run = nullptr;
+
+// A name is looked up in the newest catalog. So a statement can find a table that the files have made again
+// since its snapshot, in which it would see no row.
+void RefuseOlderSnapshot(HeapTuple class_row) {
+  const auto* const table = As<FormData_pg_class>(GETSTRUCT(class_row));
+  if (table->oid < FirstNormalObjectId || table->relkind == RELKIND_VIEW ||
+      table->relkind == RELKIND_FOREIGN_TABLE || table->relpersistence == RELPERSISTENCE_TEMP)
+    return;
+  const TransactionId maker = HeapTupleHeaderGetXmin(class_row->t_data);
+  if (TransactionIdIsCurrentTransactionId(maker) || !ActiveSnapshotSet() ||
+      !XidInMVCCSnapshot(maker, GetActiveSnapshot()))
+    return;
+  ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+          errmsg("the hub has made table \"%s\" again during this statement", NameStr(table->relname)),
+          errhint("Try again."));
+}
+
+// PostgreSQL calls this for every query, and for COPY.
+template <typename... Rest>
+bool CheckRelations(List* range_table, Rest... rest) {
+  for (const RangeTblEntry* entry : Each<RangeTblEntry>(range_table)) {
+    if (!OidIsValid(entry->relid)) continue;
+    HeapTuple row = SearchSysCache1(RELOID, ObjectIdGetDatum(entry->relid));
+    if (row == nullptr) continue;
+    RefuseOlderSnapshot(row);
+    if (file_run != nullptr && As<FormData_pg_class>(GETSTRUCT(row))->relowner != GetSessionUserId())
+      file_run->may_read_configuration = true;
+    ReleaseSysCache(row);
+  }
+  return next_relations_hook == nullptr || next_relations_hook(range_table, rest...);
+}
+
+// Whether it revokes a right to read in a way that a grant of the whole table to PUBLIC would override.
+bool RevokesPartOfSelect(const GrantStmt& command) {
+  if (command.is_grant || command.grant_option || command.objtype != OBJECT_TABLE ||
+      command.targtype != ACL_TARGET_OBJECT)
+    return false;
+  bool from_public = false;
+  for (const RoleSpec* role : Each<RoleSpec>(command.grantees))
+    from_public |= role->roletype == ROLESPEC_PUBLIC;
+  for (const AccessPriv* right : Each<AccessPriv>(command.privileges)) {
+    if (right->priv_name == nullptr || strcmp(right->priv_name, "select") == 0)
+      return !from_public || right->cols != NIL;
+  }
+  return command.privileges == NIL && !from_public;
+}
+
+template <typename... Rest>
+void NoteCommand(PlannedStmt* statement, Rest... rest) {
+  Node* const command = statement->utilityStmt;
+  if (file_run != nullptr && IsA(command, GrantStmt) && RevokesPartOfSelect(*As<GrantStmt>(command))) {
+    MemoryContext caller = MemoryContextSwitchTo(file_run->memory);
+    for (const RangeVar* name : Each<RangeVar>(As<GrantStmt>(command)->objects)) {
+      file_run->restricted_tables =
+          lappend_oid(file_run->restricted_tables, RangeVarGetRelid(name, NoLock, false));
+    }
+    MemoryContextSwitchTo(caller);
+  }
+  next_command_hook(statement, rest...);
+}
+
+void NoteMessage(ErrorData* message) {
+  if (file_run != nullptr && file_run->failed_revoke == nullptr &&
+      message->sqlerrcode == ERRCODE_WARNING_PRIVILEGE_NOT_REVOKED)
+    file_run->failed_revoke = MemoryContextStrdup(file_run->memory, message->message);
+  if (next_message_hook != nullptr) next_message_hook(message);
+}
+
+void RefuseIdleRevokes(const FileRun& run) {
+  if (run.failed_revoke != nullptr) {
+    ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+            errmsg("%s, which is the plants' or the hub's own", run.failed_revoke));
+  }
+  for (int i = 0; i < list_length(run.restricted_tables); ++i) {
+    const Oid table = list_nth_oid(run.restricted_tables, i);
+    const char* const name = get_rel_name(table);
+    if (name == nullptr || pg_class_aclcheck(table, ACL_ID_PUBLIC, ACL_SELECT) != ACLCHECK_OK) continue;
+    ereport(ERROR, errcode(ERRCODE_INVALID_GRANT_OPERATION),
+            errmsg("a REVOKE on \"%s\" has no effect, since PUBLIC may read all of it", name));
+  }
+}
+
+// Returns whether what the file made may depend on which people and historians there are.
+bool RunSqlFile(const char* content) {
+  if (file_run != nullptr)
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg("an SQL file cannot run another"));
+  Oid user = InvalidOid;
+  int context = 0;
+  GetUserIdAndSecContext(&user, &context);
+  auto* const run = New<FileRun>();
+  Finally(
+      [&] {
+        file_run = run;
+        // As in a SECURITY DEFINER function, PostgreSQL now refuses SET ROLE and SET SESSION AUTHORIZATION.
+        SetUserIdAndSecContext(user, context | SECURITY_LOCAL_USERID_CHANGE);
+        SPI_connect();
+        if (SPI_execute(content, false, 0) < 0) {
+          ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+                  errmsg("an SQL file cannot use transaction commands or COPY"));
+        }
+        // Deferred triggers and held cursors would otherwise run at the commit, as the superuser.
+        SPI_execute("SET CONSTRAINTS ALL IMMEDIATE; CLOSE ALL", false, 0);
+        SPI_finish();
+      },
+      [&] {
+        file_run = nullptr;
+        SetUserIdAndSecContext(user, context);
+      });
+  RefuseIdleRevokes(*run);
+  for (const RawStmt* each : Each<RawStmt>(raw_parser(content, RAW_PARSE_DEFAULT))) {
+    if (IsA(each->stmt, DoStmt) || IsA(each->stmt, CallStmt) || IsA(each->stmt, SelectStmt)) return true;
+  }
+  return run->may_read_configuration;
+}
+
+bool RestrictsNothing(Node* command) {
+  return IsA(command, CommentStmt) || IsA(command, VariableSetStmt) ||
+         (IsA(command, GrantStmt) && As<GrantStmt>(command)->is_grant) ||
+         (IsA(command, CreateSchemaStmt) && As<CreateSchemaStmt>(command)->schemaElts == NIL);
+}
+
+// The names of the views that the text makes. Null if it has any other command that could restrict a reader.
+NullableDatum ViewsMadeBy(const char* content) {
+  ArrayBuildState* const names = initArrayResult(TEXTOID, CurrentMemoryContext, false);
+  for (const RawStmt* each : Each<RawStmt>(raw_parser(content, RAW_PARSE_DEFAULT))) {
+    if (RestrictsNothing(each->stmt)) continue;
+    if (!IsA(each->stmt, ViewStmt)) return {0, true};
+    accumArrayResult(names, CStringGetTextDatum(As<ViewStmt>(each->stmt)->view->relname), false, TEXTOID,
+                     CurrentMemoryContext);
+  }
+  return {makeArrayResult(names, CurrentMemoryContext)};
+}
+
+}  // namespace
+
+void InstallSqlFileHooks() {
+  next_relations_hook = ExecutorCheckPerms_hook;
+  ExecutorCheckPerms_hook = CheckRelations;
+  if (ProcessUtility_hook != nullptr) next_command_hook = ProcessUtility_hook;
+  ProcessUtility_hook = NoteCommand;
+  next_message_hook = std::exchange(emit_log_hook, NoteMessage);
+}
+
+}  // namespace pgdiode::hub
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+PG_FUNCTION_INFO_V1(pgdiode_run_sql_file);
+Datum pgdiode_run_sql_file(PG_FUNCTION_ARGS) {
+  PG_RETURN_BOOL(pgdiode::hub::RunSqlFile(TextDatumGetCString(PG_GETARG_DATUM(0))));
+}
+
+PG_FUNCTION_INFO_V1(pgdiode_views_made_by);
+Datum pgdiode_views_made_by(PG_FUNCTION_ARGS) {
+  const NullableDatum names = pgdiode::hub::ViewsMadeBy(TextDatumGetCString(PG_GETARG_DATUM(0)));
+  fcinfo->isnull = names.isnull;
+  return names.value;
+}
+
+}  // extern "C"
+#pragma GCC visibility pop

@@ -1,0 +1,115 @@
+"""A removal or a revocation on a hub waits neither for a reader nor for another file."""
+
+import contextlib
+
+import psycopg
+import pytest
+from certificates import issue, revocation_list
+from hub_tools import fails, hub_over, refused_reload, rows, wait_until_ended
+
+from lab import Options, wait_for
+
+_CLOSED = "CREATE TABLE pay AS SELECT 9; REVOKE ALL ON pay FROM PUBLIC;"
+
+
+@pytest.fixture(scope="module")
+def lab(create_plant):
+    return create_plant()
+
+
+@pytest.fixture(scope="module")
+def shared_hub(lab):
+    with hub_over({"north": lab}, Options.pg_bin) as hub:
+        yield hub
+
+
+def logs_in(hub, person, **login):
+    try:
+        hub.session(person, **login).close()
+    except psycopg.OperationalError:
+        return False
+    return True
+
+
+@contextlib.contextmanager
+def missing(file):
+    moved = file.rename(file.with_suffix(".moved"))
+    try:
+        yield
+    finally:
+        moved.rename(file)
+
+
+@pytest.fixture
+def beas_query(hub):
+    """She reads a local table without end. The function tells whether she still does."""
+    (hub.sql_dir / "a.sql").write_text(f"{_CLOSED} GRANT SELECT ON pay TO bea")
+    hub.reload({"person": [hub.person("alice"), hub.person("bea")]})
+
+    def runs():
+        return hub.admin.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+
+    with contextlib.closing(hub.session("bea")) as bea:
+        bea.pgconn.send_query(b"SELECT pg_sleep(3600) FROM pay")
+        wait_for(runs, "her query to run", interval=0.1)
+        yield runs
+
+
+def test_a_persons_query_does_not_hold_up_their_removal(hub, beas_query):
+    (hub.sql_dir / "a.sql").write_text(_CLOSED)
+    hub.reload({"person": [hub.person("alice")]})
+    assert not beas_query() and not logs_in(hub, "bea")
+
+
+def test_a_query_holds_up_a_new_view_but_not_the_loss_of_a_grant(hub, beas_query):
+    (hub.sql_dir / "b.sql").write_text("CREATE VIEW more AS SELECT")
+    assert "a transaction is using" in refused_reload(hub, {})
+    assert beas_query()
+    (hub.sql_dir / "a.sql").write_text(_CLOSED)
+    hub.reload()
+    with hub.session("bea") as bea, fails("42501", "permission denied"):
+        bea.execute("TABLE pay")
+
+
+def test_a_refused_reload_shuts_out_whom_it_removes_and_lets_nobody_in(hub, lab):
+    hub.reload({"person": [hub.person("alice"), hub.person("bea")]})
+    with hub.session() as alice, contextlib.closing(hub.session("bea")) as bea:
+        with missing(lab.historian.key_file("hub")):
+            assert "hub.key" in refused_reload(hub, {"person": [hub.person("alice"), hub.person("bob")]})
+        wait_until_ended(bea)
+        assert rows(alice, "SELECT 1") == [(1,)]
+    assert not logs_in(hub, "bea") and not logs_in(hub, "bob")
+    hub.reload()
+    assert logs_in(hub, "bea")
+
+
+def test_a_revocation_list_is_checked_whole_and_waits_for_no_other_file(hub, lab):
+    authority = issue(hub.site, "authority")
+    carl = issue(hub.site, "carl", authority)
+    carl.key.chmod(0o600)
+    login = {"sslcert": str(carl.certificate), "sslkey": str(carl.key)}
+    lists = hub.site.home / "lists.pem"
+    lists.write_text(revocation_list(hub.site, authority))
+    hub.reload(
+        {
+            "client_certificates": {"ca": str(authority.certificate), "crl": str(lists)},
+            "person": [hub.person("alice"), {"name": "carl", "login": "certificate"}],
+        }
+    )
+    wait_for(lambda: logs_in(hub, "carl", **login), "carl to get in", interval=0.1)
+    revoked = revocation_list(hub.site, authority, carl)
+    lists.write_text(revoked + revoked[:-100])
+    assert "lists.pem has a damaged block" in refused_reload(hub, {})
+    with missing(lab.historian.key_file("hub")):
+        lists.write_text(revoked)
+        wait_for(lambda: not logs_in(hub, "carl", **login), "carl to be refused", interval=0.1)
+        assert "hub.key" in hub.status()["trouble"] and logs_in(hub, "alice")
+
+
+def test_a_reload_does_not_install_a_certificate_that_clients_refuse(hub):
+    identity = issue(hub.site, "hub")
+    hub.reload({"tls": {"certificate": str(identity.certificate), "key": str(identity.key)}})
+    renew = "openssl req -x509 -noenc -days 730 -subj /CN=hub -newkey ed25519".split()
+    hub.site.run([*renew, "-keyout", identity.key, "-out", identity.certificate])
+    assert "install a valid certificate" in refused_reload(hub, {})
+    assert logs_in(hub, "alice")
