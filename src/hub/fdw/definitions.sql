@@ -14,9 +14,14 @@ CREATE VIEW pgdiode.plant_columns AS
                       labels text[], composite jsonb))
          WITH ORDINALITY c (plant_name, type, typmod, type_name, collated, labels, composite, place);
 
--- The surveyed historians that are not among these.
-CREATE FUNCTION pgdiode.all_but(historians text[]) RETURNS text[] LANGUAGE sql STABLE
-  RETURN ARRAY(SELECT historian FROM pgdiode.surveyed EXCEPT SELECT unnest(historians) ORDER BY 1);
+-- The surveyed historians that are not among `present_at`, and have not lately had that table or column either.
+-- One that has is asked for it as ever, so a query fails until it is back.
+CREATE FUNCTION pgdiode.absent_at(present_at text[], schema_name text, table_name text, column_name text DEFAULT NULL)
+RETURNS text[] LANGUAGE sql STABLE RETURN ARRAY(
+  SELECT historian FROM pgdiode.surveyed EXCEPT SELECT unnest(present_at)
+  EXCEPT SELECT historian FROM pgdiode.former_tables f
+         WHERE (f.schema_name, f.table_name) = ($2, $3) AND (column_name IS NULL OR column_names ? column_name)
+  ORDER BY 1);
 
 CREATE AGGREGATE pgdiode.array_cat_agg(anycompatiblearray) (SFUNC = array_cat, STYPE = anycompatiblearray);
 
@@ -91,7 +96,7 @@ CREATE VIEW pgdiode.wanted_columns AS
                pgdiode.choose_collation(array_agg(pgdiode.rules_of(collated, encoding))
                                           FILTER (WHERE collated NOT LIKE '% nondeterministic')) AS chosen,
                count(composite) > 0 AS is_composite,
-               pgdiode.all_but(pgdiode.array_cat_agg(historians)) AS absent_at
+               pgdiode.absent_at(pgdiode.array_cat_agg(historians), schema_name, table_name, plant_name) AS absent_at
         FROM pgdiode.plant_columns,
              -- The hub cannot tell which values such a collation finds equal.
              CAST(CASE WHEN collated LIKE '% nondeterministic' THEN 0 ELSE type END AS oid) known_type
@@ -103,7 +108,7 @@ CREATE VIEW pgdiode.wanted_columns AS
          USING (schema_name, table_name, plant_name);
 
 CREATE VIEW pgdiode.wanted_tables AS
-  SELECT schema_name, table_name, pgdiode.all_but(array_agg(historian)) AS absent_at,
+  SELECT schema_name, table_name, pgdiode.absent_at(array_agg(historian), schema_name, table_name) AS absent_at,
          array_agg(DISTINCT encoding ORDER BY encoding) AS encodings, array_agg(historian) AS present_at,
          pgdiode.choose_collation(array_agg(DISTINCT rules), only_default => true) AS by_default
   FROM pgdiode.plant_tables

@@ -174,6 +174,7 @@ class Inquiry {
     if (answer_->required && !answer.HasRows() && answer.outcome != Outcome::kError && settings.allow_partial)
       answer_->reason =
           psprintf("%s. It cannot be left out, since this statement has used its rows", answer.reason);
+    answer_->lacks = question_->lacks;
     answer_->attempts = 0;
     for (const Candidate& each : candidates_) answer_->attempts += each.attempts;
   }

@@ -83,6 +83,7 @@ Question FleetTable::QuestionFor(Historian* historian, const char* select_list, 
   Question question{.historian = historian, .table = name_sql_};
   if (listed_in(absent_at_)) {
     question.absence_sql = AbsenceSql(nullptr);
+    question.lacks = name_sql_;
     return question;
   }
 
@@ -99,7 +100,10 @@ Question FleetTable::QuestionFor(Historian* historian, const char* select_list, 
     }
     converted.Add(psprintf("%s%s", lacking ? "NULL" : column.value_sql, column.conversion_sql));
   }
-  if (!absent.empty()) question.absence_sql = AbsenceSql(absent.sql());
+  if (!absent.empty()) {
+    question.absence_sql = AbsenceSql(absent.sql());
+    question.lacks = psprintf("%s of %s", absent.sql(), name_sql_);
+  }
   question.encodings = encodings_.names();
   // Without an alias, the name of a dropped column could be taken for the table's whole row.
   question.columns_sql = psprintf("SELECT %s FROM %s AS \"pgdiode table\"", present.sql(), name_sql_);

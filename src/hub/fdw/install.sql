@@ -41,7 +41,7 @@ $$;
 
 CREATE TYPE pgdiode.answer AS (
   historian text, outcome text, state text, reason text, data_from timestamptz, lsn pg_lsn, mirror text,
-  rows bigint, attempts int
+  rows bigint, attempts int, lacks text
 );
 CREATE FUNCTION pgdiode.last_answers() RETURNS SETOF pgdiode.answer
   LANGUAGE c AS 'pgdiode_hub', 'pgdiode_last_answers';

@@ -54,7 +54,8 @@ Datum ReturnAnswers(FunctionCallInfo call, const List* answers) {
                      {UInt64GetDatum(answer->position), answer->position == 0},
                      TextOrNull(answer->mirror),
                      {Int64GetDatum(answer->rows)},
-                     {Int32GetDatum(answer->attempts)}});
+                     {Int32GetDatum(answer->attempts)},
+                     TextOrNull(answer->lacks)});
   }
   return 0;
 }

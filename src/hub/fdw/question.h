@@ -34,6 +34,7 @@ struct Question {
   const char* table = "";  // For messages.
   // Returns the name of anything that the hub believes this plant to lack, and that it has.
   const char* absence_sql = nullptr;
+  const char* lacks = nullptr;  // Those things, in words.
   // Is only described. Its columns must fit `columns`, a list of ExpectedColumn.
   const char* columns_sql = nullptr;
   List* columns = NIL;
@@ -63,7 +64,7 @@ struct Answer {
   // With its strings in the current memory context.
   Answer Copy() const {
     Answer copy = *this;
-    for (const char** words : {&copy.reason, &copy.mirror, &copy.state}) {
+    for (const char** words : {&copy.reason, &copy.mirror, &copy.state, &copy.lacks}) {
       if (*words != nullptr) *words = pstrdup(*words);
     }
     return copy;
@@ -79,7 +80,8 @@ struct Answer {
   uint64 position = 0;
   int64 rows = 0;
   int attempts = 0;
-  bool required = false;  // The statement has used the historian's rows, so it cannot leave it out.
+  const char* lacks = nullptr;  // As in the question.
+  bool required = false;        // The statement has used the historian's rows, so it cannot leave it out.
 };
 
 }  // namespace pgdiode::hub

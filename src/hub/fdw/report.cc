@@ -71,7 +71,7 @@ void Warn(const Answer& answer) {
           errdetail("%s", DetailOf(answer)));
 }
 
-// Keeps the historian's worst outcome.
+// Keeps the historian's worst outcome, and the first thing that it lacks.
 void Record(const Answer& answer) {
   Answer* kept = nullptr;
   for (Answer* each : Each<Answer>(last_answers)) {
@@ -79,17 +79,13 @@ void Record(const Answer& answer) {
   }
   const bool worst = kept == nullptr || answer.outcome > kept->outcome;
   MemoryContext caller = MemoryContextSwitchTo(report_memory);
-  Answer merged = worst ? answer : *kept;
-  if (worst) {
-    for (const char** words : {&merged.reason, &merged.mirror, &merged.state}) {
-      if (*words != nullptr) *words = pstrdup(*words);
-    }
-  }
+  Answer merged = worst ? answer.Copy() : *kept;
   if (kept == nullptr) {
     last_answers = lappend(last_answers, New<Answer>(merged));
   } else {
     merged.rows = kept->rows + answer.rows;
     merged.attempts = kept->attempts + answer.attempts;
+    merged.lacks = kept->lacks == nullptr && answer.lacks != nullptr ? pstrdup(answer.lacks) : kept->lacks;
     *kept = merged;
   }
   MemoryContextSwitchTo(caller);

@@ -118,7 +118,31 @@ CREATE TABLE pgdiode.plant_tables (
   PRIMARY KEY (historian, schema_name, table_name)
 );
 
--- Refreshes those two tables. Returns the historians that did not answer, whose rows stay as they were.
+-- Tables that a plant has had in the last day, and has since lost whole or in part. It may be making them again.
+CREATE TABLE pgdiode.former_tables (
+  historian text COLLATE "C", schema_name text COLLATE "C", table_name text COLLATE "C", column_names jsonb,
+  lost_at timestamptz
+);
+CREATE INDEX ON pgdiode.former_tables (schema_name, table_name);
+CREATE VIEW pgdiode.long_lost_tables AS SELECT * FROM pgdiode.former_tables WHERE lost_at < now() - interval '24 h';
+CREATE VIEW pgdiode.current_tables AS
+  SELECT historian, schema_name, table_name, jsonb_path_query_array(columns, '$[*].name') AS column_names
+  FROM pgdiode.plant_tables;
+
+-- The supervisor keeps this text, and gives it to the next database before that asks any plant.
+CREATE VIEW pgdiode.known_tables AS
+  SELECT coalesce(json_agg(t), '[]')::text
+  FROM (SELECT array_agg(historian) AS historians, schema_name, table_name, column_names, lost_at
+        FROM (TABLE pgdiode.former_tables UNION ALL SELECT *, NULL FROM pgdiode.current_tables) k GROUP BY 2, 3, 4, 5) t;
+CREATE PROCEDURE pgdiode.recall_tables(known jsonb)
+BEGIN ATOMIC
+  INSERT INTO pgdiode.former_tables
+    SELECT unnest(historians), schema_name, table_name, column_names, least(lost_at, now())
+    FROM jsonb_to_recordset(known)
+      AS (historians text[], schema_name text, table_name text, column_names jsonb, lost_at timestamptz);
+END;
+
+-- Refreshes those three tables. Returns the historians that did not answer, whose rows stay as they were.
 CREATE FUNCTION pgdiode.survey(historians text[]) RETURNS TABLE (historian text, failure text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -135,6 +159,7 @@ BEGIN
       RETURN NEXT;
       CONTINUE;
     END IF;
+    INSERT INTO pgdiode.former_tables SELECT *, now() FROM pgdiode.current_tables c WHERE c.historian = survey.historian;
     DELETE FROM pgdiode.surveyed s WHERE s.historian = survey.historian;
     INSERT INTO pgdiode.surveyed
       SELECT survey.historian, answer ->> 0, d FROM jsonb_array_elements(answer -> 1) d WHERE NOT d ? 'table_name';
@@ -142,5 +167,10 @@ BEGIN
       SELECT survey.historian, schema_name, table_name, encoding, columns
       FROM jsonb_populate_recordset(NULL::pgdiode.plant_tables, answer -> 1) WHERE table_name IS NOT NULL;
   END LOOP;
+  DELETE FROM pgdiode.long_lost_tables;
+  DELETE FROM pgdiode.former_tables f WHERE f.historian NOT IN (SELECT srvname FROM pg_foreign_server);
+  DELETE FROM pgdiode.former_tables f USING pgdiode.current_tables c
+  WHERE (f.historian, f.schema_name, f.table_name) = (c.historian, c.schema_name, c.table_name)
+    AND f.column_names <@ c.column_names;
 END
 $$;

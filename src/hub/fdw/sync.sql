@@ -159,6 +159,13 @@ BEGIN
     SELECT schema_name, table_name, NULL, absent_at, 'absent', 'read as empty'
     FROM pgdiode.wanted_tables WHERE absent_at <> '{}';
   INSERT INTO pgdiode.found_drift
+    SELECT schema_name, table_name, lost, array_agg(DISTINCT historian), 'lately lost', 'queries of it fail'
+    FROM pgdiode.former_tables f LEFT JOIN pgdiode.current_tables c USING (historian, schema_name, table_name)
+         LEFT JOIN jsonb_array_elements_text(f.column_names) lost ON NOT c.column_names ? lost
+    WHERE EXISTS (SELECT FROM pgdiode.current_tables o WHERE (o.schema_name, o.table_name) = (f.schema_name, f.table_name)
+                                                         AND (lost IS NULL OR o.column_names ? lost))
+    GROUP BY 1, 2, 3;
+  INSERT INTO pgdiode.found_drift
     SELECT schema_name, table_name, NULL, present_at, 'text in the default collation', faults
     FROM pgdiode.wanted_tables, pgdiode.describe_faults((by_default).order_fault, (by_default).letters_fault) faults
     WHERE faults IS NOT NULL;

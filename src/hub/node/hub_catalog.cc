@@ -39,6 +39,12 @@ Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlF
       files == applied_.files)
     return {};
 
+  const auto warn_of = [&](const Result<>& outcome) {
+    if (!outcome) spdlog::warn("cannot use {}: {}", known_tables_.string(), outcome.error().message);
+  };
+  if (!std::exchange(recalled_, true)) warn_of(RecallTables());
+  const bool surveys = !unread.empty() || declared.servers != applied_.declared.servers;
+
   Applied next = applied_;
   TRY(Query("BEGIN"));
   Result<> outcome = Change(declared, files, unread, retry, next);
@@ -53,6 +59,7 @@ Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlF
   }
   TRY(Query("COMMIT"));
   applied_ = std::move(next);
+  if (surveys) warn_of(KeepTables());
   const bool blocked = applied_.files_due || !applied_.busy_tables.empty() || (blocked_since_ && !retry);
   blocked_since_ = blocked ? std::optional(blocked_since_.value_or(Now())) : std::nullopt;
   return {};
@@ -154,6 +161,16 @@ Result<> HubCatalog::SyncTables(const std::set<std::string>& historians, Applied
     }
   }
   return {};
+}
+
+Result<> HubCatalog::RecallTables() {
+  if (RealDisk().Exists(known_tables_))
+    TRY(Query("CALL pgdiode.recall_tables($1)", {TRY(RealDisk().ReadFile(known_tables_))}));
+  return {};
+}
+
+Result<> HubCatalog::KeepTables() {
+  return RealDisk().ReplaceFile(known_tables_, TRY(Query("TABLE pgdiode.known_tables"))[0][0]);
 }
 
 Result<> HubCatalog::RunSqlFiles(Applied& next) {

@@ -22,7 +22,9 @@ using HistorianLooks = std::map<std::string, HistorianLook>;
 class HubCatalog {
  public:
   // `connect` opens a superuser's session on a server that has only HubScripts() so far.
-  explicit HubCatalog(std::function<Result<Connection>()> connect) : connect_(std::move(connect)) {}
+  // The file `known_tables` keeps the names of the plants' tables and columns from one database to the next.
+  HubCatalog(std::function<Result<Connection>()> connect, Path known_tables)
+      : connect_(std::move(connect)), known_tables_(std::move(known_tables)) {}
 
   Result<HistorianLooks> Look(const std::vector<std::string>& historians);
 
@@ -73,6 +75,8 @@ class HubCatalog {
                   std::set<std::string> unread, bool retry, Applied& next);
   Result<> ChangeRoles(const Declarations& declared, Applied& next);
   Result<> SyncTables(const std::set<std::string>& historians, Applied& next);
+  Result<> RecallTables();
+  Result<> KeepTables();
   Result<> RunSqlFiles(Applied& next);
   Result<bool> OnlyAdds(const std::string& commands);
   Result<> EndDependentSessions();
@@ -82,6 +86,8 @@ class HubCatalog {
   Result<Rows> QueryOnce(const std::string& sql, const std::vector<std::string>& params);
 
   std::function<Result<Connection>()> connect_;
+  const Path known_tables_;
+  bool recalled_ = false;
   std::optional<Connection> session_;
   std::optional<Connection> second_session_;
   Applied applied_;

@@ -122,7 +122,8 @@ class RunningHub final : public HubNode {
     server_.reset();
     server_ = TRY(HubServer::Create(setup_.config, setup_.files, defaults_, stop_.get_token()));
     made_with_ = defaults_.initdb_arguments;
-    catalog_ = std::make_unique<HubCatalog>([server = server_.get()] { return server->Connect(); });
+    catalog_ = std::make_unique<HubCatalog>([server = server_.get()] { return server->Connect(); },
+                                            setup_.config.data_dir / "known-tables.json");
     TRY(UpdateCatalog());
     return FollowDefaults();
   }

@@ -84,6 +84,10 @@ def test_each_table_and_view_appears_once_and_the_digest_tells_of_changes(
     with fails("HV021", 'historian "south" has changed.*"grid.seen" does not exist'):
         alice.execute("TABLE grid.seen")
     assert sync_tables() == {"grid.seen": "altered"}
+    with fails("HV021", 'historian "south" has changed.*"grid.seen" does not exist'):
+        alice.execute("TABLE grid.seen")
+    hub.admin.sql("UPDATE pgdiode.former_tables SET lost_at = lost_at - interval '25 h'")
+    assert sync_tables() == {"grid.seen": "altered"}
     assert rows(alice, "TABLE grid.seen") == [("north", 1)]
     assert rows(alice, _DRIFT, "seen") == [(None, "south", "absent", "read as empty")]
 
