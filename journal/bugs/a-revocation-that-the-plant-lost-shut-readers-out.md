@@ -8,7 +8,7 @@
 
 **Wrong guess.** Timelines would not do, since a restore from a disk snapshot keeps the timeline.
 
-**Cost.** None in speed or format. While a receiver holds the abandoned WAL, a mirror that starts refuses that reader until it has heard the plant for a few seconds.
+**Cost.** None in speed or format. While a receiver holds the abandoned WAL, a mirror that starts before it hears the plant refuses that reader until it has heard it for a few seconds.
 
 **Left.** If the plant's new WAL has passed the old position before the mirror hears of it, the revocation lasts until replay gets there.
 

@@ -347,6 +347,7 @@ Lifecycle::Report Lifecycle::Tick() {
   }
   if (current_.replica) {
     report.current = current_.report;
+    ForgetAbandonedRuns(report.outlook, now);
     ReviewCurrent(report.outlook, now);
   }
   const auto& current = report.current;
@@ -362,6 +363,15 @@ Lifecycle::Report Lifecycle::Tick() {
     health = {State::kCatchingUp, "closed", current->closed_because};
   LogHalt(health);
   return report;
+}
+
+// While the plant is proven to have this history, a run that contradicts it is no sign of a fork ahead.
+void Lifecycle::ForgetAbandonedRuns(const Outlook& outlook, Instant now) {
+  std::set<RunId>& foreign = current_.report.log.foreign;
+  if (outlook.plants == Plants::kOne && !Staleness(outlook.heard, now) &&
+      current_.report.descent.ProvenIn(outlook.heard->beacon.life()))
+    current_.abandoned = foreign;
+  std::erase_if(foreign, [&](RunId run) { return current_.abandoned.contains(run); });
 }
 
 void Lifecycle::ReviewCurrent(const Outlook& outlook, Instant now) {

@@ -93,6 +93,7 @@ class Lifecycle {
     Discontinuity ahead = Discontinuity::kFork;  // The worst that a new database could pass over.
     bool follows = false;
     std::optional<Patient> patient;
+    std::set<RunId> abandoned;  // Runs that contradict it, but that the plant has left.
   };
   struct Staged : Running {
     bool continues = false;  // It is proven to continue the current one.
@@ -107,6 +108,7 @@ class Lifecycle {
   void NoteFirstBuild();
   // These are called with `mutex_` held.
   void WantPastGap(bool unasked = false);
+  void ForgetAbandonedRuns(const Outlook& outlook, Instant now);
   void ReviewCurrent(const Outlook& outlook, Instant now);
   void ReviewUnaskedOrder(const Outlook& outlook);
   void ReviewOrder(const Outlook& outlook);

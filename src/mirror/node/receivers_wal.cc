@@ -41,20 +41,31 @@ bool ReceiversWal::Save() {
 Result<Intervals> ReceiversWal::Survey() {
   std::vector<RunSummary> runs = TRY(reader_.Survey());
   run_limits_.erase(sources_.live_runs().latest);
-  for (RunSummary& run : runs)
-    run.held &= Interval(0, run_limits_.try_emplace(run.run, UINT64_MAX).first->second);
+  const std::optional<HeardBeacon> heard = PlantsWord();
+  for (RunSummary& run : runs) {
+    Lsn& limit = run_limits_.try_emplace(run.run, UINT64_MAX).first->second;
+    // What an earlier run has beyond the plant's end is of a history that the plant has left.
+    if (heard && run.run != heard->beacon.run &&
+        run.facts.time < heard->beacon.time - heard->beacon.plant->silence &&
+        intersects(run.held, Interval(heard->beacon.plant->flushed, UINT64_MAX)))
+      limit = std::min(limit, heard->beacon.plant->flushed);
+    run.held &= Interval(0, limit);
+  }
   return HeldLog(runs, system_id_);
 }
 
-std::optional<Lsn> ReceiversWal::PlantsEnd(Instant since) {
+std::optional<HeardBeacon> ReceiversWal::PlantsWord() const {
   const Instant now = Now();
   const Outlook outlook = sources_.outlook(now);
   if (outlook.plants != Plants::kOne || Staleness(outlook.heard, now)) return std::nullopt;
-  const HeardBeacon& heard = *outlook.heard;
-  const Beacon::Plant& plant = *heard.beacon.plant;
-  if (plant.system_id != system_id_ || !heard.made_after || *heard.made_after - plant.silence < since)
+  return outlook.heard->beacon.plant->system_id == system_id_ ? outlook.heard : std::nullopt;
+}
+
+std::optional<Lsn> ReceiversWal::PlantsEnd(Instant since) {
+  const std::optional<HeardBeacon> heard = PlantsWord();
+  if (!heard || !heard->made_after || *heard->made_after - heard->beacon.plant->silence < since)
     return std::nullopt;
-  return plant.flushed;
+  return heard->beacon.plant->flushed;
 }
 
 void ReceiversWal::Abandon(Lsn end) {

@@ -30,6 +30,8 @@ class ReceiversWal final : public WalAhead {
  private:
   // False if the disk refused.
   bool Save();
+  // The latest beacon, if it is fresh, tells of this cluster's primary, and has no rival.
+  std::optional<HeardBeacon> PlantsWord() const;
 
   const Sources& sources_;
   const uint64_t system_id_;
