@@ -8,7 +8,7 @@
 
 **Fix.** A closed table, view or function keeps its grants, and the extension fails the statement that uses it. Inside an exception handler, that ends the session. Its statistics are deleted, since `pg_stats` would show samples to those who have the grant.
 
-**Cost.** One lookup in a catalog's index for each relation and function of a statement, on servers of the past only. Sequences and large objects still lose their grants.
+**Cost.** One lookup in a catalog's index for each relation and function of a statement, on servers of the past only. With 4,000 dropped tables, such a server opened in 5.4 s, where 0.5.0 took 1.1 s (one run). Sequences and large objects still lose their grants.
 
 **What failed.** A harmless privilege in place of `SELECT` would have kept the table in `information_schema`, but `has_table_privilege` would still have hidden it.
 

@@ -6,10 +6,10 @@
 
 **Cause.** Every run gave every grant.
 
-**Fix.** Each step of grants runs once: the sender's, each database's and each schema's. The comment on the sender's role records them, in the same transaction. A schema in which readers already have a grant is left alone, which covers plants that 0.5.0 prepared.
+**Fix.** Each step of grants runs once: the sender's, each database's and each schema's. The comment on the sender's role records them, in the same transaction. A database or schema in which readers already have a grant is left alone, which covers plants that 0.5.0 prepared.
 
-**Cost.** A repeat no longer picks up the tables of a new owner. On a plant that 0.5.0 prepared, the first repeat still grants `CONNECT`, and a schema from which readers have lost both `USAGE` and their default privileges.
+**Cost.** A repeat no longer picks up the tables of a new owner. On a plant that 0.5.0 prepared, the first repeat still opens a database or schema in which readers have no grant left at all.
 
-**What failed.** The grants alone cannot be the record, since the plant may have revoked them all.
+**What failed.** The grants alone cannot be the record, since the plant may have revoked them all. A model-run trial found that the first fix overlooked grants on single tables, and `CONNECT` on a plant that 0.5.0 had prepared.
 
 **Test.** `test_a_repeat_widens_no_right` in `tests/e2e/postgres/test_pg_prepare.py`.

@@ -8,7 +8,7 @@
 
 **Fix.** A historian with no key has never had a slot. So `prepare` gives it a slot of its own if `pgdiode` exists, or if another file on the machine names it. This is a fix in part: a sender whose file was written by hand, or prepared on another machine before either had started, still takes the slot that its file names.
 
-**Cost.** A machine that is replaced with a new key gets a new slot, and `prepare` says to drop the old one.
+**Cost.** A machine that is replaced with a new key gets a new slot, and `prepare` says to drop the old one. With its old key, it needs `--slot`: the first fix took such a historian for the slot's owner, and a model-run trial showed that it need not be.
 
 **What failed.** A slot has only a name and a position, and a sender that has lost its disk must take its slot back. Three ways to mark the owner were weighed, and none was built. A second, idle slot as a label would set off plants' alerts on inactive slots. A default name for each historian would break the documented name. A tag in the low bits of the slot's position is invisible to users and is the one left to try, but the sender already gives that position a meaning.
 

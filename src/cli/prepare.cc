@@ -27,6 +27,11 @@ void AddSenderOptions(CLI::App& app, Substation& substation) {
   substation.settings["spool.quota_mb"] = 10'000.0;
   AddSetting(app, substation, "--quota-mb", "spool.quota_mb", "The spool's size, from `pgdiode plan`")
       ->default_str("10000");
+  const auto set_slot = [&substation](const std::string& slot) {
+    substation.settings["primary.slot"] = slot;
+  };
+  app.add_option_function<std::string>("--slot", set_slot, "The sender's replication slot")
+      ->type_name("NAME");
   AddSetting(app, substation, "--keep-old-rows-s", "primary.keep_old_rows_s",
              "Have the plant keep old rows so long, so that live mirrors cancel no shorter report");
 }

@@ -56,7 +56,11 @@ END $$;
 
 constexpr const char* kDatabaseOid = "(SELECT oid FROM pg_database WHERE datname = current_database())";
 constexpr const char* kDatabaseGrants =
-    "  EXECUTE format('GRANT CONNECT ON DATABASE %I TO pgdiode, pgdiode_readers', current_database());\n";
+    R"(  EXECUTE format('GRANT CONNECT ON DATABASE %I TO pgdiode', current_database());
+  -- Where readers have a grant already, the plant has chosen whether they may enter.
+  IF EXISTS (SELECT FROM pg_shdepend WHERE dbid = {} AND refobjid = 'pgdiode_readers'::regrole) THEN RETURN; END IF;
+  EXECUTE format('GRANT CONNECT ON DATABASE %I TO pgdiode_readers', current_database());
+)";
 
 constexpr const char* kSchemaOid = "quote_ident(current_setting('setup.schema_name'))::regnamespace::oid";
 constexpr const char* kSchemaGrants = R"(  DECLARE
@@ -66,6 +70,8 @@ constexpr const char* kSchemaGrants = R"(  DECLARE
   BEGIN
     -- Where readers have a grant already, the plant has chosen what they may read.
     IF EXISTS (SELECT FROM (SELECT nspacl FROM pg_namespace WHERE oid = target
+        UNION ALL SELECT relacl FROM pg_class WHERE relnamespace = target
+        UNION ALL SELECT attacl FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE relnamespace = target
         UNION ALL SELECT defaclacl FROM pg_default_acl WHERE defaclnamespace = target) acls, aclexplode(nspacl)
         WHERE grantee = 'pgdiode_readers'::regrole) THEN RETURN; END IF;
     EXECUTE format('GRANT USAGE ON SCHEMA %s TO pgdiode_readers', target);
@@ -134,7 +140,7 @@ Result<std::vector<DatabaseSql>> PlantSql(const PlantGrants& grants, std::option
   }
   for (const std::string& database : grants.databases) {
     TRY(CheckSqlName(database));
-    std::string sql = fmt::format(kOnce, kDatabaseOid, kDatabaseGrants);
+    std::string sql = fmt::format(kOnce, kDatabaseOid, fmt::format(kDatabaseGrants, kDatabaseOid));
     for (const std::string& schema : grants.schemas) {
       TRY(CheckSqlName(schema));
       sql += fmt::format("SET setup.schema_name = {};\n", Identifier(schema));

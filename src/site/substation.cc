@@ -136,7 +136,8 @@ class Preparation {
     values_.Set("primary.conninfo", TRY(SenderConninfo(substation_.primary, passfile_)));
     for (const Path& earlier : {draft_, held_, config_}) {
       const std::optional<ConfigValues> values = ValuesIn(earlier);
-      if (values && values->Text("primary.slot") != values_.Text("primary.slot"))
+      if (values && !substation_.settings.contains("primary.slot") &&
+          values->given().contains("primary.slot"))
         values_.Set("primary.slot", values->Text("primary.slot"));
     }
     TomlFile file = TRY(TomlFile::Parse(Text(), config_));
@@ -158,8 +159,10 @@ class Preparation {
 
   // A historian that has no key yet has never had a slot. So if the usual one is there, it is another's.
   Result<> ChooseSlot() {
-    if (RealDisk().Exists(values_.File("key_file")) || RealDisk().Exists(config_) || RealDisk().Exists(held_))
-      return {};
+    if (substation_.settings.contains("primary.slot")) return {};
+    for (const Path& earlier : {draft_, held_, config_}) {
+      if (RealDisk().Exists(earlier)) return {};
+    }
     const std::string slot = values_.Text("primary.slot");
     const std::string conninfo = values_.Text("primary.conninfo");
     const auto names_it = [&](const Path& other) {
@@ -170,6 +173,10 @@ class Preparation {
     };
     Connection sql = TRY(WithHint(Connection::Open(conninfo, PlantSession({})), MendHint()));
     if (std::ranges::any_of(others_, names_it) || TRY(ReadSlot(sql, slot))) {
+      if (RealDisk().Exists(values_.File("key_file"))) {
+        return Fail(fmt::format("nothing here shows whether the slot \"{}\" is this historian's", slot),
+                    fmt::format("if it is, add --slot {}. Otherwise give --slot another name", slot));
+      }
       values_.Set("primary.slot", fmt::format("pgdiode_{:08x}", static_cast<uint32_t>(RandomNumber())));
       fmt::print(
           "The slot \"{}\" is another sender's, so this one gets \"{}\". If that sender is gone for good, "

@@ -66,7 +66,7 @@ constexpr const char* kTrees = R"(
     UNION ALL SELECT polrelid, false, polqual::text FROM pg_policy JOIN pg_class c ON c.oid = polrelid
       WHERE relrowsecurity AND polcmd IN ('r', '*') AND polqual IS NOT NULL))";
 
-// CatalogObject's `proof`, `relkind` and `parent`. Each list here is of what is known to be safe.
+// CatalogObject's `proof`, `relkind`, `parent` and `pure`. Each list here is of what is known to be safe.
 //
 // `pure` has the functions that read no table and no setting of the plant's own. An extension is believed if
 // it says IMMUTABLE. A tree is `plain` if it passes on columns of one relation as they are, and if no value
@@ -99,17 +99,18 @@ constexpr const char* kTraits = R"(,
     CASE WHEN (SELECT option_value FROM pg_options_to_table(reloptions) WHERE option_name = 'security_invoker')::bool
         THEN 'c'
       WHEN relkind IN ('r', 'p', 'S', 'v') AND coalesce(pure AND plain, true) THEN 'p'
-      WHEN relkind = 'v' OR relkind = 'm' AND pure THEN 't' ELSE 'n' END,
+      WHEN relkind IN ('v', 'm') THEN 't' ELSE 'n' END,
     relkind,
     coalesce((SELECT inhparent FROM pg_inherits WHERE inhrelid = c.oid AND inhseqno = 1 AND NOT relrowsecurity
       AND (relispartition OR NOT EXISTS (
         SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped
-        EXCEPT SELECT attname FROM pg_attribute WHERE attrelid = inhparent))), 0)
+        EXCEPT SELECT attname FROM pg_attribute WHERE attrelid = inhparent))), 0),
+    pure
   FROM pg_class c LEFT JOIN forms ON relation = c.oid WHERE c.oid >= 16384 AND relkind NOT IN ('i', 'I', 't')
   UNION ALL
   SELECT 'f', p.oid,
     CASE WHEN NOT prosecdef AND (lanpltrusted OR prokind = 'a' OR trusted OR p.oid IN (TABLE pure)
-      OR lanname = 'internal' AND prosrc ~ '^(multi)?range_constructor\d$') THEN 'c' ELSE 'n' END, '-', 0
+      OR lanname = 'internal' AND prosrc ~ '^(multi)?range_constructor\d$') THEN 'c' ELSE 'n' END, '-', 0, NULL
   FROM pg_proc p JOIN pg_language l ON l.oid = prolang LEFT JOIN members m ON m.oid = p.oid
   WHERE p.oid >= 16384 OR prosecdef)";
 
@@ -186,6 +187,7 @@ Result<> ReadQueryTraits(Connection& session, CatalogObjects& objects) {
     found->second.proof = static_cast<CatalogObject::Proof>(row[2].at(0));
     found->second.relkind = row[3].at(0);
     found->second.parent = TRY(ParseOid(row[4]));
+    found->second.pure = row[5] != "f";
   }
   return {};
 }

@@ -147,6 +147,8 @@ TEST_F(PastServerTest, AReaderSeesEachCatalogRowOnceWhileRightsAreRewritten) {
   std::filesystem::create_directory(pgdata.parent_path());
   std::filesystem::rename(std::exchange(config_.pgdata, pgdata), pgdata);
   ASSERT_TRUE(Opens());
+  Threads mirror_process;
+  mirror_process.Every("state", 100ms, [&] { standby_->Publish("live", "", Now() + 1min); });
   ASSERT_TRUE(Mirrors(for_children("CREATE TABLE t%s () INHERITS (t); INSERT INTO t%1$s VALUES (1)")));
   const auto server = Restore(FreePort()).value();
   ASSERT_TRUE(Eventually([&] { return server->CheckOpen().has_value(); }))

@@ -46,12 +46,13 @@ Privileges Common(Privileges then, const Successors& successors) {
   return then;
 }
 
-// The objects whose old definition may show what today's hides, and all that use them.
+// The objects that are gone, or whose old definition may show what today's hides, and all that use them.
 std::set<ObjectId> Outdated(const CatalogObjects& then, const Dependents& dependents,
                             const SuccessorFinder& finder) {
   std::vector<ObjectId> next;
   for (const auto& [id, object] : then) {
     const Successors successors = finder.Of(id, object);
+    if (successors.objects.empty() && !id.IsBuiltIn()) next.push_back(id);
     for (const CatalogObject* successor : successors.objects) {
       if (successor->definition != object.definition) next.push_back(id);
     }
@@ -80,8 +81,7 @@ PrivilegePlan PlanPrivileges(const CatalogObjects& then, const Dependents& depen
     return !id.IsBuiltIn() && finder.Of(id, then.at(id)).objects.empty();
   };
   const auto in_doubt = [&](ObjectId id) {
-    return (id.kind == ObjectId::kRelation || id.kind == ObjectId::kLargeObject) &&
-           (is_gone(id) || outdated.contains(id));
+    return (id.kind == ObjectId::kRelation || id.kind == ObjectId::kLargeObject) && outdated.contains(id);
   };
   PrivilegePlan plan;
   // Leaves an object to `users`, and to the grantees of its time if the operator allows it.

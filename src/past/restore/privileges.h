@@ -70,10 +70,11 @@ struct CatalogObject {
   enum Proof : char {
     kCallersRights = 'c',  // Nothing that its user could not read without it.
     kPlain = 'p',          // Columns of one table or view, and all of their rows or none.
-    kItsTables = 't',      // Nothing that is not in the tables which it names.
+    kItsTables = 't',      // Only what its tables hold, and what its functions return.
     kNone = 'n',
   };
   Proof proof = kPlain;
+  bool pure = true;    // It calls no function that may read a table.
   char relkind = 'r';  // As in pg_class.
   Oid parent = 0;      // The table of which it is a partition.
 

@@ -49,11 +49,14 @@ std::set<std::string> WholeReaders::Of(ObjectId id, const std::set<std::string>&
 // The tables and schemas on which a role needs a grant to read all that an object could show. No grants are
 // enough if a table has row security, or if it is not known what the object reads.
 std::optional<std::set<ObjectId>> WholeReaders::NeededGrants(ObjectId id) const {
+  const auto is_pure = [&](ObjectId each) { return objects_.contains(each) && objects_.at(each).pure; };
   std::set<ObjectId> needed;
   for (const ObjectId used : Reachable({id}, uses_)) {
     const auto found = objects_.find(used);
     if (found == objects_.end() || found->second.proof == CatalogObject::kNone) return std::nullopt;
     const CatalogObject& object = found->second;
+    // A materialized view has called its functions as its owner, also those of the views that it reads.
+    if (object.relkind == 'm' && !std::ranges::all_of(Reachable({used}, uses_), is_pure)) return std::nullopt;
     if (object.relkind == 'v' || object.relkind == 'm') continue;
     if (!object.definition.empty()) return std::nullopt;
     needed.insert({used, {ObjectId::kSchema, object.schema}});

@@ -72,6 +72,25 @@ _LEAKS = {
         "REVOKE cleared FROM keeper; REFRESH MATERIALIZED VIEW v_@",
         "v_@",
     ),
+    "stored_call": (
+        """CREATE FUNCTION f_@() RETURNS SETOF text LANGUAGE sql
+            AS 'SELECT note FROM public.t_@ WHERE level < 9';
+        CREATE VIEW w_@ AS SELECT f_@();
+        CREATE MATERIALIZED VIEW v_@ AS TABLE w_@; GRANT SELECT ON v_@ TO ann""",
+        f"{_RAISE}; REFRESH MATERIALIZED VIEW v_@",
+        "v_@",
+    ),
+    "owners_loss": (
+        """CREATE ROLE maker; GRANT SELECT ON t_@ TO maker;
+        CREATE VIEW v_@ AS TABLE t_@; ALTER VIEW v_@ OWNER TO maker; GRANT SELECT ON v_@ TO ann""",
+        "REVOKE ALL ON t_@ FROM maker; ALTER TABLE t_@ SET SCHEMA closed",
+        "v_@",
+    ),
+    "inner_moved": _view(
+        "TABLE w_@",
+        "CREATE OR REPLACE VIEW w_@ AS SELECT 'masked' note; ALTER VIEW w_@ SET SCHEMA closed",
+        "CREATE VIEW w_@ AS SELECT note FROM t_@",
+    ),
     "sample": (
         "GRANT SELECT ON t_@ TO ann; ANALYZE t_@",
         "DROP TABLE t_@",

@@ -106,3 +106,19 @@ def test_a_new_historian_gets_no_slot_that_is_anothers(own_network, new_lab):
     slots.append(slot("east", "second"))
     promise(len(set(slots)) == 3, slots)
     assert [slot("north", "first"), slot("east", "second")] == ["pgdiode", slots[2]]
+
+    (lab.site.home / "second/sender/east.toml.held").unlink()
+    assert "--slot" in preparer(lab, "east", "second")("--database=postgres").stderr
+    prepared(lab, "east", "second", "--slot=pgdiode")
+    assert slot("east", "second") == "pgdiode"
+
+
+def test_grants_that_the_plant_has_chosen_stay_as_they_are(own_network, new_lab):
+    lab = new_lab(FOR_COMMANDS)
+    primary = lab.historian.primary
+    primary.sql("DROP OWNED BY pgdiode_readers; REVOKE CONNECT ON DATABASE postgres FROM PUBLIC")
+    primary.sql("CREATE TABLE t (); CREATE TABLE wages (); GRANT SELECT ON t TO pgdiode_readers")
+    prepared(lab, "north")
+    rights = """SELECT has_table_privilege('reader', 'wages', 'SELECT'),
+        has_database_privilege('reader', 'postgres', 'CONNECT')"""
+    promise(primary.sql(rights) == [(False, False)], primary.sql(rights))
