@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "hub/fdw/join_planner.h"
+#include "hub/fdw/lease.h"
 #include "hub/fdw/planner.h"
 #include "hub/fdw/plant_rules.h"
 #include "hub/fdw/plant_views.h"
@@ -150,6 +151,7 @@ void _PG_init() {  // NOLINT(bugprone-reserved-identifier)
   pgdiode::hub::InstallReadings();
   ProcessUtility_hook = pgdiode::hub::GuardConfiguration;  // A hub loads no other library.
   pgdiode::hub::InstallSqlFileHooks();
+  pgdiode::hub::InstallLease();
 }
 
 PG_FUNCTION_INFO_V1(pgdiode_handler);

@@ -5,6 +5,7 @@
 #include <openssl/pem.h>
 
 #include "base/crypto/sha256.h"
+#include "hub/fdw/lease_file.h"
 #include "hub/node/declarations.h"
 #include "hub/node/hub_settings.h"
 #include "ops/keys/key_file.h"
@@ -191,6 +192,7 @@ Result<HubFiles> HubFiles::Render(const HubConfig& config, const std::string& he
     files.live[kLdapSettings] = fmt::format(
         "TLS_REQCERT demand\nTLS_CACERT {}\nREFERRALS off\nNETWORK_TIMEOUT 5\nTIMEOUT 5\n", kLdapCa);
   }
+  if (config.people.ldap || !config.people.client_ca.empty()) files.live[kHubLeaseFile] = "";
   TRY(files.Reread(config));
   return files;
 }

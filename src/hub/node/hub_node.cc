@@ -1,23 +1,35 @@
 #include "hub/node/hub_node.h"
 
+#include <fcntl.h>
+
 #include "base/troubles.h"
+#include "hub/fdw/lease_file.h"
 #include "hub/node/hub_server.h"
 #include "hub/node/hub_status.h"
 #include "ops/node/data_dir.h"
 #include "ops/status/status.h"
-#include "standby/process/certificate_fault.h"
+#include "pgext/shared/bulletin_page.h"
 
 namespace pgdiode {
 namespace {
 
-constexpr Duration kLookPause = 2s;         // A plant's DDL must show within 10 s.
-constexpr Duration kReloadPatience = 8s;    // More than configure.sql gives an idle transaction.
+constexpr Duration kLookPause = 2s;       // A plant's DDL must show within 10 s.
+constexpr Duration kReloadPatience = 8s;  // More than configure.sql gives an idle transaction.
+constexpr Duration kReadersLease = 30s;
 constexpr Duration kServerPatience = 1min;  // A server that answers no look for this long is replaced.
 
 // Whether the database's encoding may lack a character that it was given. The second code is that of
 // SQL_ASCII.
 bool LacksCharacter(const Result<>& outcome) {
   return !outcome && (outcome.error().code == "22P05" || outcome.error().code == "0A000");
+}
+
+// HubFiles makes the file, if the hub needs a lease.
+void RenewLease(const Path& data_dir) {
+  const Fd file(
+      open((data_dir / "pgdata" / kHubLeaseFile).c_str(), O_WRONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
+  const int64_t until = UptimeNs() + kReadersLease / 1ns;
+  if (file) std::ignore = pwrite(file.get(), &until, sizeof(until), 0);
 }
 
 // A configuration, with all that was read for it.
@@ -47,6 +59,7 @@ class RunningHub final : public HubNode {
   Result<> Start() {
     if (const auto& listen = setup_.config.status_listen)
       http_ = TRY(ServeStatus(*listen, [this] { return Status(); }));
+    threads_.Every("hub-lease", 1s, [data_dir = setup_.config.data_dir] { RenewLease(data_dir); });
     threads_.Start("hub", [this](const std::stop_token& stop) { Supervise(stop); });
     threads_.Every("hub-directory", 250ms, [this] { RefreshDirectory(); });
     return {};
@@ -183,6 +196,7 @@ class RunningHub final : public HubNode {
     }
     troubles_.Note("keys and certificates", RereadKeys());
     troubles_.Note("the server's files", server_->Use(setup_.files, unhealthy));
+    RenewLease(setup_.config.data_dir);
 
     seen.looks = Look(seen.contacts);
     const Declarations declared = DeclarationsOf(setup_);

@@ -5,6 +5,7 @@ import contextlib
 import psycopg
 import pytest
 from certificates import issue, revocation_list
+from corporate_servers import Directory
 from hub_tools import fails, hub_over, refused_reload, rows, wait_until_ended
 
 from lab import Options, wait_for
@@ -104,6 +105,23 @@ def test_a_revocation_list_is_checked_whole_and_waits_for_no_other_file(hub, lab
         lists.write_text(revoked)
         wait_for(lambda: not logs_in(hub, "carl", **login), "carl to be refused", interval=0.1)
         assert "hub.key" in hub.status()["trouble"] and logs_in(hub, "alice")
+
+
+def test_a_leaver_is_shut_out_while_the_hubs_own_process_is_suspended(hub):
+    with Directory.running_in(hub.site, issue(hub.site, "authority"), {"lena": "grid"}) as directory:
+        group = {"name": "engineers", "ldap_filter": "(ou=grid)"}
+        hub.reload({"ldap": {**directory.settings, "refresh_s": 1}, "group": [group]})
+        with contextlib.closing(hub.session("lena", password="lenalena")) as lena:
+            hub.pause(children=False)
+            try:
+                directory.move("lena", "sales")
+                wait_until_ended(lena)
+                with pytest.raises(psycopg.OperationalError, match="process does not respond"):
+                    hub.session("lena", password="lenalena")
+            finally:
+                hub.resume()
+        wait_for(lambda: logs_in(hub, "alice"), "others to get in again", interval=0.1)
+        wait_for(lambda: not logs_in(hub, "lena", password="lenalena"), "lena to stay out", interval=0.1)
 
 
 def test_a_reload_does_not_install_a_certificate_that_clients_refuse(hub):
