@@ -12,19 +12,25 @@ namespace {
 // Runs until SIGINT or SIGTERM.
 Result<> RunHub(const Path& file) {
   const sigset_t signals = BlockEndingSignalsAndHangup();
+  const std::jthread site_watch = WatchSiteTrouble();
   const HubConfig config = TRY(LoadHubConfig(file));
   const std::unique_ptr<HubNode> hub = TRY(StartHub(config));
   ControlSocket control(config.data_dir);
+  const auto act = [&](const std::string& command) -> Result<> {
+    if (command == kConfirmCommand) return {};  // It takes up its keys in a reload.
+    if (command != kReloadCommand) return Fail("a hub takes no command but `pgdiode reload`");
+    return hub->Reload(LoadHubConfig(file));
+  };
   for (bool ready = false;;) {
-    if (const std::optional<Error> fatal = hub->Fatal()) return Fail(*fatal);
+    if (const std::optional<Error> fatal = hub->Fatal()) {
+      control.Serve([&](const std::string&) { return Fail(*fatal); });
+      return Fail(*fatal);
+    }
     if (!ready && TextAt(hub->Status(), "state") != StateName(State::kStarting)) {
       ready = true;
       sd_notify(0, "READY=1");
     }
-    control.Serve([&](const std::string& command) -> Result<> {
-      if (command != kReloadCommand) return Fail("a hub takes no command but `pgdiode reload`");
-      return hub->Reload(LoadHubConfig(file));
-    });
+    if (ready) control.Serve(act);  // Until then, nothing says that it can start.
     const int signal = WaitForSignal(signals, 100ms);
     if (signal == SIGINT || signal == SIGTERM) return {};
     if (signal == SIGHUP)

@@ -35,8 +35,15 @@ void Children::Want(const SitePrograms& programs, Instant now) {
     } else if (child.pid != 0 && program.reloads) {
       kill(child.pid, SIGHUP);
     }
-    if (std::exchange(child.wanted, program) != program) child.start_at = now;
+    child.wanted = program;
+    child.start_at = now;
+    child.data_dirs.insert(program.data_dirs.begin(), program.data_dirs.end());
   }
+}
+
+Children::State Children::StateOf(const std::string& name) const {
+  const Child& child = children_.at(name);
+  return {child.kill_at ? 0 : child.pid, child.failures, child.failed_pid, child.data_dirs};
 }
 
 void Children::Tend(Instant now) {
@@ -57,12 +64,14 @@ void Children::Stop(Child& child, Instant now) {
 void Children::Reap(const std::string& name, Child& child, Instant now) {
   int status = 0;
   if (waitpid(child.pid, &status, WNOHANG) == 0) return;
-  child.pid = 0;
+  const pid_t pid = std::exchange(child.pid, 0);
   if (std::exchange(child.kill_at, std::nullopt) || ExitStatus(status) == 0) {
     spdlog::info("{}: stopped", name);
     child.start_at = std::max(now, child.started_at + kFirstPause);
     return;
   }
+  ++child.failures;
+  child.failed_pid = pid;
   const bool ran_well = now - child.started_at > 2 * kLongestPause;
   child.pause = ran_well ? kFirstPause : std::clamp(2 * child.pause, kFirstPause, kLongestPause);
   child.start_at = now + child.pause;
@@ -81,6 +90,8 @@ void Children::Start(const std::string& name, Child& child, Instant now) const {
   if (pid) {
     spdlog::info("{}: started as process {}", name, *pid);
   } else {
+    ++child.failures;
+    child.failed_pid = 0;
     spdlog::error("{}: {}", name, pid.error().message);
   }
 }

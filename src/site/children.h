@@ -14,10 +14,20 @@ class Children {
   Children& operator=(const Children&) = delete;
   ~Children();
 
-  // Their files must be in place. A program is restarted only if SIGHUP would not do.
+  // Their files must be in place. A program is restarted only if a reload would not do.
+  // ConfirmPrograms() has the nodes reload.
   void Want(const SitePrograms& programs, Instant now);
   // Starts what is due, and notes what has ended. Call it often.
   void Tend(Instant now);
+
+  struct State {
+    pid_t pid = 0;  // Zero unless it runs, and is to go on.
+    uint64_t failures = 0;
+    pid_t failed_pid = 0;
+    std::set<Path> data_dirs;  // Also those of earlier plans, which its nodes may not have left yet.
+  };
+  // Of a program that is wanted.
+  State StateOf(const std::string& name) const;
 
   // Has this process become pgdiode with these arguments, and keep its children. Returns only if it fails.
   Result<> HandOver(std::vector<std::string> arguments) const;
@@ -26,9 +36,8 @@ class Children {
   Result<> Inherit(Instant now);
 
  private:
-  struct Child {
+  struct Child : State {  // Its `pid` stays until the process has ended.
     std::optional<SiteProgram> wanted;
-    pid_t pid = 0;
     Instant started_at;
     Instant start_at;
     Duration pause{};  // Before its latest start. It grows while the program keeps failing.

@@ -22,7 +22,10 @@ Result<> Children::HandOver(std::vector<std::string> arguments) const {
     if (child.pid == 0) continue;
     // One that is stopping has no command.
     const SiteProgram program = child.wanted && !child.kill_at ? *child.wanted : SiteProgram();
-    running[name] = {{"pid", child.pid}, {"command", program.command}, {"fixed", program.fixed}};
+    running[name] = {{"pid", child.pid},
+                     {"command", program.command},
+                     {"fixed", program.fixed},
+                     {"data_dirs", child.data_dirs}};
   }
   const Fd file = TRY(MemoryFile(Dump(running)));
   arguments.insert(arguments.begin(), pgdiode_);
@@ -47,6 +50,7 @@ Result<> Children::Inherit(Instant now) {
       const auto command = entry.value().at("command").get<std::vector<std::string>>();
       Child& child = children_[entry.key()];
       child.pid = entry.value().at("pid");
+      child.data_dirs = entry.value().value("data_dirs", std::set<Path>());
       child.wanted = SiteProgram{.command = command, .fixed = entry.value().at("fixed")};
       if (command.size() < 2 || (command[0] == SiteProgram::kPgdiode && command[1] != "mirror"))
         Stop(child, now);

@@ -16,6 +16,12 @@ namespace {
 
 constexpr const char* kUnreached = "unreached";  // An Error::code.
 
+// What a machine prints once it has taken a delivery. Those of other releases look for the same words.
+std::string Receipt(const std::string& machine, bool running) {
+  return machine + (running ? " has reloaded."
+                            : " has the file. Start its service with `systemctl enable --now pgdiode-site`.");
+}
+
 Result<> StoreSiteFile(const SitePlan& plan) {
   return WriteConfigFile(plan.path, plan.text, plan.has_people ? plan.key_dir : Path());
 }
@@ -91,13 +97,20 @@ Result<> SendDelivery(const SitePlan& plan, Delivery delivery) {
   // ssh gives these words to a shell, so all that varies goes on standard input.
   std::vector<std::string> command = plan.machines.at(delivery.machine)->remote_shell;
   command.insert(command.end(), {"pgdiode", "site", "accept"});
-  const Result<int> status = RunCommand(command, delivery.Encode());
+  const Fd output = TRY(MemoryFile(""));
+  const Result<int> status = RunCommand(command, delivery.Encode(), output.get());
+  const std::string printed = TRY(RealDisk().ReadFile(PathOf(output)));
+  fmt::print("{}", printed);
   if (!status) return Fail(Error{status.error().message, "", kUnreached});
   if (*status == Delivery::kRefusedStatus)
     return Fail(fmt::format("machine {} refuses it, for the reason above", delivery.machine));
   if (*status != 0)
     return Fail(Error{fmt::format("{} ended with status {}", command[0], *status), "", kUnreached});
-  return {};
+  const auto says = [&](bool running) {
+    return printed.find(Receipt(delivery.machine, running)) != std::string::npos;
+  };
+  if (delivery.trial || says(true) || says(false)) return {};
+  return Fail(command[0] + " ended with status 0, but `pgdiode site accept` did not answer");
 }
 
 }  // namespace
@@ -123,10 +136,8 @@ Result<> AcceptDelivery(const Delivery& delivery, const SiteOptions& options) {
   if (delivery.trial) return {};
   TRY(StoreSiteFile(plan));
   const bool running = DataDirInUse(options.state_dir);
-  if (running) TRY(ReloadSite(options));
-  fmt::print("{} {}.\n", delivery.machine,
-             running ? "has reloaded"
-                     : "has the file. Start its service with `systemctl enable --now pgdiode-site`");
+  TRY(running ? ReloadSite(options) : NoteApplied(options, plan.text));
+  fmt::print("{}\n", Receipt(delivery.machine, running));
   return {};
 }
 
@@ -147,14 +158,17 @@ Result<> ApplySite(const SitePlan& plan, const SiteOptions& options) {
   std::vector<std::string> behind;
   for (const auto& [name, machine] : plan.machines) {
     const Result<> tried = deliver(name, true);
-    if (!tried && tried.error().code != kUnreached)
+    if (!tried && tried.error().code != kUnreached) {
+      if (const Result<> noted = NoteRefused(options, plan.text); !noted)
+        spdlog::warn("a start of this machine's service would take up the file: {}", noted.error().message);
       return Fail(tried.error().message + ". No machine has taken up the file", tried.error().hint);
+    }
     tried ? reached.push_back(name) : behind.push_back(fmt::format("{} ({})", name, tried.error().message));
   }
   TRY(StoreSiteFile(plan));  // This machine need not be one of the site's.
   for (const std::string& name : reached) {
     if (const Result<> done = deliver(name, false); !done)
-      behind.push_back(fmt::format("{} ({})", name, done.error().message));
+      behind.push_back(fmt::format("{} ({})", name, done.error().Text()));
   }
   if (behind.empty()) return {};
   return Fail(fmt::format("the change has not reached {}", fmt::join(behind, ", ")),

@@ -11,7 +11,8 @@
 #include "base/owned.h"
 #include "base/text/quote.h"
 #include "hub/node/hub_config.h"
-#include "ops/node/config.h"
+#include "mirror/node/mirror_launch.h"
+#include "ops/node/trial.h"
 #include "site/acting_as.h"
 #include "site/balancer.h"
 #include "site/subprocess.h"
@@ -34,6 +35,18 @@ std::string NodeFile(const SiteService& service) {
   return text;
 }
 
+// Notes where the program of a service can be found.
+void Locate(const SiteService& service, SiteProgram& program) {
+  if (!service.kind->key_role.empty()) {
+    program.data_dirs.insert(service.values.File("data_dir"));
+    return;
+  }
+  for (const auto& port : service.kind->ports) {
+    if (const auto address = service.values.OptionalAddress(port.first))
+      program.listeners.push_back(address->Text());
+  }
+}
+
 // Turns "`file`, line N" at the start of an error into the place in the site file that gave that line.
 Error Relocated(Error error, const Path& file, const SiteService& service) {
   const std::string prefix = file.string() + ", line ";
@@ -54,29 +67,12 @@ Result<> LoadNode(const SiteService& service, const Path& file) {
       TRY(KeyFile::Read(service.values.File("key_dir") / name));
     return {};
   }
-  const Keys keys = service.kind == &Kinds().receiver ? TRY(LoadReceiverConfig(file)).keys
-                                                      : TRY(LoadMirrorConfig(file)).keys;
-  if (keys.verifier.historian() == service.historian) return {};
+  const Launch launch =
+      service.kind == &Kinds().receiver ? Launch{TRY(LoadReceiverConfig(file))} : TRY(LoadMirror(file));
+  const Keys& keys = launch.config.keys;
+  if (keys.verifier.historian() == service.historian) return TryLaunch(launch);
   return Fail(fmt::format("{} holds the keys of \"{}\"", keys.file.string(), keys.verifier.historian()),
               "name each historian as its plant does");
-}
-
-// The port is left out, since a program that is about to stop may still hold it.
-Result<> TryAddress(const Endpoint& listen) {
-  const Address address = TRY(Address::Resolve({listen.host, 0}));
-  return Bind(TRY(address.OpenSocket(SOCK_DGRAM)), address, listen);
-}
-
-Result<> TryDirectory(Path directory) {
-  while (eaccess(directory.c_str(), W_OK | X_OK) != 0) {
-    if (errno != ENOENT || !directory.has_relative_path()) {
-      return FailErrno("cannot write in " + directory.string(),
-                       "give the directory to the user pgdiode. Outside /var/lib/pgdiode, also add "
-                       "ReadWritePaths= with `systemctl edit pgdiode-site`, and restart that");
-    }
-    directory = directory.parent_path();
-  }
-  return {};
 }
 
 Result<> TryProgram(const Path& program) {
@@ -158,15 +154,17 @@ SitePrograms ProgramsOf(const SitePlan& plan, const std::string& machine, const 
         programs["receivers"].command = pgdiode("receive", file.parent_path());
         programs["receivers"].niceness = -15;  // One that waits behind readers' queries loses packets.
         programs["receivers"].files[file] = NodeFile(service);
+        Locate(service, programs["receivers"]);
       } else if (service.kind == &Kinds().balancer) {
         const std::string config = fmt::format("{}\n{}", kWrittenFileHeading,
                                                BalancerConfig(historian, service, state_dir / kScript));
         programs[name] = {{service.values.Text("program"), "-db", "-f", state_dir / file},
                           {{file, config}, {kScript, std::string(CancelScript())}},
-                          config,
-                          false};
+                          config};
+        Locate(service, programs[name]);
       } else {
         programs[name] = {pgdiode("mirror", file), {{file, NodeFile(service)}}};
+        Locate(service, programs[name]);
       }
     }
   }
@@ -175,9 +173,12 @@ SitePrograms ProgramsOf(const SitePlan& plan, const std::string& machine, const 
     const Path file = FileOf(service);
     if (service.kind == &Kinds().hub) {
       programs["hub"] = {pgdiode("hub", file), {{file, NodeFile(service)}}, service.values.Toml()};
+      Locate(service, programs["hub"]);
     } else if (!plan.ToFleet().members.empty()) {
       programs["fleet"] = {pgdiode("fleet", file), {{file, plan.text}}};
       programs["fleet"].command.push_back("--listen=" + service.values.Text("listen"));
+      programs["fleet"].reloads = true;
+      Locate(service, programs["fleet"]);
     }
   }
   return programs;

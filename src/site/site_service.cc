@@ -8,13 +8,18 @@
 #include "ops/node/node.h"
 #include "site/acting_as.h"
 #include "site/children.h"
+#include "site/confirmation.h"
 
 namespace pgdiode {
 namespace {
 
 constexpr const char* kLastGood = "site.toml";
 constexpr const char* kCandidate = "candidate.toml";
-constexpr std::string_view kTryCommand = "try ";  // The machine's name follows.
+constexpr const char* kRefused = "refused.toml";  // What `site apply` was last refused here.
+constexpr const char* kTrouble = "trouble";
+constexpr Duration kRetry = 2s;
+constexpr Duration kServicePatience = 5 * kReloadPatience;  // A start, and then a reload, may both go back.
+constexpr std::string_view kTryCommand = "try ";            // The machine's name follows.
 
 struct Listener {
   Endpoint address;
@@ -34,27 +39,41 @@ std::vector<Listener> ListenersOf(const SitePlan& plan, const std::string& machi
   return listeners;
 }
 
+std::optional<std::string> TextOf(const Path& file) {
+  Result<std::string> text = RealDisk().ReadFile(file);
+  return text ? std::optional(std::move(*text)) : std::nullopt;
+}
+
 class MachineService {
  public:
   MachineService(SiteOptions options, const Path& pgdiode)
       : options_(std::move(options)), children_(pgdiode) {}
 
+  // The file may have been copied here while the service was stopped, so it counts unless it was refused.
   Result<> Start() {
     TRY(children_.Inherit(Now()));
+    const std::optional<std::string> last_good = TextOf(options_.state_dir / kLastGood);
+    const std::optional<std::string> text = TextOf(options_.file);
+    if (last_good && text && (text == last_good || text == TextOf(options_.state_dir / kRefused))) {
+      ShowWhetherBehind(false);
+      return RunLastGood();
+    }
     Result<> loaded = Reload();
-    const auto last_good = RealDisk().ReadFile(options_.state_dir / kLastGood);
-    if (loaded || !last_good) return loaded;
-    spdlog::error("{}. The last good site file stays in force", loaded.error().Text());
-    // Its services are not tried, so that one which has lost a key or a program keeps no other from starting.
-    const SitePlan plan = TRY(SitePlan::Parse(*last_good, options_.file));
-    return Adopt(plan, TRY(ThisMachine(plan, options_.machine)));
+    if (started_) return {};
+    if (!last_good) return loaded;
+    untaken_ = text;
+    return RunLastGood();
   }
 
   Result<> Reload() {
-    const SitePlan plan = TRY(SitePlan::Load(options_.file));
-    const std::string machine = TRY(ThisMachine(plan, options_.machine));
-    TRY(TryPlan(plan, machine));
-    return Adopt(plan, machine);
+    const Result<SitePlan> plan = SitePlan::Load(options_.file);
+    Result<> outcome = plan ? TakeUp(*plan) : Fail(plan.error());
+    const bool behind = !plan || TextOf(options_.state_dir / kLastGood) != plan->text;
+    if (!outcome)
+      spdlog::error("{}{}", outcome.error().Text(), behind ? ". The last good site file stays in force" : "");
+    if (!behind) untaken_.reset();
+    ShowWhetherBehind(behind);
+    return outcome;
   }
 
   Result<> Try(const std::string& meant) const {
@@ -73,9 +92,22 @@ class MachineService {
                                "--machine", options_.machine});
   }
 
-  void Tend() { children_.Tend(Now()); }
+  void Tend() {
+    children_.Tend(Now());
+    if (!untaken_ || Now() < retry_at_) return;
+    if (TextOf(options_.file) == untaken_ && TryText(*untaken_)) {
+      untaken_.reset();
+      std::ignore = Reload();
+    }
+    retry_at_ = Now() + kRetry;
+  }
 
  private:
+  Result<> TryText(const std::string& text) const {
+    const SitePlan plan = TRY(SitePlan::Parse(text, options_.file));
+    return TryPlan(plan, TRY(ThisMachine(plan, options_.machine)));
+  }
+
   Result<> TryPlan(const SitePlan& plan, const std::string& machine) const {
     TRY(TryServices(plan, machine, options_.state_dir));
     if (!started_) return {};  // One port that is taken must not keep all programs from starting.
@@ -87,12 +119,53 @@ class MachineService {
     return {};
   }
 
-  Result<> Adopt(const SitePlan& plan, const std::string& machine) {
+  Result<> TakeUp(const SitePlan& plan) {
+    TRY(TryPlan(plan, TRY(ThisMachine(plan, options_.machine))));
+    const Result<SitePlan> last_good = LastGood();
+    const SitePrograms before = last_good ? Programs(*last_good).value_or(SitePrograms()) : SitePrograms();
+    const SitePrograms programs = TRY(Programs(plan));
+    if (!last_good) TRY(NoteApplied(options_, plan.text));  // There is none to go back to.
+    TRY(Run(plan));
+    Error error;
+    bool good = true;
+    bool go_back = false;
+    for (const auto& [name, why, said] : TRY(ConfirmPrograms(programs, children_))) {
+      error.message += fmt::format("{}{}: {}", error.message.empty() ? "" : "; ", name, said.message);
+      if (error.hint.empty()) error.hint = said.hint;
+      // The trouble of a program that is new, or whose files are the same, holds up no change to another.
+      if (why == Unconfirmed::kOther || !before.contains(name) ||
+          before.at(name).files == programs.at(name).files)
+        continue;
+      good = false;
+      // A hub that refuses goes on by itself. Its old file could let in somebody whom it has just shut out.
+      go_back |= why == Unconfirmed::kCannotStart || name != Kinds().hub.name;
+    }
+    if (good) TRY(NoteApplied(options_, plan.text));
+    if (go_back) {
+      TRY(Run(*last_good));
+      TRY(ConfirmPrograms(before, children_));
+    }
+    if (!error.message.empty()) return Fail(error);
+    return {};
+  }
+
+  Result<SitePlan> LastGood() const {
+    return SitePlan::Parse(TRY(RealDisk().ReadFile(options_.state_dir / kLastGood)), options_.file);
+  }
+
+  // Its services are not tried, so that one which has lost a key or a program keeps no other from starting.
+  Result<> RunLastGood() { return Run(TRY(LastGood())); }
+
+  Result<SitePrograms> Programs(const SitePlan& plan) const {
+    return ProgramsOf(plan, TRY(ThisMachine(plan, options_.machine)), options_.state_dir);
+  }
+
+  Result<> Run(const SitePlan& plan) {
+    const std::string machine = TRY(ThisMachine(plan, options_.machine));
     const SitePrograms programs = ProgramsOf(plan, machine, options_.state_dir);
     TRY(WriteFiles(programs));
-    TRY(WriteConfigFile(options_.state_dir / kLastGood, plan.text));
     children_.Want(programs, Now());
-    started_ = true;
+    if (!std::exchange(started_, true)) sd_notify(0, "READY=1");
     for (const Listener& listener : ListenersOf(plan, machine)) own_ports_.insert(listener.address.port);
     spdlog::info("machine {} runs {} programs of the site", machine, programs.size());
     return {};
@@ -110,21 +183,47 @@ class MachineService {
     return {};
   }
 
+  // A status has no login, so it does not quote the file.
+  void ShowWhetherBehind(bool behind) const {
+    const Path file = options_.state_dir / kTrouble;
+    const Result<> shown =
+        behind ? RealDisk().ReplaceFile(file,
+                                        "this machine has not taken it up. Hint: `systemctl reload "
+                                        "pgdiode-site` tries again, and the service's log says what is wrong")
+               : RealDisk().Remove(file);
+    if (!shown) spdlog::error("{}", shown.error().Text());
+  }
+
   const SiteOptions options_;
   Children children_;
   bool started_ = false;
+  std::optional<std::string> untaken_;  // The file, if its trial failed at the start. An address may be late.
+  Instant retry_at_;
   std::set<uint16_t> own_ports_;  // Also those of earlier plans, whose programs may not have stopped yet.
 };
 
 }  // namespace
 
+Result<> NoteApplied(const SiteOptions& options, const std::string& text) {
+  if (!RealDisk().Exists(options.state_dir / ControlSocket::kDirectory)) return {};
+  const ActingAs owner = ActingAs::OwnerOf(options.state_dir);
+  TRY(WriteConfigFile(options.state_dir / kLastGood, text));
+  return RealDisk().Remove(options.state_dir / kRefused);
+}
+
+Result<> NoteRefused(const SiteOptions& options, const std::string& text) {
+  if (!RealDisk().Exists(options.state_dir / kLastGood)) return {};
+  const ActingAs owner = ActingAs::OwnerOf(options.state_dir);
+  return RealDisk().ReplaceFile(options.state_dir / kRefused, text);
+}
+
 Result<> ReloadSite(const SiteOptions& options) {
-  return SendCommand(options.state_dir, kReloadCommand, kReloadPatience);
+  return SendCommand(options.state_dir, kReloadCommand, kServicePatience);
 }
 
 Result<> TryInService(const SiteOptions& options, const SitePlan& plan, const std::string& machine) {
   TRY(WriteConfigFile(options.state_dir / kCandidate, plan.text));
-  Result<> tried = SendCommand(options.state_dir, std::string(kTryCommand) + machine, kReloadPatience);
+  Result<> tried = SendCommand(options.state_dir, std::string(kTryCommand) + machine, kServicePatience);
   std::ignore = RealDisk().Remove(options.state_dir / kCandidate);
   return tried;
 }
@@ -151,8 +250,9 @@ Result<> RunSite(const SiteOptions& options) {
   const Fd lock = TRY(ClaimDataDir(options.state_dir, "a site's service"));
   ControlSocket control(options.state_dir);
   MachineService service({options.file, absolute(options.state_dir), options.machine}, pgdiode);
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): there is no other thread
+  setenv(kSiteTroubleVariable, absolute(options.state_dir / kTrouble).c_str(), 1);
   TRY(service.Start());
-  sd_notify(0, "READY=1");
   bool restart = false;
   const auto act = [&](const std::string& command) -> Result<> {
     if (command.starts_with(kTryCommand)) return service.Try(command.substr(kTryCommand.size()));
@@ -161,9 +261,7 @@ Result<> RunSite(const SiteOptions& options) {
       return {};
     }
     if (command != kReloadCommand) return Fail("this is a site's service, and not a node");
-    Result<> reloaded = service.Reload();
-    if (!reloaded) spdlog::error("{}. The last good site file stays in force", reloaded.error().Text());
-    return reloaded;
+    return service.Reload();
   };
   for (int signal = 0; signal != SIGINT && signal != SIGTERM; signal = WaitForSignal(signals, 100ms)) {
     if (signal == SIGHUP) std::ignore = act(kReloadCommand);

@@ -16,7 +16,11 @@ struct SiteOptions {
 // Runs this machine's programs until SIGINT or SIGTERM, and reads the site file again on SIGHUP or
 // ReloadSite(). If the file has a mistake, the last good one stays in force, also across a restart.
 Result<> RunSite(const SiteOptions& options);
-// Has the running service read the file again, and returns the outcome.
+// These tell a service that has run before what its next start may run: `text` has been applied, or a machine
+// has refused it.
+Result<> NoteApplied(const SiteOptions& options, const std::string& text);
+Result<> NoteRefused(const SiteOptions& options, const std::string& text);
+// Has the running service read the file again. Succeeds once each of its programs has confirmed that.
 Result<> ReloadSite(const SiteOptions& options);
 // Has the running service do TryServices(), since only it knows what its sandbox allows and which machine it
 // is.

@@ -32,13 +32,14 @@ int ExitStatus(int wait_status) {
   return WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : 128 + WTERMSIG(wait_status);
 }
 
-Result<int> RunCommand(std::vector<std::string> command, std::string_view input) {
+Result<int> RunCommand(std::vector<std::string> command, std::string_view input, int output) {
   const Fd file = TRY(MemoryFile(input));
   const std::vector<char*> arguments = NullTerminated(command);
   std::ignore = std::fflush(stdout);
   posix_spawn_file_actions_t actions;
   CHECK(posix_spawn_file_actions_init(&actions) == 0);
   CHECK(posix_spawn_file_actions_adddup2(&actions, file.get(), STDIN_FILENO) == 0);
+  if (output != STDOUT_FILENO) CHECK(posix_spawn_file_actions_adddup2(&actions, output, STDOUT_FILENO) == 0);
   pid_t pid = 0;
   const int error = posix_spawnp(&pid, arguments[0], &actions, nullptr, arguments.data(), environ);
   posix_spawn_file_actions_destroy(&actions);

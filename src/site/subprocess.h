@@ -1,6 +1,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <unistd.h>
 
 #include <vector>
 
@@ -13,9 +14,10 @@ namespace pgdiode {
 Result<Fd> MemoryFile(std::string_view content);
 inline std::string PathOf(const Fd& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
 
-// Runs a command, which is looked up in PATH, with `input` as its standard input and with our outputs.
+// Runs a command, which is looked up in PATH, with that standard input and output.
 // Returns its exit status, or 128 plus the signal that ended it.
-Result<int> RunCommand(std::vector<std::string> command, std::string_view input = {});
+Result<int> RunCommand(std::vector<std::string> command, std::string_view input = {},
+                       int output = STDOUT_FILENO);
 
 // Starts a program, which gets SIGTERM if the calling thread ends. SIGHUP is blocked in it, so that one which
 // comes before the program is ready waits. If it is pgdiode, `log_name` begins each line of its log.

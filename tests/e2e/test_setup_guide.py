@@ -1,6 +1,7 @@
 """The package and its guides as a new user meets them: a real systemd, and a database that no lab made."""
 
 import os
+import re
 import shlex
 from pathlib import Path
 
@@ -130,3 +131,33 @@ def test_the_guide_leads_from_the_package_to_a_mirror(machine):
     machine.run("dpkg --purge pgdiode")
     assert machine.attempt("pgrep -u pgdiode").returncode == 1
     machine.run("ls /etc/pgdiode/keys/north.sender.key /var/lib/pgdiode/north.mirror/owner")
+
+
+def test_a_change_that_cannot_start_fails_its_command_and_ends_no_service(machine):
+    follow(machine, code_blocks("setup.md") + code_blocks("add-a-substation.md"))
+    site, sender = "/etc/pgdiode/site.toml", "/etc/pgdiode/sender/north.toml"
+    name = re.search(r"(?m)^\[machine\.([\w-]+)\]", machine.read(site))[1]
+    password = machine.run("echo alice-password | pgdiode password")
+    with_hub = (
+        f"{machine.read(site)}\n[hub]\nmachines = ['{name}']\npostgres.locale = 'C'\n"
+        f"[[hub.mapping]]\nrole = 'alice'\n[[hub.person]]\nname = 'alice'\n{password}\n"
+    )
+    machine.write(site, with_hub)
+    machine.run("pgdiode site apply")
+    main_pids = f"systemctl show -P MainPID {' '.join(UNITS)}"
+    before = machine.run(main_pids)
+
+    machine.write(site, with_hub.replace("'C'", "'en_UK.UTF-8'"))
+    applied = machine.attempt("pgdiode site apply")
+    assert applied.returncode == 1 and "en_UK" in applied.stdout
+    assert machine.attempt("systemctl reload pgdiode-site").returncode == 1
+    machine.run(f"""sed -i 's/^status_listen.*/status_listen = "127.0.0.1:5432"/' {sender}""")
+    assert machine.attempt("systemctl reload pgdiode-send").returncode == 1
+    on_the_plant(machine, "SET ROLE collector; CREATE TABLE later AS SELECT 7 AS n")
+    mirror_shows(machine, "SELECT n FROM later", "7", port=5440)
+    assert machine.run(main_pids) == before
+
+    machine.run("systemctl restart pgdiode-site")
+    mirror_shows(machine, "SELECT n FROM later", "7", port=5440)
+    status = f"pgdiode status --json --config {site}"
+    wait_for(lambda: "has not taken it up" in machine.attempt(status).stdout, "the status to tell", 180)

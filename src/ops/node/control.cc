@@ -15,6 +15,7 @@ namespace {
 
 constexpr size_t kMaxMessage = 32 << 10;
 constexpr Duration kCommandPatience = 1s;  // From a giver's connecting until its command.
+constexpr Duration kStartPatience = 2min;
 // A reply is kDone, or else kFailed, the message, a zero byte and the hint.
 constexpr char kDone = '+';
 constexpr char kFailed = '-';
@@ -58,6 +59,17 @@ Fd Connect(const Path& path, const Fd& directory) {
   return Fd();
 }
 
+Result<> OutcomeOf(const std::string& reply, const Path& data_dir) {
+  if (reply.starts_with(kDone)) return {};
+  if (reply.empty()) {
+    return Fail(Error{fmt::format("the node in {} did not answer", data_dir.string()),
+                      "it will not begin the command now. Its log says whether it had begun already",
+                      SentCommand::kUnanswered});
+  }
+  const size_t end = std::min(reply.find('\0'), reply.size());
+  return Fail(reply.substr(1, end - 1), reply.substr(std::min(end + 1, reply.size())));
+}
+
 }  // namespace
 
 ControlSocket::ControlSocket(const Path& data_dir) : directory_(data_dir / kDirectory) {
@@ -85,15 +97,39 @@ Result<> ControlSocket::Open() {
   return {};
 }
 
-void ControlSocket::Serve(const Act& act) {
-  if (!listener_ && !Open()) return;
-  while (const Fd giver{accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)}) {
-    const std::string command = Receive(giver, Now() + kCommandPatience);
-    if (command.empty() || HasClosed(giver)) continue;
-    const Result<> outcome = act(command);
-    Send(giver,
-         outcome ? std::string(1, kDone) : kFailed + outcome.error().message + '\0' + outcome.error().hint);
+void GivenCommand::Answer(const Result<>& outcome) const {
+  Send(giver,
+       outcome ? std::string(1, kDone) : kFailed + outcome.error().message + '\0' + outcome.error().hint);
+}
+
+std::optional<GivenCommand> ControlSocket::Next() {
+  if (!listener_ && !Open()) return std::nullopt;
+  while (Fd giver{accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)}) {
+    std::string text = Receive(giver, Now() + kCommandPatience);
+    if (!text.empty() && !HasClosed(giver)) return GivenCommand{std::move(text), std::move(giver)};
   }
+  return std::nullopt;
+}
+
+void ControlSocket::Serve(const Act& act) {
+  while (const std::optional<GivenCommand> command = Next()) command->Answer(act(command->text));
+}
+
+std::optional<SentCommand> SentCommand::To(pid_t pid, const Path& data_dir, const std::string& command) {
+  const Path path = data_dir / ControlSocket::kDirectory;
+  Fd node = Connect(path, OpenDirectory(path));
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  if (!node || getsockopt(node.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0 || peer.pid != pid ||
+      !Send(node, command))
+    return std::nullopt;
+  return SentCommand(std::move(node), data_dir);
+}
+
+std::optional<Result<>> SentCommand::Outcome() const {
+  pollfd ready{.fd = node_.get(), .events = POLLIN};
+  if (poll(&ready, 1, 0) <= 0) return std::nullopt;
+  return OutcomeOf(Receive(node_, Now()), data_dir_);
 }
 
 Result<> SendCommand(const Path& data_dir, const std::string& command, Duration patience) {
@@ -104,20 +140,13 @@ Result<> SendCommand(const Path& data_dir, const std::string& command, Duration 
   if (!directory && errno == ENOENT) return not_running;
   if (!directory || (eaccess(path.c_str(), W_OK) != 0 && errno == EACCES))
     return FailErrno("cannot use " + path.string(), "run this as the node's user");
-  const Instant deadline = Now() + patience;
+  const Instant deadline = Now() + std::min(patience, kStartPatience);
   Fd node;
   while (!(node = Connect(path, directory))) {
     if (Now() > deadline) return not_running;
     Sleep(10ms, {});
   }
-  const std::string reply = Send(node, command) ? Receive(node, Now() + patience) : "";
-  if (reply.starts_with(kDone)) return {};
-  if (reply.empty()) {
-    return Fail(fmt::format("the node in {} did not answer", data_dir.string()),
-                "it will not begin the command now. Its log says whether it had begun already");
-  }
-  const size_t end = std::min(reply.find('\0'), reply.size());
-  return Fail(reply.substr(1, end - 1), reply.substr(std::min(end + 1, reply.size())));
+  return OutcomeOf(Send(node, command) ? Receive(node, Now() + patience) : "", data_dir);
 }
 
 }  // namespace pgdiode

@@ -2,12 +2,21 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "base/clock.h"
 #include "base/disk.h"
 #include "base/fd.h"
 
 namespace pgdiode {
+
+// A command whose giver waits for the outcome.
+struct GivenCommand {
+  void Answer(const Result<>& outcome) const;
+
+  std::string text;
+  Fd giver;
+};
 
 class ControlSocket {
  public:
@@ -24,6 +33,8 @@ class ControlSocket {
   // Carries out the commands that wait, in the order in which they came, and sends each outcome back. A
   // command whose giver has gone is dropped.
   void Serve(const Act& act);
+  // The first of those commands, for a caller that may answer later, even once this socket has gone.
+  std::optional<GivenCommand> Next();
 
  private:
   Result<> Open();
@@ -31,6 +42,23 @@ class ControlSocket {
   const Path directory_;
   Path path_;
   Fd listener_;
+};
+
+// A command that has been sent, for a giver that cannot wait.
+class SentCommand {
+ public:
+  static constexpr const char* kUnanswered = "unanswered";  // An Error::code: the node has stopped.
+
+  // Nothing unless process `pid` takes commands in that directory now.
+  static std::optional<SentCommand> To(pid_t pid, const Path& data_dir, const std::string& command);
+  // Nothing while the node has yet to act.
+  std::optional<Result<>> Outcome() const;
+
+ private:
+  SentCommand(Fd node, Path data_dir) : node_(std::move(node)), data_dir_(std::move(data_dir)) {}
+
+  Fd node_;
+  Path data_dir_;
 };
 
 // Returns the outcome, once the node has acted. It also waits for a node that is about to start.

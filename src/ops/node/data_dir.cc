@@ -5,6 +5,7 @@
 
 #include "link/spool/state_file.h"
 #include "ops/node/control.h"
+#include "ops/node/wait_until.h"
 
 namespace pgdiode {
 namespace {
@@ -28,14 +29,6 @@ bool IsOurs(const Path& directory, const std::vector<std::string>& names) {
   const auto sockets = disk.List(control);
   return sockets && (std::ranges::any_of(names, is_record) ||
                      (std::ranges::all_of(*sockets, is_socket) && std::ranges::all_of(names, is_directory)));
-}
-
-template <typename Done>
-bool WaitUntil(Duration patience, Done done) {
-  for (const Instant deadline = Now() + patience; !done(); Sleep(10ms, {})) {
-    if (Now() > deadline) return false;
-  }
-  return true;
 }
 
 }  // namespace
@@ -68,6 +61,11 @@ bool DataDirInUse(const Path& data_dir) {
   return lock && flock(lock.get(), LOCK_SH | LOCK_NB) != 0;
 }
 
+Error InUse(const Path& data_dir) {
+  return {data_dir.string() + " is in use by another pgdiode process",
+          "give each node a data_dir of its own"};
+}
+
 Result<Fd> ClaimDataDir(const NodeConfig& config) {
   return ClaimDataDir(config.data_dir, DataDirOwner(config));
 }
@@ -81,8 +79,7 @@ Result<Fd> ClaimDataDir(const Path& directory, const std::string& owner) {
   if (!WaitUntil(3s, [&] { return flock(lock.get(), LOCK_EX | LOCK_NB) == 0; })) {
     if (errno != EWOULDBLOCK)
       return FailErrno("cannot lock " + directory.string(), "use a local file system");
-    return Fail(directory.string() + " is in use by another pgdiode process",
-                "give each node a data_dir of its own");
+    return Fail(InUse(directory));
   }
 
   if (!TRY(VetDataDir(directory, owner))) TRY(SaveState(disk, directory / kOwner, AsBytes(owner)));

@@ -15,5 +15,6 @@ Result<bool> VetDataDir(const Path& directory, const std::string& owner);
 // Such as `a mirror of historian "north"`.
 std::string DataDirOwner(const NodeConfig& config);
 bool DataDirInUse(const Path& data_dir);
+Error InUse(const Path& data_dir);
 
 }  // namespace pgdiode

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "link/spool/state_file.h"
+#include "ops/status/status.h"
 
 namespace pgdiode {
 namespace {
@@ -162,10 +163,7 @@ void KeyWatch::Describe(Json& status) const {
     status["keys"].push_back({{"kind", key.kind}, {"id", key.id}, {"state", key.state}});
     if (!key.until.empty()) status["keys"].back()["until_lsn"] = key.until;
   }
-  if (const std::string ours = troubles_.Text(); !ours.empty()) {
-    const std::string others = status.value("trouble", "");
-    status["trouble"] = others.empty() ? ours : others + "; " + ours;
-  }
+  AddTrouble(status, troubles_);
 }
 
 }  // namespace pgdiode

@@ -22,6 +22,8 @@ class KeyWatch {
   // lists new ones.
   void Poll(
       Instant now, const std::function<void()>& changed = [] {});
+  // Reads the file at once, and fails if it is unfit.
+  Result<> Reload(const std::function<void()>& changed);
   // Adds the keys, and what is wrong with them, to a node's status. Thread-safe.
   void Describe(Json& status) const;
 
@@ -31,7 +33,6 @@ class KeyWatch {
   Result<> Recall();
   Result<> Check(const std::vector<KeyState>& next, bool running) const;
   void Adopt(const std::vector<KeyState>& next);
-  Result<> Reload(const std::function<void()>& changed);
   Result<> ReloadIfChanged(const std::function<void()>& changed);
   Result<> Save();
 

@@ -25,6 +25,9 @@ Result<> StoreCommand(const std::function<Result<>()>& save);
 struct Launch {
   NodeConfig config;
   std::function<Result<std::unique_ptr<Node>>()> start;
+  // For a trial. A mirror needs these two, since it starts long after its reload was answered.
+  std::vector<Endpoint> listeners;  // TCP, beside status_listen.
+  std::function<Result<>()> try_rest = [] { return Result<>(); };
 };
 // Reads a configuration file. Several threads call it at once.
 using Loader = std::function<Result<Launch>(const Path& file)>;
@@ -35,10 +38,11 @@ Result<std::vector<Path>> ListConfigFiles(const std::vector<Path>& paths);
 struct HostOptions {
   // Memory that the nodes have freed goes back to the kernel within this, or later if the process is busy.
   Duration spare_memory_kept = 1s;
-  // Is given all the files at a reload, as its last check. The reload goes ahead unless this fails.
+  // Is given all the files at a reload, before any is loaded. The reload goes ahead unless this fails.
+  // After a reload that changes nothing, it is given those of before.
   std::function<Result<>(const std::vector<Path>& files)> admit = [](const auto&) { return Result<>(); };
-  // Is called once the node of a file that was removed has stopped.
-  std::function<void(const Path& file)> removed = [](const auto&) {};
+  // Is called once the node of a file that was removed or changed has stopped.
+  std::function<void(const Path& file)> stopped = [](const auto&) {};
 };
 
 // Runs a node for each file of `paths` until SIGINT or SIGTERM: claims its data directory, starts it, and
@@ -46,8 +50,14 @@ struct HostOptions {
 // an error once all have failed.
 //
 // SIGHUP, or kReloadCommand to any of the nodes, starts those whose files are new, stops those whose files
-// have gone and restarts those whose files have changed. If a new or changed file is wrong, nothing changes.
+// have gone and restarts those whose files have changed. If a new or changed file is wrong, or its node
+// does not start, all go on with the settings that they had.
 Result<> RunNodes(const std::vector<Path>& paths, const Loader& load, const HostOptions& options = {});
+
+// A site's service has no status of its own. It keeps its trouble in the file that this variable names, and
+// its programs show that for as long as the result lives.
+inline constexpr const char* kSiteTroubleVariable = "PGDIODE_SITE_TROUBLE";
+std::jthread WatchSiteTrouble();
 
 // Commands, for SendCommand(). A resend is followed by two decimal positions, and a copy by one if a patch
 // will do.
@@ -58,6 +68,8 @@ inline constexpr const char* kCancelReseedCommand = "cancel-reseed";
 inline constexpr const char* kOpenCommand = "open";
 inline constexpr const char* kRestartCommand = "restart";
 inline constexpr const char* kReloadCommand = "reload";
+// Succeeds if each node of the process runs, with the keys that its key file has now.
+inline constexpr const char* kConfirmCommand = "confirm";
 inline constexpr Duration kReloadPatience = 2min;
 
 }  // namespace pgdiode

@@ -9,12 +9,26 @@ namespace pgdiode {
 
 Result<std::unique_ptr<HttpServer>> ServeStatus(const Endpoint& listen, std::function<Json()> snapshot) {
   auto server = HttpServer::Start(listen, [snapshot = std::move(snapshot)](std::string_view path) {
-    return AnswerFromStatus(path, snapshot());
+    Json status = snapshot();
+    AddTrouble(status, ProcessTroubles());
+    return AnswerFromStatus(path, status);
   });
   if (!server)
     server.error().hint =
         "set status_listen to an address of this machine, and a port that nothing else uses";
   return server;
+}
+
+Troubles& ProcessTroubles() {
+  static Troubles troubles;
+  return troubles;
+}
+
+void AddTrouble(Json& status, const Troubles& troubles) {
+  if (const std::string more = troubles.Text(); !more.empty()) {
+    const std::string others = status.value("trouble", "");
+    status["trouble"] = others.empty() ? more : others + "; " + more;
+  }
 }
 
 Json StatusOf(const Keys& keys, const Health& health) {

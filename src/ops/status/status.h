@@ -2,6 +2,7 @@
 
 #include "base/http/server.h"
 #include "base/text/json.h"
+#include "base/troubles.h"
 #include "link/plants/health.h"
 #include "ops/keys/keys.h"
 
@@ -26,5 +27,9 @@ class HealthLog {
  private:
   std::string last_;
 };
+
+// What is wrong with the whole process. ServeStatus() adds it to the status of each of its nodes.
+Troubles& ProcessTroubles();
+void AddTrouble(Json& status, const Troubles& troubles);
 
 }  // namespace pgdiode

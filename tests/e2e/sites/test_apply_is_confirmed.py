@@ -1,0 +1,138 @@
+"""`site apply` succeeds only once every program has confirmed it, and a start runs what was applied."""
+
+import pytest
+from site_services import FOLLOW_FROM_THE_FILE, SiteService
+from small_labs import FOR_COMMANDS, bring_up
+from steps import ask, pgdiode, within
+from story import commit, newest_row
+from verdict import promise
+
+from lab import ports, toml, wait_for
+
+MIRROR = "historian.h1.mirror.on.m1."
+
+
+class OneMachine:
+    """A lab's receiver, mirror and hub, under a site file that lets alice and bob in."""
+
+    def __init__(self, lab, cleanup):
+        self.lab, self.h, self.file = lab, lab.historian, lab.site.home / "site.toml"
+        (self.receiver,), (self.mirror,), (self.hub,) = self.h.receivers, self.h.mirrors, lab.hubs
+        self.settings = {
+            "key_dir": str(self.h.key_file("mirror").parent),
+            "machine.m1.address": "127.0.0.1",
+            "historian.h1.number": 1,
+            "historian.h1.database": "postgres",
+            "hub.machines": ["m1"],
+            "hub.person": [self.hub.person("alice"), self.hub.person("bob")],
+            "hub.sql_dir": str(self.hub.home / "sql"),
+        }
+        self.without_bob = {"hub.person": [self.hub.person("alice")]}
+        for kind, node in (("receiver", self.receiver), ("mirror", self.mirror)):
+            self.settings[f"{kind}.machines"] = ["m1"]
+            for key in node.config().keys() - FOLLOW_FROM_THE_FILE:
+                self.settings[f"historian.h1.{kind}.on.m1.{key}"] = node.config()[key]
+        for key in self.hub.config().keys() - {"key_dir", "historian", "person", "sql_dir"}:
+            self.settings[f"hub.{key}"] = self.hub.config()[key]
+        bring_up(lab)
+        for node in (self.hub, self.mirror, self.receiver):
+            node.stop()
+        self.service = SiteService(lab.site, "m1", cleanup.enter_context(ports.claim()))
+        self.service.directory.mkdir()
+        cleanup.callback(lambda: (print(self.service.log_tail(60)), self.service.stop(120)))
+        self.write({})
+        self.start()
+
+    def write(self, change):
+        self.file.write_text(toml.dumps(self.settings | change))
+        self.lab.site.hand_over(self.file)
+
+    def apply(self, change):
+        self.write(change)
+        where = ["--config", self.file, "--state-dir", self.service.home / "data", "--machine", "m1"]
+        return pgdiode(self.lab, "site", "apply", *where, check=False)
+
+    def refuses(self, change, words):
+        done = self.apply(change)
+        promise(done.returncode == 1 and words in done.stderr, f"{change}: {done.stdout}{done.stderr}")
+
+    def admits(self, person):
+        return ask(self.hub, "SELECT 1", user=person, connect_timeout=60)[0] == 1
+
+    def start(self):
+        self.service.start()
+        wait_for(lambda: self.admits("alice"), "the hub", 180)
+        wait_for(lambda: self.mirror.status().get("state") == "live", "the mirror", 180)
+
+
+@pytest.fixture
+def site(new_lab, cleanup):
+    return OneMachine(new_lab(FOR_COMMANDS, hubs=1), cleanup)
+
+
+def test_apply_fails_if_the_hub_refuses(site):
+    (site.hub.sql_dir / "views.sql").write_text("CREATE VIEW wrong AS SELECT * FROM no_such_table;")
+    site.refuses(site.without_bob, "no_such_table")
+    (site.hub.sql_dir / "views.sql").unlink()
+    assert site.apply(site.without_bob).returncode == 0
+    assert site.admits("alice") and not site.admits("bob")
+
+
+@pytest.mark.parametrize("role", ["receiver", "mirror"])
+def test_apply_fails_if_a_node_cannot_take_up_its_keys(site, role):
+    site.h.key_file(role).chmod(0)
+    site.refuses(site.without_bob, site.h.key_file(role).name)
+    assert not site.admits("bob"), "one node's trouble has held up the change to another"
+    site.h.key_file(role).chmod(0o600)
+    pgdiode(site.lab, "keys", "rotate", site.h.key_file("receiver"))
+    assert site.apply(site.without_bob).returncode == 0
+    assert len(getattr(site, role).status(timeout=60)["keys"]) == 3
+
+
+def test_a_program_that_cannot_start_goes_on_as_before(site):
+    site.refuses({MIRROR + "past.directory": str(site.mirror.home / "vault")}, "past.keep_days")
+    site.refuses({"hub.postgres.locale": "en_UK.UTF-8"}, "en_UK")
+    assert site.admits("alice")
+    wait_for(lambda: "the site file: " in site.hub.status().get("trouble", ""), "the hub to tell of it", 120)
+
+    site.service.stop(120)
+    site.start()
+    row = commit(site.h)
+    wait_for(lambda: newest_row(site.mirror) == row, "the mirror to follow", 120)
+    assert site.apply({"hub.postgres.locale": "C"}).returncode == 0
+    assert ask(site.hub, "SELECT min(datcollate) FROM pg_database", connect_timeout=60) == ("C", None)
+    wait_for(lambda: site.hub.status().get("trouble") == "", "the trouble to end", 120)
+
+
+def test_a_remote_shell_that_runs_nothing_has_not_delivered(site):
+    other = {"machine.m2.address": "127.0.0.2", "machine.m2.remote_shell": ["echo", "Log in as admin."]}
+    site.refuses(other, "has not reached m2")
+
+
+def test_a_start_does_not_take_a_file_that_another_machine_refused(site):
+    other = {"machine.m2.address": "127.0.0.2", "machine.m2.remote_shell": ["sh", "-c", "exit 6"]}
+    site.refuses(other | site.without_bob, "No machine has taken up the file")
+    site.service.stop(120)
+    site.start()
+    promise(site.admits("bob"), "whether the file that was last applied is in force")
+
+
+@pytest.mark.parametrize("how", ["applied", "copied"])
+def test_a_file_that_came_while_the_service_was_stopped_counts_though_a_disk_is_late(site, how):
+    site.service.stop(120)
+    disk = site.mirror.home / "disk"
+    disk.mkdir()
+    site.lab.site.hand_over(disk)
+    change = site.without_bob | {MIRROR + "past.keep_days": 1, MIRROR + "past.directory": str(disk / "vault")}
+    site.write(change)
+    assert how == "copied" or site.apply(change).returncode == 0
+    disk.chmod(0o500)
+    site.service.start()
+    wait_for(lambda: site.admits("alice"), "the hub", 180)
+
+    def is_told():
+        return "the site file: " in site.hub.status().get("trouble", "")
+
+    promise(within(60, is_told) if how == "copied" else not site.admits("bob"), "what the start ran and told")
+    disk.chmod(0o700)
+    wait_for(lambda: site.admits("alice") and not site.admits("bob") and not is_told(), "the new file", 180)
