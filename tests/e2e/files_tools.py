@@ -1,6 +1,7 @@
 """A plant whose data can be harmed on a mirror in many ways, and the steps to do so."""
 
 import contextlib
+import mmap
 import os
 import re
 import subprocess
@@ -118,6 +119,12 @@ def _runs(pid: int) -> bool:
 def overwrite(path: Path, offset: int, data: bytes) -> None:
     with path.open("r+b", buffering=0) as file:
         os.pwrite(file.fileno(), data, offset)
+
+
+def flip_unseen(path: Path, offset: int) -> None:
+    """Like a disk's own rot, it leaves the file's times alone. The file must be on a tmpfs."""
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapped:
+        mapped[offset] ^= 1
 
 
 def flip(path: Path, offset: int, mask: int = 1) -> None:

@@ -6,7 +6,7 @@ import shutil
 import psycopg
 
 from lab import wait_for
-from lab.past import PastServer
+from lab.past import PastServer, Refused
 from lab.sql import Database
 
 KEEPS_PAST = {"mirror": {"past.keep_days": 1}}
@@ -28,6 +28,16 @@ def wait_until_kept(historian):
 
 def restore(historian, at, *arguments):
     return PastServer.restore(historian.mirrors[0], at, *arguments, timeout=120)
+
+
+def past_answer(historian, at, query):
+    """What the superuser of a server of the past gets, or "refused"."""
+    try:
+        with restore(historian, at) as past:
+            return past.operator.value(query)
+    except Refused as refusal:
+        print(refusal)
+        return "refused"
 
 
 @contextlib.contextmanager

@@ -72,6 +72,12 @@ def serving(mirror):
     return status.get("state") == "live" and status.get("open")
 
 
+def restart_cleanly(mirror):
+    mirror.stop()
+    mirror.start()
+    wait_for(lambda: serving(mirror) and mirror.answers(), f"{mirror.name} to answer again", PATIENCE)
+
+
 def shows(mirror, row):
     return (newest_row(mirror) or 0) >= row
 

@@ -1,0 +1,90 @@
+"""Mirrors never get WAL that the plant, or a spare sender, still has."""
+
+from small_labs import FOR_PLANT, bring_up
+from steps import add_standby, brief, lsn_number, shows, within
+from story import commit, wait_for_copy, wait_for_row
+from test_signed_history import switch
+from verdict import open_bug, promise
+
+from lab import plant
+from lab.disk import Snapshot
+from lab.plant import PATIENCE
+
+
+def start(new_lab, **options):
+    lab = new_lab(FOR_PLANT, **options)
+    standby = add_standby(lab)
+    bring_up(lab)
+    wait_for_copy(lab.historian)
+    return lab.historian, standby
+
+
+def switch_over_and_lose_the_sender(h, standby):
+    """Returns a row of the new primary's. The mirror has all of the old one's WAL."""
+    wait_for_row(h.mirrors[0], commit(h))
+    h.primary.stop()
+    h.wait_for_lsn(standby.value("SELECT pg_last_wal_receive_lsn()::text"), PATIENCE)
+    h.sender.kill()
+    h.sender.wipe()
+    standby.promote()
+    row = commit(h)
+    standby.sql("CHECKPOINT")
+    return row
+
+
+def promise_arrival(h, row):
+    promise(within(15, lambda: shows(h.mirrors[0], row)), f"15 s later: {brief(h.mirrors[0])}")
+
+
+@open_bug("a new log spends the first segment that it can read on its digest")
+def test_an_empty_sender_ships_the_segment_of_the_promotion(new_lab):
+    h, standby = start(new_lab)
+    row = switch_over_and_lose_the_sender(h, standby)
+    h.sender.start()
+    promise_arrival(h, row)
+
+
+@open_bug("after a break in its log, a sender does not look back to the promotion")
+def test_a_sender_with_an_old_disk_ships_the_wal_since_the_promotion(new_lab):
+    h, standby = start(new_lab, primary_settings={"wal_keep_size": "48MB"})
+    h.sender.stop()
+    backup = Snapshot(h.sender)
+    h.sender.start()
+    switch(h.primary, 6)
+    row = switch_over_and_lose_the_sender(h, standby)
+    backup.restore()
+    h.sender.start()
+    promise_arrival(h, row)
+
+
+@open_bug("a slot from after the promotion does not hold the segment that a new log spends on its digest")
+def test_a_new_spare_ships_what_its_partners_slot_holds(new_lab):
+    h, standby = start(new_lab, senders=2)
+    working, spare = h.wait_for_spare()
+    spare.kill()
+    spare.wipe()
+    plant.fail_over(h, standby, crash=False)
+    wait_for_row(h.mirrors[0], commit(h))
+    standby.sql("CHECKPOINT")
+    wait_for_row(h.mirrors[0], commit(h))
+    working.kill()
+    row = commit(h)
+    spare.start()
+    promise_arrival(h, row)
+
+
+@open_bug("a spare stays silent until it can take the lead on a primary")
+def test_a_spare_repairs_from_its_spool_while_the_primary_is_down(new_lab):
+    lab = new_lab(FOR_PLANT, senders=2)
+    h = lab.historian
+    bring_up(lab)
+    h.proxy.cut()
+    row, end = commit(h), lsn_number(h.primary.lsn())
+    for sender in h.senders:
+        sender.wait_until(lambda s: lsn_number(s["plant"]["shipped_lsn"]) >= end, "spool the row", PATIENCE)
+    working, _ = h.wait_for_spare()
+    h.primary.kill()  # First, or the spare could take the lead in between.
+    working.kill()
+    h.mirrors[0].wait_for_state("stale")
+    h.proxy.mend()
+    promise_arrival(h, row)

@@ -1,0 +1,180 @@
+"""A vault loses moments or keeps wrong bytes, or misjudges whether it is sound."""
+
+import shutil
+import time
+
+import pytest
+from burnt_plant import Fire
+from files_tools import PAGE, file_of, flip
+from forged_pages import forge_first_page
+from restore_tools import KEEPS_PAST, now, past_answer, wait_until_kept
+from small_labs import FOR_READERS, bring_up
+from steps import ask, missed, noise, restart_cleanly, serving, within
+from story import commit
+from test_keys import Keeper
+from test_signed_history import switch
+from test_vault import fork_and_reseed, store_wal_after_a_backup, take_snapshot, verify
+from verdict import open_bug, promise
+
+from lab import wait_for
+from lab.disk import used_bytes
+from lab.plant import PATIENCE
+
+COUNT = "SELECT count(*) FROM public.notes"
+
+
+def start(new_lab, **options):
+    """Only the first mirror keeps a vault, which is outside its data directory."""
+    lab = new_lab(FOR_READERS, **options)
+    h, mirror = lab.historian, lab.historian.mirrors[0]
+    mirror.configure({**KEEPS_PAST["mirror"], "past.directory": str(mirror.home / "vault")})
+    commit(h)
+    bring_up(lab)
+    mirror.wait_until(lambda status: status["past"]["signed_copy_lsn"], "store the copy", PATIENCE)
+    wait_until_kept(h)
+    return lab, h, mirror
+
+
+def lose_disk(receiver):
+    receiver.kill()
+    receiver.wipe()
+    receiver.start()
+
+
+@pytest.mark.long
+@open_bug("a page that is found wrong later is not marked in the vault")
+def test_a_moment_after_a_repair_lacks_the_wrong_page(new_lab):
+    config, amps = {"mirror": {"postgres.scrub_hours": 0.001}}, "SELECT sum(amps) FROM public.setpoints"
+    _, h, mirror = start(new_lab, mirrors=3, config=config, primary_settings={"autovacuum": "off"})
+    h.primary.sql("CREATE TABLE setpoints AS SELECT id, 1 AS amps FROM generate_series(1, 1000) id")
+    take_snapshot(h)
+    for sibling in h.mirrors[1:]:
+        sibling.stop()  # So the comparison comes after the next snapshot, as a daily one would.
+    h.primary.sql("INSERT INTO setpoints VALUES (0, 0)")
+    mirror.wait_for_lsn(h.primary.lsn(), PATIENCE)
+    file = file_of(h, mirror, "setpoints")
+    page = bytearray(file.read_bytes()[:PAGE])
+    page[-4] ^= 64  # The first row's amps.
+    forge_first_page(file, bytes(page))
+    h.primary.sql("CHECKPOINT")
+    mirror.wait_for_lsn(h.primary.lsn(), PATIENCE)
+    mirror.run("past", "--snapshot")
+    for sibling in h.mirrors[1:]:
+        sibling.start()
+
+    def found():
+        h.primary.sql("CHECKPOINT")
+        return "other bytes in page 0" in mirror.log()
+
+    wait_for(found, "the siblings to outvote the page", PATIENCE, 1)
+    wait_for(lambda: ask(mirror, amps)[0] == 1000 and not mirror.status()["warnings"], "a repair", PATIENCE)
+    got = past_answer(h, wait_until_kept(h), amps)
+    promise(got in (1000, "refused"), f"a sum of {got} for 1000")
+
+
+@pytest.mark.long
+@open_bug("only receivers and the vault are asked how far the plant had got")
+def test_an_export_for_the_plant_has_all_that_a_sibling_has_or_fails(new_lab):
+    lab, h, mirror = start(new_lab, mirrors=2, spool_mb=512)
+    sibling = h.mirrors[1]
+    mirror.stop()
+    for _ in range(10):
+        noise(h, 20)
+        commit(h)
+        h.primary.sql("CHECKPOINT")
+        sibling.wait_for_lsn(h.primary.lsn(), PATIENCE)
+    restart_cleanly(sibling)  # It drops its older WAL, as it would within minutes.
+    rows = commit(h)
+    sibling.wait_for_lsn(h.primary.lsn(), PATIENCE)
+    wait_for(lambda: sum(map(used_bytes, sibling.data_dir.glob("*/spool"))) < 100e6, "less WAL", PATIENCE)
+    fire = Fire(lab)
+    lose_disk(h.receivers[0])
+    h.receivers[0].wait_for_state()
+    done = fire.export(check=False)
+    if done.returncode:
+        assert "--partial" in done.stderr
+        return
+    fire.restore()
+    fire.start_primary()
+    promise(h.primary.value(COUNT) == rows, f"{h.primary.value(COUNT)} of {rows} commits: {done.stderr}")
+
+
+@pytest.mark.long
+@open_bug("the vault waits only 3 s for WAL that the sender can still repair", race=True)
+def test_a_vault_stores_wal_that_a_receiver_gets_again(new_lab):
+    lab, h, mirror = start(new_lab, mirrors=2, link_mbit=200)
+    first = mirror.status()["past"]["stored_lsn"]
+    mirror.reboot()
+    mirror.wipe()
+    noise(h, 25)
+    rows, moment = commit(h), now(h)
+    commit(h)
+    noise(h, 25)
+    h.primary.sql("CHECKPOINT")
+    last = h.primary.lsn()
+    h.mirrors[1].wait_for_lsn(last, PATIENCE)
+    time.sleep(25)  # The sender repairs older WAL less often.
+    lose_disk(h.receivers[0])
+    mirror.start()
+    export = ["export", "--from", first, "--to", last, "--out", lab.site.home / "all.export"]
+    wait_for(lambda: h.receivers[0].run(*export, check=False).returncode == 0, "the repair", PATIENCE, 1)
+    wait_for(lambda: serving(mirror), "the mirror to be live", PATIENCE)
+    wait_until_kept(h)
+    promise(within(20, lambda: past_answer(h, moment, COUNT) == rows, 3), mirror.run("past").stdout)
+
+
+@open_bug("a revocation's position in the present history is applied to an earlier one")
+def test_a_period_before_a_fork_outlasts_a_rotation_of_the_key(new_lab):
+    _, h, _ = start(new_lab)
+    _, backup = store_wal_after_a_backup(h)
+    switch(h.primary, 8)
+    rows, moment = commit(h), wait_until_kept(h)
+    fork_and_reseed(h, backup)
+    wait_until_kept(h)
+    assert past_answer(h, moment, COUNT) == rows
+    keeper = Keeper(h)
+    old, new = h.sender.status()["keys"][0]["id"], keeper.rotate()
+    keeper.enrol()
+    for node in (*h.receivers, *h.mirrors):
+        node.wait_until(lambda status: new in [key["id"] for key in status["keys"]], "know the key", PATIENCE)
+    keeper.activate(new)
+    commit(h)
+    wait_until_kept(h)
+    keeper.revoke(old)
+    got = past_answer(h, moment, COUNT)
+    promise(got == rows, f"{got}, where it had {rows} rows before the rotation")
+
+
+@open_bug("the scrub sleeps for a whole period after each start")
+def test_a_mirror_that_often_restarts_scrubs_its_vault(new_lab):
+    _, _, mirror = start(new_lab)
+    period = 12
+    mirror.stop()
+    mirror.configure({"postgres.scrub_hours": period / 3600})
+    flip(max(mirror.home.glob("vault/0*/data/*.data"), key=lambda file: file.stat().st_size), 100_000)
+
+    def found_in_one_run():
+        began = time.monotonic()
+        mirror.start()
+        found = within(period / 2, lambda: mirror.status().get("past", {}).get("damaged_files"))
+        if found and time.monotonic() - began >= period:
+            missed("one run lasted a whole period")
+        mirror.stop()
+        return found
+
+    promise(within(2 * period, found_in_one_run), "whether it has found the damage in two periods")
+
+
+@open_bug("a snapshot is published while its WAL is still in a .part file")
+def test_a_copy_of_the_vault_from_just_after_a_snapshot_is_sound(new_lab):
+    lab, h, mirror = start(new_lab)
+    restart_cleanly(mirror)  # It finishes the WAL file, as it would in five minutes.
+    commit(h)
+    wait_until_kept(h)
+    take_snapshot(h)
+    copy = lab.site.home / "copy"
+    with mirror.frozen(children=False):
+        shutil.copytree(mirror.home / "vault", copy, ignore=shutil.ignore_patterns("*.part"))
+    lab.site.hand_over(copy)
+    faults = verify(lab, copy)
+    promise(not faults, faults)
