@@ -7,7 +7,9 @@ constexpr Duration kSlowAnswer = 1s;  // After this, there is no telling when it
 constexpr Duration kFirstWord = 2s;   // Silence is no news until a beacon has had time to come.
 constexpr Duration kPauseAfterFailure = 1s;
 // Each costs a start's checks, and so many damaged files are a sign that more will be found.
-constexpr int kMaxRepairs = 8;
+constexpr int kRepairsBeforeRebuild = 8;
+constexpr Duration kBetweenRepairs = 2s;
+constexpr Duration kBetweenRepairLogs = 1min;
 constexpr const char* kAwaitsOrder =
     "a new database is ready, but is not proven to continue this one. Hint: to pass over the gap or the "
     "fork, "
@@ -160,8 +162,7 @@ Result<> Lifecycle::Advance() {
     if (open) seeder_.AcceptLast();
   }
   if (open) repairs_ = 0;
-  if (notes.order) repair_.reset();  // It may be waiting for a sibling.
-  if (repair_ && StepRepair()) return {};
+  if (StepRepair(notes, current)) return {};
   const bool building = seeder_.Step();
   patch_is_ready_ = seeder_.PatchIsReady();
   if (building) {
@@ -190,12 +191,6 @@ Result<> Lifecycle::Advance() {
       // The remains of a replaced one can take long to remove, or refuse to go.
       return Launch(Follower::Exists(disk, oldest->second) ? oldest->second : newest->second, current_);
     case Succession::kBuildAnother:
-      if (!notes.order && current->cause == kDamageCause && !settings_.siblings.empty() &&
-          repairs_ < kMaxRepairs) {
-        ++repairs_;
-        repair_ = machine_.Repair(*current_.replica);
-        break;
-      }
       if (!notes.order) seeder_.RejectLast(*current);
       // Whatever a first build would take is better than files that nobody may read.
       seeder_.Build(DatabaseDirectory(settings_.data_dir, oldest->first + 1),
@@ -219,18 +214,37 @@ Result<> Lifecycle::Advance() {
   return {};
 }
 
-// Returns false once the repair has failed, so that another database is needed.
-bool Lifecycle::StepRepair() {
-  const std::optional<Result<>> outcome = repair_->outcome();
-  if (!outcome) return true;
-  repair_.reset();
-  if (*outcome) {
-    Retire(current_);
-  } else {
-    spdlog::info("its database is not repaired in place: {}", outcome->error().message);
-    repairs_ = kMaxRepairs;
+// Returns whether the rest of this step must wait. Only the first attempt holds up a new database. Later ones
+// go on beside it, since it may find no source or no room.
+bool Lifecycle::StepRepair(const MirrorNotes& notes, const std::optional<Health>& current) {
+  if (notes.order || !current || current->cause != kDamageCause || settings_.siblings.empty()) {
+    repair_ = {};
+    return false;
   }
-  return outcome->has_value();
+  const Instant now = machine_.now();
+  if (!repair_.transfer) {
+    if (repair_.failed_at && now < *repair_.failed_at + kBetweenRepairs) return false;
+    if (repairs_ >= kRepairsBeforeRebuild && !seeder_.waiting()) return false;
+    repair_.transfer = machine_.Repair(*current_.replica);
+  }
+  const std::optional<Result<>> outcome = repair_.transfer->outcome();
+  if (!outcome) return !repair_.failed_at;
+  repair_.transfer.reset();
+  if (!*outcome) {
+    repair_.failed_at = now;
+    if (now < repair_.log_at) return false;
+    repair_.log_at = now + kBetweenRepairLogs;
+    spdlog::info("its database is not repaired in place: {}", outcome->error().message);
+    return false;
+  }
+  ++repairs_;
+  seeder_.Cancel();
+  Retire(staged_);
+  Retire(current_);
+  // It is the database that readers had, so it opens at a gap too.
+  const std::lock_guard lock(mutex_);
+  if (notes_.service == MirrorNotes::kDamaged) notes_.service = MirrorNotes::kInService;
+  return true;
 }
 
 // A patched database has had readers, so it must open even if another gap has come meanwhile. If this machine
@@ -300,6 +314,7 @@ Result<> Lifecycle::Patch() {
   const bool in_service = !notes_.replaceable();
   Current retired = std::exchange(current_, {});
   lock.unlock();
+  repair_ = {};
   retired = {};
   TRY(seeder_.TakePatient(in_service, [&] { return NoteReseeded(ordered); }));
   return machine_.disk().Exists(PgdataOf(current_directory_)) ? Result<>() : Discard(current_directory_);
@@ -318,6 +333,7 @@ Result<> Lifecycle::Switch(const Path& from, const Path& to) {
   const bool may_pass = notes_.MayPass(current_.ahead);
   Current retired = std::exchange(current_, {});
   lock.unlock();
+  repair_ = {};
   if (retired.replica) retired.replica->standby().Abandon();  // Readers have no answer from here on.
   retired = {};
 
@@ -584,7 +600,9 @@ Result<Replica::Loan> Lifecycle::Lend(Use use) {
   const bool fit_to_compare =
       current.awaits_comparison ||
       ((standby.open || current.health.cause == kUnanswerableCause) && standby.checked);
-  if (!(use == Use::kSeed ? fit_to_seed : fit_to_compare)) return Fail("it has no sound database to copy");
+  const bool fit_to_repair = (standby.open && standby.checked) || standby.damage;
+  const bool fit = use == Use::kSeed ? fit_to_seed : use == Use::kRepair ? fit_to_repair : fit_to_compare;
+  if (!fit) return Fail("it has no sound database to copy");
   return current_.replica->Lend();
 }
 

@@ -13,7 +13,7 @@ namespace pgdiode {
 // that are made again and again is for one thread.
 class Lifecycle {
  public:
-  enum class Use { kSeed, kCompare, kCompareStaged };
+  enum class Use { kSeed, kRepair, kCompare, kCompareStaged };
 
   static constexpr Duration kTick = 50ms;
   static constexpr Duration kDescribeInterval = 100ms;
@@ -59,6 +59,7 @@ class Lifecycle {
   Result<> WriteNotes();
 
   // The database in service, for a sibling to copy or for its pages to be compared. Or the staged one.
+  // One that is lent for a repair may be halted or damaged, so the borrower must judge each page.
   Result<Replica::Loan> Lend(Use use = Use::kCompare);
 
   const MirrorContext& context() const { return context_; }
@@ -99,12 +100,18 @@ class Lifecycle {
     bool continues = false;  // It is proven to continue the current one.
     bool compared = false;   // EndStagedComparison() has been called.
   };
+  // Of the database in service. It must end before that does.
+  struct Repair {
+    std::unique_ptr<Transfer> transfer;
+    std::optional<Instant> failed_at;
+    Instant log_at;  // No failure is logged until then.
+  };
 
   Lifecycle(const MirrorSettings& settings, Machine& machine, std::unique_ptr<BootMemory> memory,
             const MirrorNotes& notes);
 
   Result<> Advance();
-  bool StepRepair();
+  bool StepRepair(const MirrorNotes& notes, const std::optional<Health>& current);
   void NoteFirstBuild();
   // These are called with `mutex_` held.
   void WantPastGap(bool unasked = false);
@@ -151,8 +158,8 @@ class Lifecycle {
   Staged staged_;
 
   // Only for Step().
-  std::unique_ptr<Transfer> repair_;  // Of the database in service.
-  int repairs_ = 0;                   // Since a database was last open.
+  Repair repair_;
+  int repairs_ = 0;  // That have succeeded since a database was last open.
 
   Seeder seeder_;
 };

@@ -48,12 +48,11 @@ std::optional<uint32_t> PageOfFinding(std::string_view finding) {
   return parsed.ec == std::errc() ? std::optional(page) : std::nullopt;
 }
 
-void KeepPagesForRepair(CopyPiece& piece, const std::vector<Lsn>& damaged, Lsn redo) {
+void KeepPagesForRepair(CopyPiece& piece, const std::vector<Lsn>& damaged) {
   const std::vector<Lsn> sound = PageVersions(piece.bytes, piece.first_block());
   Bytes kept;
   for (size_t i = 0; i < piece.bytes.size() / kPageBytes; ++i) {
-    // Replay writes a page again that has changed since the redo point.
-    const bool stale = damaged.at(i) < sound[i] && sound[i] <= redo;
+    const bool stale = damaged.at(i) < sound[i];
     piece.left_out[i] = sound[i] == kInvalidPage || (damaged.at(i) != kInvalidPage && !stale);
     if (!piece.left_out[i]) ByteWriter(kept).Raw(ByteView(piece.bytes).subspan(i * kPageBytes, kPageBytes));
   }

@@ -7,8 +7,10 @@
 
 namespace pgdiode {
 
-// For each page of a piece: its LSN, 0 if it is zeros or missing, or kInvalidPage.
 inline constexpr Lsn kInvalidPage = UINT64_MAX;
+// In a request, for a page that is not wanted. No page is newer.
+inline constexpr Lsn kUnwantedPage = kInvalidPage - 1;
+// For each page of a piece: its LSN, 0 if it is zeros or missing, or kInvalidPage.
 std::vector<Lsn> PageVersions(ByteView bytes, uint32_t first_block);
 
 // The page of its file that a finding of the manifest's names, if it names one.
@@ -25,9 +27,9 @@ struct PagesRequest {
   static Result<PagesRequest> Parse(ByteView bytes);
 };
 
-// Leaves out of the sibling's whole piece all but the pages that a standby needs which has the versions
-// `damaged`, and whose replay begins at `redo`.
-void KeepPagesForRepair(CopyPiece& piece, const std::vector<Lsn>& damaged, Lsn redo);
+// Leaves out of the sibling's whole piece all but the sound pages whose versions in `damaged` are invalid or
+// older. Replay need not write a page whole that has changed since the redo point: a vacuum may log no image.
+void KeepPagesForRepair(CopyPiece& piece, const std::vector<Lsn>& damaged);
 
 // An Error::code: ask again once more WAL has come.
 inline constexpr const char* kWalAwaited = "WAL awaited";

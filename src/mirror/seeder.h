@@ -32,6 +32,8 @@ class Seeder {
   void SetPatient(std::optional<Patient> patient);
   // Call often. Returns whether it is building, and so has a directory that is not yet a database.
   bool Step();
+  // It is to build, but has no source or no room.
+  bool waiting() const { return directory_ && !attempt_; }
   // Throws away what it has built.
   void Cancel();
 

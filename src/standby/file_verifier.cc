@@ -257,6 +257,7 @@ void FileVerifier::Describe(StandbyStatus& status) const {
     status.damage = shared.damage;
     status.checked =
         shared.cleared && !shared.damage && !shared.trouble && !summary.unproven && !summary.check_deferred;
+    status.unproven = summary.unproven;
     status.checking = shared.checking;
     status.scrubbed_at = summary.scrubbed_at;
     status.backlog = shared.delay.HasBacklog(Now());

@@ -89,17 +89,17 @@ class MirrorHost::Model final : public Machine {
                                         const Path& directory) override {
     MirrorHost& other = *host_.siblings_[sibling];
     return sim::CopySibling(SiteAt(directory), workshop, other.name(),
-                            [this, &other] { return Borrow(other); });
+                            [this, &other] { return Borrow(other, Lifecycle::Use::kSeed); });
   }
 
   std::unique_ptr<Transfer> Repair(Replica& replica) override {
     return RepairFromSibling(SiteAt(replica.directory()), replica,
-                             [this] { return Borrow(*host_.siblings_.front()); });
+                             [this] { return Borrow(*host_.siblings_.front(), Lifecycle::Use::kRepair); });
   }
 
-  Result<Replica::Loan> Borrow(MirrorHost& other) const {
+  Result<Replica::Loan> Borrow(MirrorHost& other, Lifecycle::Use use) const {
     if (!host_.Reaches(other)) return Fail("no answer");
-    return other.lifecycle_->Lend(Lifecycle::Use::kSeed);
+    return other.lifecycle_->Lend(use);
   }
 
   Scheduler::Step Watcher(size_t index) {

@@ -147,8 +147,9 @@ Result<> Repair(const BuildingSite& site, Replica& replica, Replica& sibling) {
       SetChecksum(MutableBytes(*file).subspan(page * kPageBytes, kPageBytes), page);
   }
   own.back() ^= 1;
-  KeepPagesForRepair(piece, PageVersions(own, 0), database.restart_point);
-  if (!piece.left_out[0]) site.world.Violation("a repair took a page that was sound: {}", piece.path);
+  KeepPagesForRepair(piece, PageVersions(own, 0));
+  if (piece.left_out[0] == (standby.replayed().lsn > database.restart_point))
+    site.world.Violation("a repair took a page that was no newer, or left one that was: {}", piece.path);
   if (piece.bytes.empty()) return Fail("it has no better pages");
   // Replay must reach that moment, in that history, before anybody reads.
   if (standby.replayed().lsn > branch.tip.point.lsn)

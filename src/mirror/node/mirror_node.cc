@@ -114,7 +114,7 @@ class MirrorNode final : public Node {
     // All mirrors may be given one list of siblings, and none may take its own word for another's.
     if (channel.IsFromItself()) return Fail(Siblings::kItself);
     if (std::holds_alternative<SeedRequest>(request))
-      return SeedSibling(TRY(lifecycle_->Lend(Lifecycle::Use::kSeed)), *prover_, channel, stop);
+      return SeedSibling(*lifecycle_, *prover_, channel, stop);
     if (const auto* digest = std::get_if<DigestRequest>(&request))
       return channel.Send(TRY(prover_->Answer(*digest)).Encode());
     if (const auto* fetch = std::get_if<FetchRequest>(&request); fetch && fetch->run == 0) {

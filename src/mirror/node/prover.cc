@@ -383,6 +383,16 @@ Result<> Prover::VouchFor(const Piece& piece, const std::stop_token& stop) {
   return CheckUndisputed();
 }
 
+Result<> Prover::CheckUncontradicted(const Piece& piece, const Evidence& ours,
+                                     const std::stop_token& stop) const {
+  SiblingPanel panel(config_, kSiblingRest, stop);
+  for (const auto& [index, theirs] : panel.Ask(piece, ours, SiblingPanel::Whom::kAll)) {
+    if (const Intervals pages = Compare(ours, theirs).different; !pages.empty())
+      return Fail("another machine holds other bytes in " + FormatPages(piece, pages));
+  }
+  return {};
+}
+
 Prover::Report Prover::Tick(bool damaged) {
   damaged_ = damaged;
   Report report = state_.With([&](State& state) {

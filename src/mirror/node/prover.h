@@ -26,6 +26,8 @@ class Prover {
   Result<> Vouch(const std::stop_token& stop);
   // The same for one piece.
   Result<> VouchFor(const Piece& piece, const std::stop_token& stop);
+  // For a damaged database, which can hold no dispute. Fails if a sibling has other bytes than `ours`.
+  Result<> CheckUncontradicted(const Piece& piece, const Evidence& ours, const std::stop_token& stop) const;
 
   struct Report {
     std::optional<ProofNotes::Proof> proof;

@@ -26,6 +26,13 @@ constexpr Duration kBetweenAttempts = 500ms;
 // A finding of the manifest's begins with the file's path.
 std::string PathOfFinding(const std::string& finding) { return finding.substr(0, finding.find(' ')); }
 
+// The Prover forgets its disputes once the files are damaged, and a repair would not bring them back.
+Result<> CheckNothingWithheld(Replica& replica) {
+  if (replica.standby().withheld().empty() && TRY(LoadWithheld(PgdataOf(replica.directory()))).empty())
+    return {};
+  return Fail("some of its pages are in doubt");
+}
+
 // The repair of one file from one sibling. The record of the damage stays until all pages are durable, so no
 // standby starts on a file that is half repaired.
 class FileRepair {
@@ -53,35 +60,15 @@ class FileRepair {
     channel->SetPatience(kRestartpointPatience);
     SliceReader reader(pgdata_);
     PieceWriter writer(pgdata_);
-    for (; next_page_ < kPagesPerSegment && next_page_ * kPageBytes < file_bytes_; Advance()) {
-      const Piece piece{path_, next_page_};
-      const Slice own = TRY(reader.Read(path_, piece.first_page, SliceReader::From::kDisk));
-      const std::vector<Lsn> versions = PageVersions(own.bytes, piece.first_block());
-      PagesRequest request{path_, piece.first_page / kPagesPerPiece, redo_, versions};
-      // The sibling cannot see that a page is stale once it has changed its own after our redo point.
-      const uint32_t wrong = wrong_page_.value_or(UINT32_MAX) - piece.first_page;
-      if (wrong < kPagesPerPiece) request.versions[wrong] = kInvalidPage;
-      answered_ = false;
-      TRY(channel->Send(request.Encode()));
-      CopyParser parser;
-      parser.Add(TRY(channel->Receive()));
-      const std::optional<CopyRecord> record = TRY(parser.Next());
-      const auto* given = record ? std::get_if<CopyPiece>(&*record) : nullptr;
-      if (given == nullptr || given->path != path_ || given->index != request.index)
-        return Fail("it sent another piece than was asked for");
-      answered_ = true;
-      file_bytes_ = given->file_bytes;
-      if (given->bytes.empty()) continue;
-      const std::optional<Branch> theirs = Branch::Parse(TRY(channel->Receive()));
-      if (!theirs) return Fail("its branch is malformed");
-      // Its page is no better if it is the same as ours.
-      if (wrong < kPagesPerPiece && given->bytes.size() == kPageBytes && !given->left_out[wrong] &&
-          PageVersions(given->bytes, piece.first_block() + wrong).front() == versions[wrong])
-        continue;
-      TRY(Prepare(*theirs));
-      TRY(writer.Put(*given));
-      pages_ += given->bytes.size() / kPageBytes;
+    // That page comes first, so that a sibling which cannot help costs neither side the whole file.
+    if (wrong_page_ && next_page_ == 0) {
+      const uint32_t index = *wrong_page_ % kPagesPerPiece;
+      TRY(Take({path_, *wrong_page_ - index}, index, *channel, reader, writer));
+      TRY(CheckBegun());
     }
+    for (; next_page_ < kPagesPerSegment && next_page_ * kPageBytes < file_bytes_; Advance())
+      TRY(Take({path_, next_page_}, std::nullopt, *channel, reader, writer));
+    TRY(CheckBegun());
     TRY(writer.Sync());
     // An earlier call, or an earlier process, may have written pages and not synced them.
     TRY(TRY(RealDisk().Open(pgdata_ / path_, Disk::Mode::kRead))->Sync());
@@ -90,6 +77,48 @@ class FileRepair {
   }
 
  private:
+  // Takes the sibling's better pages of the piece, or just the one at the index `wrong`, whatever its LSN.
+  Result<> Take(const Piece& piece, std::optional<uint32_t> wrong, Channel& channel, SliceReader& reader,
+                PieceWriter& writer) {
+    const Slice own = TRY(reader.Read(path_, piece.first_page, SliceReader::From::kDisk));
+    const std::vector<Lsn> versions = PageVersions(own.bytes, piece.first_block());
+    PagesRequest request{path_, piece.first_page / kPagesPerPiece, redo_, versions};
+    if (wrong) {
+      std::ranges::fill(request.versions, kUnwantedPage);
+      request.versions[*wrong] = kInvalidPage;
+    } else if (const uint32_t taken = wrong_page_.value_or(UINT32_MAX) - piece.first_page;
+               taken < kPagesPerPiece) {
+      request.versions[taken] = kUnwantedPage;
+    }
+    answered_ = false;
+    TRY(channel.Send(request.Encode()));
+    CopyParser parser;
+    parser.Add(TRY(channel.Receive()));
+    const std::optional<CopyRecord> record = TRY(parser.Next());
+    const auto* given = record ? std::get_if<CopyPiece>(&*record) : nullptr;
+    if (given == nullptr || given->path != path_ || given->index != request.index)
+      return Fail("it sent another piece than was asked for");
+    answered_ = true;
+    file_bytes_ = given->file_bytes;
+    if (given->bytes.empty()) return {};
+    const std::optional<Branch> theirs = Branch::Parse(TRY(channel.Receive()));
+    if (!theirs) return Fail("its branch is malformed");
+    // Its page is no better if it is the same as ours.
+    if (wrong && given->bytes.size() == kPageBytes &&
+        PageVersions(given->bytes, piece.first_block() + *wrong).front() == versions[*wrong])
+      return {};
+    TRY(Prepare(*theirs));
+    TRY(writer.Put(*given));
+    pages_ += given->bytes.size() / kPageBytes;
+    return {};
+  }
+
+  // The mark names the damage from before the first page is written until the repair has ended.
+  Result<> CheckBegun() const {
+    if (RealDisk().ReadFile(UncomparedMarkOf(replica_.directory())).value_or("") == damage_) return {};
+    return Fail("it has no better pages");
+  }
+
   void Advance() {
     next_page_ += kPagesPerPiece;
     advanced_at_ = Now();
@@ -147,9 +176,8 @@ Result<> Repair(const MirrorConfig& config, Replica& replica, const std::stop_to
   TRY(KillServerProcesses(pgdata));
   const ControlFile control = TRY(ReadControlFile(pgdata));
   if (control.within_copy) return Fail("the damage came with its base copy");
+  TRY(CheckNothingWithheld(replica));
   const Duration patience = TRY(PatienceForSiblings(pgdata));
-  // The mark names the damage from before the first page is written until the repair has ended.
-  const Path mark = UncomparedMarkOf(replica.directory());
   std::string failures;
   std::deque<FileRepair> repairs;
   for (const Endpoint& sibling : config.siblings)
@@ -163,16 +191,16 @@ Result<> Repair(const MirrorConfig& config, Replica& replica, const std::stop_to
       repairs.push_back(repair);
       continue;
     }
-    if (!pages || RealDisk().ReadFile(mark).value_or("") != damage) {
+    if (!pages) {
       failures += fmt::format("{}sibling {}: {}", failures.empty() ? "" : "; ", sibling.Text(),
-                              pages ? "it has no better pages" : pages.error().message);
+                              pages.error().message);
       continue;
     }
     CustodyNotes notes = TRY(CustodyNotes::Load(RealDisk(), pgdata));
     notes.damage.clear();
     notes.stamps.erase(path);
     TRY(notes.Save(RealDisk(), pgdata));
-    TRY(RealDisk().ReplaceFile(mark, ""));
+    TRY(RealDisk().ReplaceFile(UncomparedMarkOf(replica.directory()), ""));
     const std::string text =
         fmt::format("replaced {} pages of {} with those of sibling {}", *pages, path, sibling.Text());
     spdlog::info("{}", text);
@@ -180,6 +208,31 @@ Result<> Repair(const MirrorConfig& config, Replica& replica, const std::stop_to
     return {};
   }
   return Fail(failures);
+}
+
+// Succeeds if a damaged database may answer `request`, and takes out of it the pages that it may not give.
+// A bad page of a table or an index spoils no other. But a wrong pg_xact, say, may have set hints anywhere.
+Result<> NarrowToUndamaged(PagesRequest& request, Replica& replica) {
+  const Path pgdata = PgdataOf(replica.directory());
+  const CustodyNotes notes = TRY(CustodyNotes::Load(RealDisk(), pgdata));
+  const std::string path = PathOfFinding(notes.damage);
+  const ControlFile control = TRY(ReadControlFile(pgdata));
+  if (!IsProvable(path) || control.within_copy || control.redo < notes.settled ||
+      !TRY(replica.follower().Owns()))
+    return Fail("its own damage may reach to any page");
+  if (replica.standby().Status().unproven) return Fail("its pages had no checksums before the upgrade");
+  // The asker relies on the branch to cover all that the pages hold.
+  const LogView log = replica.follower().view();
+  if (log.pinned || log.tip.point.lsn < std::max(control.reach, notes.open_from))
+    return Fail("it lacks WAL that it has replayed");
+  if (control.redo < request.redo) return Fail("it is damaged too, and further behind");
+  if (path != request.path) return {};
+  // Any page of this file may be another's, so none replaces a page that looks sound.
+  const std::optional<uint32_t> wrong_page = PageOfFinding(notes.damage);
+  for (uint32_t page = request.index * kPagesPerPiece; Lsn & version : request.versions) {
+    if (page++ == wrong_page || (version != kInvalidPage && version != 0)) version = kUnwantedPage;
+  }
+  return {};
 }
 
 // Makes the standby's files hold every change before `redo`.
@@ -193,12 +246,17 @@ Result<> FlushTo(Lsn redo, Replica& replica, const std::stop_token& stop) {
   return Fail("it has yet to replay up to " + FormatLsn(redo));
 }
 
-Result<> SendPages(const PagesRequest& request, Replica& replica, Prover& prover, Channel& channel,
+Result<> SendPages(PagesRequest request, Replica& replica, Prover& prover, Channel& channel,
                    const std::stop_token& stop) {
   TRY(prover.CheckUndisputed());
+  TRY(CheckNothingWithheld(replica));
+  const bool damaged = replica.standby().Status().damage.has_value();
+  if (damaged) TRY(NarrowToUndamaged(request, replica));
   TRY(FlushTo(request.redo, replica, stop));
   const Piece place{request.path, request.index * kPagesPerPiece};
-  SliceReader reader(PgdataOf(replica.directory()));
+  const Path pgdata = PgdataOf(replica.directory());
+  const Lsn redo = TRY(ReadControlFile(pgdata)).redo;
+  SliceReader reader(pgdata);
   const Slice slice = TRY(reader.Read(place.path, place.first_page, SliceReader::From::kDisk));
   if (slice.bytes.size() < kPageBytes) return Fail("it has no such piece of " + place.path);
   CopyPiece piece{
@@ -207,10 +265,17 @@ Result<> SendPages(const PagesRequest& request, Replica& replica, Prover& prover
   piece.file_bytes =
       std::max<uint64_t>(slice.file_bytes.value_or(0), piece.offset() + kPageBytes) / kPageBytes * kPageBytes;
   piece.bytes.resize(piece.size());
-  KeepPagesForRepair(piece, request.versions, request.redo);
+  KeepPagesForRepair(piece, request.versions);
   if (piece.bytes.empty()) return channel.Send(piece.Encode());
   const Branch branch = replica.follower().branch();
-  TRY(prover.VouchFor(place, stop));
+  if (damaged) {
+    const Evidence ours{.lineage = {branch.copy, branch.pinned_until},
+                        .history = EndsOfRuns(branch),
+                        .reading = PieceReading::Of(slice.bytes, place.first_block(), redo)};
+    TRY(prover.CheckUncontradicted(place, ours, stop));
+  } else {
+    TRY(prover.VouchFor(place, stop));
+  }
   TRY(channel.Send(piece.Encode()));
   return channel.Send(branch.Encode());
 }

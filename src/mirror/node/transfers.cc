@@ -155,8 +155,9 @@ std::unique_ptr<Transfer> StartCopyingSibling(const MirrorConfig& config, const 
                                                           std::ref(early)));
 }
 
-Result<> SeedSibling(const Replica::Loan& loan, Prover& prover, Channel& channel,
-                     const std::stop_token& stop) {
+Result<> SeedSibling(Lifecycle& lifecycle, Prover& prover, Channel& channel, const std::stop_token& stop) {
+  // The sibling says what it wants only after the consent, and a repair needs less than a whole copy.
+  const Replica::Loan loan = TRY(lifecycle.Lend(Lifecycle::Use::kRepair));
   TRY(prover.CheckUndisputed());
   TRY(channel.Send({}));
   std::stop_source either;
@@ -165,6 +166,7 @@ Result<> SeedSibling(const Replica::Loan& loan, Prover& prover, Channel& channel
   if (Bytes request = TRY(channel.Receive()); !request.empty())
     return ServeRepair(std::move(request), loan.replica, prover, channel, either.get_token());
   const PassFiles held = TRY(ReceivePassFiles(channel));
+  TRY(lifecycle.Lend(Lifecycle::Use::kSeed));
   const Path pgdata = PgdataOf(loan.replica.directory());
   StandbyBackup backup = TRY(StandbyBackup::Start(loan.replica, kSiblingPatience, either.get_token()));
   // Now that the backup's restartpoint has put its pages on the disk.
