@@ -48,6 +48,12 @@ std::optional<std::string> HighWaterMark::Doubt(const Situation& situation) {
                      situation.outlook.plants == Plants::kTwo ? "only one plant" : "the plant", *doubt);
 }
 
+std::optional<Shown> HighWaterMark::Beyond(const Follower::View& log) const {
+  const bool beyond = latest_ && latest_->at >= past_.replaced_at && latest_->system_id == log.system_id &&
+                      log.tip.point.lsn < latest_->lsn;
+  return beyond ? latest_ : std::nullopt;
+}
+
 void HighWaterMark::Listen(const Situation& situation) {
   for (const auto& [name, testimony] : situation.outlook.testimonies) {
     if (testimony && (!latest_ || testimony->shown.at > latest_->at)) latest_ = testimony->shown;

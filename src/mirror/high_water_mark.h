@@ -24,6 +24,8 @@ class HighWaterMark {
   std::optional<std::string> Doubt(const Situation& situation);
   // Whether the mirror is known to have shown WAL that this database cannot be proven to hold.
   bool Lacks(const Follower::View& log) const { return latest_ && !log.Includes(*latest_); }
+  // The record of what the mirror has shown, if this database ends before it, as one from an old disk does.
+  std::optional<Shown> Beyond(const Follower::View& log) const;
 
  private:
   void Listen(const Situation& situation);

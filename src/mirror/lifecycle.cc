@@ -56,6 +56,13 @@ bool Continues(const Replica::Report& staged, const Replica::Report& current, Ls
   return staged.health.state == State::kLive && next.run == last.run;
 }
 
+// Whether `staged` is proven to have the history that readers have seen, which `current` cannot reach.
+bool HasAllShown(const Replica::Report& staged, const Replica::Report& current, const Outlook& outlook) {
+  if (staged.log.Includes(*current.unreached)) return true;
+  return staged.health.state == State::kLive && staged.log.tip.point.lsn >= current.unreached->lsn &&
+         outlook.heard && current.descent.ProvenIn(outlook.heard->beacon.life());
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Lifecycle>> Lifecycle::Open(const MirrorSettings& settings, Machine& machine,
@@ -155,6 +162,9 @@ Result<> Lifecycle::Advance() {
   std::optional<Health> staged = staged_.HealthIfRunning();
   const bool open = current_.report.standby.open;
   const bool allowed = MaySwitch() && !StagedAwaitsComparison();
+  // A later base copy may not know the run that readers saw, where a sibling does.
+  const bool try_sibling = current_.outdated && staged && !notes.order && !settings_.siblings.empty() &&
+                           AwaitsOrder() && !std::exchange(current_.passed_over, true);
   seeder_.SetPatient(current_.patient);
   lock.unlock();
   if (current && !notes.order && !notes.replaceable()) {
@@ -178,6 +188,7 @@ Result<> Lifecycle::Advance() {
   const bool switched = databases.size() > 1 && newest->second == current_directory_;
   const Result<> room = staged ? seeder_.CheckRoomLeft() : Result<>();
   if (!room) staged = {State::kHalted, kDiskFull, room.error().Text()};
+  if (try_sibling) staged = {State::kHalted, "gap", "it is not proven to have all that readers have seen"};
   switch (NextInSuccession(notes, databases.size(), switched, current, staged, allowed)) {
     case Succession::kWait:
       break;
@@ -390,12 +401,22 @@ void Lifecycle::ForgetAbandonedRuns(const Outlook& outlook, Instant now) {
   std::erase_if(foreign, [&](RunId run) { return current_.abandoned.contains(run); });
 }
 
+void Lifecycle::ReviewService() {
+  const Replica::Report& current = current_.report;
+  const bool was_outdated = current_.outdated;
+  current_.outdated = current.unreached && (was_outdated || AtGap(current)) && !HasMetFork(current);
+  if (current.standby.damage || current_.outdated) {
+    if (!notes_.replaceable()) notes_.service = MirrorNotes::kDamaged;
+  } else if (current.cleared || (was_outdated && notes_.service == MirrorNotes::kDamaged)) {
+    notes_.service = MirrorNotes::kInService;
+  }
+}
+
 void Lifecycle::ReviewCurrent(const Outlook& outlook, Instant now) {
   const Replica::Report& current = current_.report;
   const StandbyStatus& standby = current.standby;
   const Health& health = current.health;
-  if (standby.damage && !notes_.replaceable()) notes_.service = MirrorNotes::kDamaged;
-  if (!standby.damage && current.cleared) notes_.service = MirrorNotes::kInService;
+  ReviewService();
 
   // A fork does not show with no word from the plant, with only its first, or with no room to fetch WAL. Only
   // damaged files are replaced in that state.
@@ -411,13 +432,17 @@ void Lifecycle::ReviewCurrent(const Outlook& outlook, Instant now) {
     const Situation situation{own, current.log, standby, now};
     const Intervals offered = situation.Offered();
     current_.reach = std::max(current_.reach, ReachFrom(offered, situation.tip()));
-    staged_.continues = staged_.replica && Continues(staged_.report, current, current_.reach, offered);
+    staged_.continues =
+        staged_.replica && (Continues(staged_.report, current, current_.reach, offered) ||
+                            (current_.outdated && HasAllShown(staged_.report, current, outlook)));
   }
   current_.replica->Rest(HasGivenUp() && health.cause == "fork");
   current_.follows = health.state == State::kLive || (health.cause == kUnanswerableCause && current.current &&
                                                       now - current.current->at <= Judge::kLiveLimit);
 
-  const bool at_gap = AtGap(current) && !standby.damage;
+  // A patch would wait for an order, which a whole database need not.
+  const bool at_gap =
+      AtGap(current) && !standby.damage && (!current_.outdated || notes_.MayPass(Discontinuity::kGap));
   const bool undecided = health.state != State::kHalted && health.state != State::kLive;
   current_.patient.reset();
   if ((at_gap || undecided) && !current.log.pinned) {

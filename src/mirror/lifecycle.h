@@ -94,6 +94,8 @@ class Lifecycle {
     Discontinuity ahead = Discontinuity::kFork;  // The worst that a new database could pass over.
     bool follows = false;
     std::optional<Patient> patient;
+    bool outdated = false;      // A gap has kept it from what readers have seen, so it cannot open.
+    bool passed_over = false;   // A new database that could not be proven to have that was given up.
     std::set<RunId> abandoned;  // Runs that contradict it, but that the plant has left.
   };
   struct Staged : Running {
@@ -118,6 +120,7 @@ class Lifecycle {
   void ForgetAbandonedRuns(const Outlook& outlook, Instant now);
   void ReviewCurrent(const Outlook& outlook, Instant now);
   void ReviewUnaskedOrder(const Outlook& outlook);
+  void ReviewService();
   void ReviewOrder(const Outlook& outlook);
   Seeder::Progress Building() const;
   bool MaySwitch() const { return staged_.continues || notes_.MayPass(current_.ahead); }

@@ -27,6 +27,7 @@ class Replica {
     bool cleared = false;            // By the AdmissionPolicy.
     bool awaits_comparison = false;  // Only NoteCompared() is missing for that.
     bool astray = false;             // It is not cleared, and may not be of the history that was last shown.
+    std::optional<Shown> unreached;  // It is not cleared, and ends before this, which readers have seen.
     std::string closed_because;
     Follower::View log;
     StandbyStatus standby;
