@@ -171,8 +171,9 @@ class Preparation {
              ListServers(values->Text("primary.conninfo")).value_or(std::vector<ServerAddress>()) ==
                  ListServers(conninfo).value_or(std::vector<ServerAddress>());
     };
-    Connection sql = TRY(WithHint(Connection::Open(conninfo, PlantSession({})), MendHint()));
-    if (std::ranges::any_of(others_, names_it) || TRY(ReadSlot(sql, slot))) {
+    Result<Connection> sql = Connection::Open(conninfo, PlantSession({}));
+    if (!sql) return Fail("no sender was set up: " + sql.error().message, MendHint());
+    if (std::ranges::any_of(others_, names_it) || TRY(ReadSlot(*sql, slot))) {
       if (RealDisk().Exists(values_.File("key_file"))) {
         return Fail(fmt::format("nothing here shows whether the slot \"{}\" is this historian's", slot),
                     fmt::format("if it is, add --slot {}. Otherwise give --slot another name", slot));
