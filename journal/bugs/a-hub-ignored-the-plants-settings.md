@@ -11,6 +11,9 @@ Where they differ, a query fails if it has a value of a type that the setting af
 
 **What did not work.** The hub's long sessions on the mirrors never saw an `ALTER DATABASE SET`. It now logs in again when that catalog changes.
 
+A model-run trial of the fix found two faults in it. Every row value counted as affected by every setting, so `jsonb_each()` was refused. Now only its fields count.
+And the hub stopped following a plant that hid `pg_settings` or `pg_db_role_setting`. It no longer reads the first, and where the second is hidden it logs in again every minute.
+
 **Cost.** A site whose plants differ in time zone or date style must choose one. The settings are those of one role at each plant, and reach the hub up to 10 s late.
 
 **Test.** `tests/e2e/hub/test_settings_of_the_plants.py`.

@@ -10,6 +10,9 @@ or if the second of two revocation lists was cut short. And any reload installed
 **Fix.** A reload first shuts out whom it removes, in a transaction of its own, and that stands if the rest is refused. After 8 s it ends the queries in its way, unless it is proven only to add views and grants.
 One function reads keys and certificates for a start, a reload and the periodic check. It takes each file by itself, and parses all blocks as the server does.
 
+**What did not work.** A model-run trial of the fix found that a file with a typo ended the queries in its way, and was then refused. A dry run now comes first.
+It renames the schemas and the files' role, which locks no table, runs the files and rolls back. If the present files fail in it too, as they may if they make an extension, it proves nothing and the queries are ended as before.
+
 **Cost.** A refused reload no longer changes nothing. A reload can end a long query of a local table. A reload is refused while the certificate's file holds a bad renewal.
 
 **Test.** `tests/e2e/hub/test_taking_access_away.py`.

@@ -6,6 +6,7 @@ extern "C" {
 #include <catalog/pg_class.h>
 #include <catalog/pg_collation.h>
 #include <optimizer/clauses.h>
+#include <optimizer/optimizer.h>
 #include <optimizer/tlist.h>
 #include <parser/parsetree.h>
 }
@@ -32,31 +33,64 @@ void VisitChildren(Node* node, Callback<Node*> visit) {
   }
 }
 
-// The query that the planner will put in place of a function in FROM, or null.
-Query* InlinedBody(const RangeTblEntry& entry, Query* caller) {
-  if (entry.rtekind != RTE_FUNCTION) return nullptr;
+// The call that an item of FROM consists of, or null.
+FuncExpr* CallIn(const RangeTblEntry& entry) {
+  if (entry.rtekind != RTE_FUNCTION || list_length(entry.functions) != 1) return nullptr;
+  Node* const call = As<RangeTblFunction>(linitial(entry.functions))->funcexpr;
+  return IsA(call, FuncExpr) ? As<FuncExpr>(call) : nullptr;
+}
+
+// If `entry` calls a function from within that function's own body, the scope of that body.
+const QueryScope* RecursesTo(const RangeTblEntry& entry, const QueryScope& scope) {
+  const FuncExpr* const call = CallIn(entry);
+  for (const QueryScope* each = &scope; call != nullptr && each != nullptr; each = each->outer) {
+    if (each->function == call->funcid) return each;
+  }
+  return nullptr;
+}
+
+// The planner simplifies the arguments before it inlines a call. This has the same effect but evaluates
+// nothing, since the call may be in a branch that the planner drops.
+void PrepareArguments(FuncExpr& call) {
+  HeapTuple function = SearchSysCache1(PROCOID, ObjectIdGetDatum(call.funcid));
+  if (function == nullptr) elog(ERROR, "cache lookup failed for function %u", call.funcid);
+  const List* const arguments = expand_function_arguments(call.args, false, call.funcresulttype, function);
+  ReleaseSysCache(function);
+  call.args = NIL;
+  for (Node* value : Each<Node>(arguments)) {
+    if (contain_volatile_functions(value) || contain_subplans(value))
+      value = As(makeNullConst(exprType(value), exprTypmod(value), exprCollation(value)));
+    call.args = lappend(call.args, value);
+  }
+}
+
+// The query that the planner may put in place of a function in FROM. It is null if there is none.
+QueryScope InlinedBody(const RangeTblEntry& entry, const QueryScope& caller) {
+  const FuncExpr* const call = CallIn(entry);
+  if (call == nullptr || RecursesTo(entry, caller) != nullptr) return {};
+  auto* const copy = As<RangeTblEntry>(copyObjectImpl(&entry));
+  PrepareArguments(*CallIn(*copy));
   auto* const root = makeNode(PlannerInfo);
   root->glob = makeNode(PlannerGlobal);
-  root->parse = caller;
+  root->parse = caller.query;
 #if PG_VERSION_NUM >= 190000
-  return inline_function_in_from(root, As<RangeTblEntry>(copyObjectImpl(&entry)));
+  Query* const body = inline_function_in_from(root, copy);
 #else
-  return inline_set_returning_function(root, As<RangeTblEntry>(copyObjectImpl(&entry)));
+  Query* const body = inline_set_returning_function(root, copy);
 #endif
+  return {.query = body, .outer = &caller, .function = call->funcid};
 }
 
+// If `node` is a Query, `scope` is its own.
 void VisitNode(Node* node, QueryScope scope, Callback<Node*, const QueryScope&> visit) {
-  const QueryScope outer = scope;
-  if (IsA(node, Query)) scope = {As<Query>(node), &outer};
   if (IsA(node, SubLink)) scope.sublink = As<SubLink>(node);
   visit(node, scope);
-  VisitChildren(node, [&](Node* child) { VisitNode(child, scope, visit); });
+  VisitChildren(node, [&](Node* child) {
+    VisitNode(child, IsA(child, Query) ? QueryScope{As<Query>(child), &scope} : scope, visit);
+  });
   if (!IsA(node, RangeTblEntry)) return;
-  if (Query* body = InlinedBody(*As<RangeTblEntry>(node), scope.query)) VisitNode(As(body), scope, visit);
-}
-
-const QueryScope& ScopeAbove(const QueryScope& scope, Index levels) {
-  return levels == 0 ? scope : ScopeAbove(*scope.outer, levels - 1);
+  const QueryScope body = InlinedBody(*As<RangeTblEntry>(node), scope);
+  if (body.query != nullptr) VisitNode(As(body.query), body, visit);
 }
 
 // `collated` is what PlantColumn::gives_collation will be. A column's number is 0 for the whole row.
@@ -69,19 +103,19 @@ class SourceFinder {
     switch (nodeTag(node)) {
       case T_Var: {
         const auto* const var = As<Var>(node);
-        const QueryScope& own = ScopeAbove(scope, var->varlevelsup);
+        const QueryScope& own = scope.Above(var->varlevelsup);
         if (own.query->setOperations == nullptr)
           return InColumn(*rt_fetch(var->varno, own.query->rtable), var->varattno, own, collated);
         for (const RangeTblEntry* branch : Each<RangeTblEntry>(own.query->rtable)) {
-          if (branch->rtekind == RTE_SUBQUERY) InOutput(branch->subquery, var->varattno, own, collated);
+          if (branch->rtekind == RTE_SUBQUERY) InOutput({branch->subquery, &own}, var->varattno, collated);
         }
         return;
       }
       case T_Query:
-        return InOutput(As<Query>(node), 0, scope, collated);
+        return InOutput({As<Query>(node), &scope}, 0, collated);
       case T_Param:
         if (As<Param>(node)->paramkind != PARAM_SUBLINK || scope.sublink == nullptr) return;
-        return InOutput(As<Query>(scope.sublink->subselect), As<Param>(node)->paramid, scope, collated);
+        return InOutput({As<Query>(scope.sublink->subselect), &scope}, As<Param>(node)->paramid, collated);
       case T_SubLink:
         scope.sublink = As<SubLink>(node);
         break;
@@ -116,7 +150,7 @@ class SourceFinder {
         }
         return;
       case RTE_SUBQUERY:
-        return InOutput(entry.subquery, number, scope, collated);
+        return InOutput({entry.subquery, &scope}, number, collated);
       case RTE_JOIN:
         return in_list(entry.joinaliasvars);
 #if PG_VERSION_NUM >= 180000
@@ -124,22 +158,24 @@ class SourceFinder {
         return in_list(entry.groupexprs);
 #endif
       case RTE_CTE: {
-        const QueryScope& own = ScopeAbove(scope, entry.ctelevelsup);
+        const QueryScope& own = scope.Above(entry.ctelevelsup);
         for (const CommonTableExpr* with : Each<CommonTableExpr>(own.query->cteList)) {
           if (strcmp(with->ctename, entry.ctename) == 0)
-            InOutput(As<Query>(with->ctequery), number, own, collated);
+            InOutput({As<Query>(with->ctequery), &own}, number, collated);
         }
         return;
       }
       default:
-        if (Query* body = InlinedBody(entry, scope.query)) return InOutput(body, number, scope, collated);
+        if (const QueryScope body = InlinedBody(entry, scope); body.query != nullptr)
+          return InOutput(body, number, collated);
+        if (const QueryScope* body = RecursesTo(entry, scope)) InOutput(*body, number, collated);
         for (Node* part : {As(entry.functions), As(entry.tablefunc), As(entry.values_lists)})
           InValue(part, scope, collated);
     }
   }
 
-  void InOutput(Query* query, int number, const QueryScope& outer, bool collated) {
-    const QueryScope scope{query, &outer};
+  void InOutput(const QueryScope& scope, int number, bool collated) {
+    const Query* const query = scope.query;
     List*& seen = seen_[collated ? 1 : 0];
     for (TargetEntry* output :
          Each<TargetEntry>(query->returningList != NIL ? query->returningList : query->targetList)) {
@@ -167,7 +203,9 @@ bool IsPlantTable(const RangeTblEntry& entry) {
   return entry.rtekind == RTE_RELATION && entry.relkind == RELKIND_FOREIGN_TABLE;
 }
 
-void VisitQuery(Query* query, Callback<Node*, const QueryScope&> visit) { VisitNode(As(query), {}, visit); }
+void VisitQuery(Query* query, Callback<Node*, const QueryScope&> visit) {
+  VisitNode(As(query), {query, nullptr}, visit);
+}
 
 void VisitSources(Node* value, const QueryScope& scope, Callback<const PlantColumn&> visit) {
   SourceFinder(visit).InValue(value, scope, true);

@@ -10,6 +10,9 @@ struct QueryScope {
   Query* query;
   const QueryScope* outer;
   const SubLink* sublink = nullptr;  // The one whose test the expression is part of.
+  Oid function = InvalidOid;         // The SQL function whose body the query is.
+
+  const QueryScope& Above(Index levels) const { return levels == 0 ? *this : outer->Above(levels - 1); }
 };
 
 // Refers to a lambda, which must outlive it. std::function would need a destructor.

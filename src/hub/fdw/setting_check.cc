@@ -5,7 +5,10 @@
 #include "hub/fdw/types.h"
 
 extern "C" {
+#include <funcapi.h>
 #include <parser/parse_coerce.h>
+#include <parser/parse_relation.h>
+#include <parser/parsetree.h>
 #include <utils/guc_tables.h>
 #include <utils/varlena.h>
 }
@@ -24,13 +27,16 @@ bool IsSetBySession(const char* name) {
 #endif
 }
 
+bool SettingAffectsFields(const char* name, TupleDesc fields);
+
 // Whether the setting can change how a value of the type is read, written or worked out.
+// The type `record` does not tell its fields, so SettingAffectsNewRecord() looks where each one is made.
 bool SettingAffectsType(const char* name, Oid type) {
   type = getBaseType(type);
   for (const Oid part : {get_element_type(type), get_multirange_range(type), get_range_subtype(type)}) {
     if (OidIsValid(part)) return SettingAffectsType(name, part);
   }
-  if (type_is_rowtype(type)) return true;
+  if (get_typtype(type) == TYPTYPE_COMPOSITE) return SettingAffectsFields(name, FieldsOf(type));
   const char category = TypeCategory(type);
   if (IsOneOf(name, {"TimeZone", "DateStyle", "timezone_abbreviations"}))
     return category == TYPCATEGORY_DATETIME;
@@ -44,7 +50,40 @@ bool SettingAffectsType(const char* name, Oid type) {
   return !IsOneOf(name, {"lc_numeric", "lc_time"});
 }
 
-bool SettingAffectsNode(const char* name, Node* node) {
+bool SettingAffectsFields(const char* name, TupleDesc fields) {
+  for (int i = 0; fields != nullptr && i < fields->natts; ++i) {
+    const FormData_pg_attribute* const field = TupleDescAttr(fields, i);
+    if (!field->attisdropped && SettingAffectsType(name, field->atttypid)) return true;
+  }
+  return false;
+}
+
+// Whether `node` makes a record with a field that the setting affects. The fields of ROW() are nodes
+// themselves.
+bool SettingAffectsNewRecord(const char* name, Node* node, const QueryScope& scope) {
+  if (IsA(node, Const) || IsA(node, Param))
+    return exprType(node) == RECORDOID || exprType(node) == RECORDARRAYOID;
+  if (IsA(node, RangeTblFunction)) {
+    const List* const types = As<RangeTblFunction>(node)->funccoltypes;
+    for (int i = 0; i < list_length(types); ++i) {
+      if (SettingAffectsType(name, list_nth_oid(types, i))) return true;
+    }
+  } else if (IsA(node, Var) && As<Var>(node)->varattno == 0 && exprType(node) == RECORDOID) {
+    const auto* const row = As<Var>(node);
+    List* columns = NIL;
+    expandRTE(rt_fetch(row->varno, scope.Above(row->varlevelsup).query->rtable), row->varno, 0,
+              SINCE_18(VAR_RETURNING_DEFAULT) row->location, false, nullptr, &columns);
+    for (const Node* column : Each<Node>(columns)) {
+      if (SettingAffectsType(name, exprType(column))) return true;
+    }
+  } else if ((IsA(node, FuncExpr) || IsA(node, OpExpr)) && exprType(node) == RECORDOID) {
+    return SettingAffectsFields(name, get_expr_result_tupdesc(node, true));
+  }
+  return false;
+}
+
+bool SettingAffectsNode(const char* name, Node* node, const QueryScope& scope) {
+  if (SettingAffectsNewRecord(name, node, scope)) return true;
   const FunctionUse use = FunctionUse::Of(node);
   if (use.IsNamed({"ts_match_tt"}) && IsOneOf(name, {"default_text_search_config"})) return true;
   if (use.IsNamed({"to_char", "to_number", "to_date", "to_timestamp"})) {
@@ -63,7 +102,7 @@ bool SettingAffectsNode(const char* name, Node* node) {
 // Whether `node` is a column that a subquery only passes on. A view names all its columns, whichever are
 // used.
 bool IsPassedOn(Node* node, const QueryScope& scope) {
-  if (!IsA(node, Var) || scope.outer->query == nullptr) return false;
+  if (!IsA(node, Var) || As<Var>(node)->varattno == 0 || scope.outer == nullptr) return false;
   for (const TargetEntry* output : Each<TargetEntry>(scope.query->targetList)) {
     if (As(output->expr) == node) return true;
   }
@@ -78,7 +117,7 @@ void RequireChosenSettings(Query* query) {
   for (const char* name : Each<char>(names)) {
     if (IsSetBySession(name)) continue;
     VisitQuery(query, [&](Node* node, const QueryScope& scope) {
-      if (!SettingAffectsNode(name, node) || IsPassedOn(node, scope)) return;
+      if (!SettingAffectsNode(name, node, scope) || IsPassedOn(node, scope)) return;
       ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
               errmsg("the answer may depend on %s, and the plants have no common value that the hub can take",
                      name),

@@ -16,6 +16,14 @@ constexpr const char* kNames = "ARRAY(SELECT jsonb_array_elements_text($1))";
 
 bool IsLockConflict(const Error& error) { return error.code == "55P03" || error.code == "40P01"; }
 
+std::set<std::string> WithChangedTables(const HistorianLooks& looks) {
+  std::set<std::string> historians;
+  for (const auto& [name, look] : looks) {
+    if (look.tables_changed) historians.insert(name);
+  }
+  return historians;
+}
+
 }  // namespace
 
 Result<HistorianLooks> HubCatalog::Look(const std::vector<std::string>& historians) {
@@ -30,10 +38,7 @@ Result<HistorianLooks> HubCatalog::Look(const std::vector<std::string>& historia
 
 Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlFile>& files,
                             const HistorianLooks& looks, OnFailingFile on_failing_file) {
-  std::set<std::string> unread;
-  for (const auto& [name, look] : looks) {
-    if (look.tables_changed) unread.insert(name);
-  }
+  const std::set<std::string> unread = WithChangedTables(looks);
   const bool retry = (blocked_since_ || applied_.files_due) && !looks.empty();
   if (unread.empty() && !retry && !applied_.settings_changed && declared == applied_.declared &&
       files == applied_.files)
@@ -51,7 +56,7 @@ Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlF
   if (outcome && on_failing_file == OnFailingFile::kRefuse) outcome = RefuseNewFailures(next);
   if (outcome) outcome = EndDependentSessions();
   if (!outcome) {
-    if (session_ && !session_->Query("ROLLBACK")) Disconnect();
+    RollBack();
     if (!IsLockConflict(outcome.error())) return outcome;
     if (on_failing_file == OnFailingFile::kWarn && !blocked_since_) blocked_since_ = Now();
     return Fail({"a transaction is using a shared view or a local table that must be made again",
@@ -71,6 +76,33 @@ Result<> HubCatalog::ForceUpdate(const Declarations& declared, const std::vector
   Result<> outcome = Update(declared, files, looks, OnFailingFile::kRefuse);
   forcing_ = false;
   return outcome;
+}
+
+Result<> HubCatalog::CheckFiles(const Declarations& declared, const std::vector<SqlFile>& files,
+                                const HistorianLooks& looks) {
+  const Result<Applied> next = DryRun(declared, files, looks);
+  if (!next || RefuseNewFailures(*next)) return {};
+  // Some files cannot run beside what they have made, such as an extension. Then the dry run proves nothing.
+  const Result<Applied> unchanged = DryRun(applied_.declared, applied_.files, {});
+  if (!unchanged || !RefuseNewFailures(*unchanged)) return {};
+  return RefuseNewFailures(*next);
+}
+
+Result<HubCatalog::Applied> HubCatalog::DryRun(const Declarations& declared,
+                                               const std::vector<SqlFile>& files,
+                                               const HistorianLooks& looks) {
+  Applied next = applied_;
+  next.files_due = true;
+  const Result<Rows> begun = Query("BEGIN; CALL pgdiode_supervisor.begin_dry_run()");
+  const Result<> outcome =
+      begun ? Change(declared, files, WithChangedTables(looks), /*retry=*/false, next) : Fail(begun.error());
+  RollBack();
+  if (!outcome) return Fail(outcome.error());
+  return next;
+}
+
+void HubCatalog::RollBack() {
+  if (session_ && !session_->Query("ROLLBACK")) Disconnect();
 }
 
 Result<bool> HubCatalog::OnlyAdds(const Declarations& declared, const std::vector<SqlFile>& files) {

@@ -43,6 +43,9 @@ class HubCatalog {
   // As Update() with kRefuse, but it ends every session that is in its way.
   Result<> ForceUpdate(const Declarations& declared, const std::vector<SqlFile>& files,
                        const HistorianLooks& looks);
+  // Fails if a dry run shows that ForceUpdate() would refuse a file. It changes nothing, and ends no query.
+  Result<> CheckFiles(const Declarations& declared, const std::vector<SqlFile>& files,
+                      const HistorianLooks& looks);
   // Whether those changes are proven to take nothing from any reader.
   Result<bool> OnlyAdds(const Declarations& declared, const std::vector<SqlFile>& files);
   // Changes only roles and memberships, so it waits for no reader.
@@ -73,6 +76,10 @@ class HubCatalog {
 
   Result<> Change(const Declarations& declared, const std::vector<SqlFile>& files,
                   std::set<std::string> unread, bool retry, Applied& next);
+  // What the database would hold after those changes.
+  Result<Applied> DryRun(const Declarations& declared, const std::vector<SqlFile>& files,
+                         const HistorianLooks& looks);
+  void RollBack();
   Result<> ChangeRoles(const Declarations& declared, Applied& next);
   Result<> SyncTables(const std::set<std::string>& historians, Applied& next);
   Result<> RecallTables();

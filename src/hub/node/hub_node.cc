@@ -282,6 +282,7 @@ class RunningHub final : public HubNode {
         [&] { return catalog_->Update(declared, files, looks, HubCatalog::OnFailingFile::kRefuse); });
     if (outcome || outcome.error().code != kCatalogBusy || TRY(catalog_->OnlyAdds(declared, files)))
       return outcome;
+    TRY(catalog_->CheckFiles(declared, files, looks));
     // No reader may decide how long they keep a right.
     return WhileBusy([&] { return catalog_->ForceUpdate(declared, files, looks); });
   }

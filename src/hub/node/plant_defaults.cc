@@ -63,9 +63,11 @@ Result<PlantDefaults> PlantDefaults::Read(const HubConfig& config, bool needs_ut
     }
   }
   defaults.settings += fmt::format("pgdiode.unchosen_settings = '{}'\n", fmt::join(unchosen, ","));
-  defaults.login_settings = TRY(
-      query("SELECT string_agg(database ->> 'login_settings', '' ORDER BY historian) FROM pgdiode.surveyed",
-            {}))[0][0];
+  // Where a plant hides them, they count as changed every minute.
+  defaults.login_settings =
+      TRY(query("SELECT replace(string_agg(database ->> 'login_settings', '' ORDER BY historian), 'hidden', "
+                "date_trunc('minute', now())::text) FROM pgdiode.surveyed",
+                {}))[0][0];
   return defaults;
 }
 

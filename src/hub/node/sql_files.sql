@@ -43,6 +43,34 @@ BEGIN
 END
 $$;
 
+-- Lets the files run beside what they have made, with no lock that a reader's query could hold up: their role and all
+-- schemas get other names, and new ones take their place. The transaction must be rolled back.
+CREATE PROCEDURE pgdiode_supervisor.begin_dry_run() LANGUAGE plpgsql AS $$
+DECLARE
+  r record;
+  aside text;
+  shown text;
+BEGIN
+  ALTER ROLE pgdiode_sql_files RENAME TO pgdiode_aside;
+  CREATE ROLE pgdiode_sql_files;
+  FOR r IN
+    SELECT n.oid, nspname, tables FROM pg_namespace n LEFT JOIN (
+      SELECT schema_name, array_agg(table_name) AS tables FROM pgdiode.present_definitions GROUP BY 1
+    ) d ON schema_name = nspname
+    WHERE nspname !~ '^(pg_|(information_schema|pgdiode|pgdiode_supervisor)$)'
+  LOOP
+    aside := 'pgdiode_aside_' || r.oid;
+    EXECUTE format('ALTER SCHEMA %I RENAME TO %I', r.nspname, aside);
+    CONTINUE WHEN r.tables IS NULL AND r.nspname <> 'public';
+    EXECUTE format('CREATE SCHEMA %I', r.nspname);
+    FOREACH shown IN ARRAY coalesce(r.tables, '{}') LOOP
+      EXECUTE format('CREATE VIEW %1$I.%2$I WITH (security_invoker) AS TABLE %3$I.%2$I; GRANT SELECT ON %1$I.%2$I TO PUBLIC',
+                     r.nspname, shown, aside);
+    END LOOP;
+  END LOOP;
+END
+$$;
+
 -- Runs one file whole, or not at all and returns the error.
 CREATE FUNCTION pgdiode_supervisor.try_sql_file(content text, OUT error text, OUT may_read_configuration boolean)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET log_min_messages = warning AS $$

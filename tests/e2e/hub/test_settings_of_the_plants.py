@@ -91,3 +91,35 @@ def test_two_spellings_of_one_value_are_no_difference(hub, set_zones):
     set_zones("UTC", "Etc/UTC")
     wait_for_zone(hub, "Etc/UTC")
     assert hub.value(_DECEMBER) == 31
+
+
+def test_a_row_depends_on_a_setting_only_if_one_of_its_fields_does(hub, set_zones):
+    set_zones("America/New_York", "Europe/Oslo")
+    hub.wait_until(lambda status: "depend on TimeZone" in str(status["warnings"]), "warn of the zones", 120)
+    with hub.session() as alice:
+        for query in (
+            "SELECT count(to_json(t)) FROM (SELECT {column} FROM log) t",
+            "SELECT count(to_json(u)) FROM (SELECT t FROM (SELECT {column} FROM log) t) u",
+            "WITH t AS (SELECT {column} FROM log) SELECT count((SELECT t::text)) FROM t",
+            "SELECT count(j::text) FROM ((SELECT {column} FROM log) a CROSS JOIN (SELECT 1) b) j",
+            "SELECT count(ROW(n, {column})::text) FROM log",
+            "SELECT count(r::text) FROM log, jsonb_to_record('{{}}') r (x {type})",
+        ):
+            assert rows(alice, query.format(column="note", type="text")) == [(730,)]
+            with fails("0A000", "may depend on TimeZone"):
+                alice.execute(query.format(column="day", type="timestamptz"))
+        assert rows(alice, "SELECT count(*) FROM log, jsonb_each(jsonb_build_object(note, n))") == [(730,)]
+        with fails("0A000", "may depend on TimeZone"):
+            alice.execute("SELECT to_json(log) FROM log")
+
+
+@pytest.mark.parametrize("catalog", ["pg_settings", "pg_db_role_setting"])
+def test_a_plant_may_hide_its_settings(hub, labs, catalog):
+    north = labs["north"]
+    change(north, f"REVOKE SELECT ON {catalog} FROM PUBLIC; CREATE TABLE more AS SELECT 7")
+    try:
+        hub.reload()
+        assert hub.value("SELECT count(*) FROM more") == 1
+        assert hub.value(_DECEMBER) == 31
+    finally:
+        change(north, f"GRANT SELECT ON {catalog} TO PUBLIC; DROP TABLE more")

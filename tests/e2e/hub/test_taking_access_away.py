@@ -15,12 +15,14 @@ _CLOSED = "CREATE TABLE pay AS SELECT 9; REVOKE ALL ON pay FROM PUBLIC;"
 
 @pytest.fixture(scope="module")
 def lab(create_plant):
-    return create_plant()
+    lab = create_plant()
+    lab.historian.primary.sql("CREATE TABLE notes AS SELECT 1 AS n")
+    return lab
 
 
 @pytest.fixture(scope="module")
 def shared_hub(lab):
-    with hub_over({"north": lab}, Options.pg_bin) as hub:
+    with hub_over({"north": lab}, Options.pg_bin, allow_stale=True) as hub:
         yield hub
 
 
@@ -70,6 +72,20 @@ def test_a_query_holds_up_a_new_view_but_not_the_loss_of_a_grant(hub, beas_query
     hub.reload()
     with hub.session("bea") as bea, fails("42501", "permission denied"):
         bea.execute("TABLE pay")
+
+
+@pytest.mark.parametrize(
+    "mistake, words",
+    [("CREATE VEIW more AS SELECT", "syntax error"), ("DELETE FROM pay WHERE missing", '"missing" does not')],
+)
+def test_a_refused_reload_ends_no_query(hub, beas_query, mistake, words):
+    (hub.sql_dir / "b.sql").write_text(f"CREATE VIEW noted AS TABLE notes; {mistake}")
+    assert words in refused_reload(hub, {})
+    assert beas_query()
+    assert hub.value("SELECT n FROM notes") == 1
+    (hub.sql_dir / "b.sql").write_text("CREATE VIEW noted AS TABLE notes; DELETE FROM pay")
+    hub.reload()
+    assert not beas_query()
 
 
 def test_a_refused_reload_shuts_out_whom_it_removes_and_lets_nobody_in(hub, lab):

@@ -167,6 +167,26 @@ def test_where_plants_differ_only_what_depends_on_the_difference_fails(plain, en
         assert hub.sql("SELECT 1 FROM pgdiode.drift WHERE column_name = 'name' AND on_hub ~ '^not ordered'")
 
 
+_FUNCTIONS = """
+CREATE FUNCTION early(before text DEFAULT 'c', plant text DEFAULT 'south') RETURNS SETOF text
+  STABLE LANGUAGE sql AS 'SELECT name FROM places WHERE historian = plant AND name < before';
+CREATE FUNCTION product(n int) RETURNS SETOF int STABLE LANGUAGE sql
+  AS 'SELECT CASE WHEN n = 0 THEN 1 ELSE n * (SELECT * FROM product(n - 1)) END';
+CREATE FUNCTION top(n int) RETURNS SETOF text STABLE LANGUAGE sql
+  AS 'SELECT CASE WHEN n = 0 THEN name ELSE (SELECT max(t) FROM top(n - 1) t) END FROM places'"""
+
+
+@pytest.mark.parametrize("server", sorted({*HUB_SERVERS[:1], *HUB_SERVERS[-1:]}), ids=major_of)
+def test_an_sql_function_is_checked_however_it_is_called(plain, english, server):
+    with hub_over({"north": plain, "south": english}, server, allow_stale=True) as hub:
+        (hub.sql_dir / "functions.sql").write_text(_FUNCTIONS)
+        hub.reload()
+        calls = ["early()", "early(plant => 'south', before => 'c')", "early(coalesce('c', (SELECT 'd')))"]
+        require_refused(hub, [f"SELECT count(*) FROM {call}" for call in (*calls, "top(1)")], "cannot order")
+        assert hub.value("SELECT * FROM product(3)") == 6
+        assert hub.value("SELECT max(p::text) FROM places, product(3) p") == "6"
+
+
 def test_the_operators_locale_does_not_pass_for_the_one_that_all_plants_have(english):
     with hub_over({"north": english}, HUB_SERVERS[0], allow_stale=True, **{"postgres.locale": "C"}) as hub:
         assert hub.value("SELECT 'B' < 'a'")
