@@ -30,6 +30,10 @@ def identify(pid: int) -> str | None:
     return None if state in "ZX" and int(threads) <= 1 else f"{pid} {started}"
 
 
+# psutil lets the second through if a process ends between two of its looks at /proc.
+_GONE = psutil.NoSuchProcess, FileNotFoundError
+
+
 def with_descendants(pids: Iterable[int | None]) -> list[psutil.Process]:
     """Parents come before their children. It reads all of /proc, so ask once for many processes."""
     family = [pid for pid in pids if pid]
@@ -40,18 +44,24 @@ def with_descendants(pids: Iterable[int | None]) -> list[psutil.Process]:
     found = []
     for pid in family:
         family += children.pop(pid, [])
-        with contextlib.suppress(psutil.NoSuchProcess):
+        with contextlib.suppress(*_GONE):
             found.append(psutil.Process(pid))
     return found
+
+
+def _runs(process: psutil.Process) -> bool:
+    with contextlib.suppress(*_GONE):
+        return bool(process.is_running() and identify(process.pid))
+    return False
 
 
 def end(processes: list[psutil.Process]) -> None:
     """Kills the processes and waits until they are gone. One that has ended may have passed its id on."""
     for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess):
+        with contextlib.suppress(*_GONE):
             process.kill()
     wait_for(
-        lambda: not any(process.is_running() and identify(process.pid) for process in processes),
+        lambda: not any(map(_runs, processes)),
         f"killed processes {[process.pid for process in processes]} to end",
     )
 
@@ -118,7 +128,7 @@ class Daemon:
         """The command line of each of `processes` that has not ended since it was listed."""
         found = {}
         for process in self.processes():
-            with contextlib.suppress(psutil.NoSuchProcess):
+            with contextlib.suppress(*_GONE):
                 found[process] = " ".join(process.cmdline())
         return found
 
@@ -188,12 +198,12 @@ class Daemon:
     def pause(self, children: bool = True) -> None:
         """Freezes the process and, as if the whole machine stood still, its children."""
         for process in self.processes()[: None if children else 1]:
-            with contextlib.suppress(psutil.NoSuchProcess):
+            with contextlib.suppress(*_GONE):
                 process.suspend()
 
     def resume(self) -> None:
         for process in self.processes():
-            with contextlib.suppress(psutil.NoSuchProcess):
+            with contextlib.suppress(*_GONE):
                 process.resume()
 
     @contextlib.contextmanager
