@@ -19,6 +19,7 @@ extern "C" {
 #include <access/xlog.h>
 #include <libpq/libpq-be.h>
 #include <miscadmin.h>
+#include <nodes/parsenodes.h>
 #include <storage/ipc.h>
 #include <utils/memutils.h>
 }
@@ -31,6 +32,8 @@ namespace {
 struct {
   MemoryContext memory = nullptr;  // It keeps a reserve, since the error may be a lack of memory.
   bool expected = false;
+  bool declared_read_only = false;
+  bool for_hub = false;
   bool awaits_flush = false;  // Some error is being thrown.
   bool thrown = false;        // That error is a refusal, or has yet to be judged.
   ErrorData* copy = nullptr;
@@ -57,7 +60,7 @@ bool IsRefusal(const ErrorData& error) {
     return false;
   if (IsAmong(ERRCODE_TO_CATEGORY(code),
               {ERRCODE_TRANSACTION_ROLLBACK, ERRCODE_INSUFFICIENT_RESOURCES, ERRCODE_SYSTEM_ERROR}) ||
-      IsAmong(code, {ERRCODE_DATA_CORRUPTED, ERRCODE_INDEX_CORRUPTED,
+      IsAmong(code, {ERRCODE_STATEMENT_TOO_COMPLEX, ERRCODE_DATA_CORRUPTED, ERRCODE_INDEX_CORRUPTED,
                      ERRCODE_SQLCLIENT_UNABLE_TO_ESTABLISH_SQLCONNECTION}))
     return true;
   // The message as it is in the source, so in no other language and with none of a reader's text.
@@ -68,8 +71,9 @@ bool IsRefusal(const ErrorData& error) {
   if (says("%m") || IsAmong(TextOf(error.funcname), {"SlruReportIOError", "internal_load_library"}))
     return true;
   // What no standby can do, such as to write, or to read an unlogged table.
-  return RecoveryInProgress() && (says("during recovery") || says("recovery is in progress") ||
-                                  (code == ERRCODE_READ_ONLY_SQL_TRANSACTION && !DefaultXactReadOnly));
+  return RecoveryInProgress() &&
+         (says("during recovery") || says("recovery is in progress") ||
+          (code == ERRCODE_READ_ONLY_SQL_TRANSACTION && !DefaultXactReadOnly && !refusal.declared_read_only));
 }
 
 void EndForCaughtRefusal(ErrorData* error) {
@@ -107,6 +111,11 @@ void BeforeThrow(void* /*argument*/) {
   if (refusal.thrown) {
     refusal.copy = error;
     if (IsParallelWorker()) errcontext_msg("%s", kWorkersVerdict);
+    if (refusal.for_hub &&
+        !IsAmong(ERRCODE_TO_CATEGORY(error->sqlerrcode),
+                 {ERRCODE_CONNECTION_EXCEPTION, ERRCODE_TRANSACTION_ROLLBACK, ERRCODE_INSUFFICIENT_RESOURCES,
+                  ERRCODE_OPERATOR_INTERVENTION, ERRCODE_SYSTEM_ERROR, ERRCODE_INTERNAL_ERROR}))
+      errcode(ERRCODE_FDW_ERROR);
   } else {
     MemoryContextReset(refusal.memory);
   }
@@ -132,7 +141,7 @@ void GuardRefusals() {
   // The first such event is the end of the login's transaction.
   RegisterXactCallback(
       [](XactEvent, void*) {
-        refusal.expected = false;
+        refusal.expected = refusal.declared_read_only = false;
         WatchErrors();
       },
       nullptr);
@@ -143,6 +152,16 @@ void GuardRefusals() {
 // A node's own sessions come by a Unix-domain socket.
 bool WorksForReader() {
   return IsParallelWorker() || (MyProcPort != nullptr && MyProcPort->laddr.addr.ss_family != AF_UNIX);
+}
+
+void MarkRefusalsForHub() { refusal.for_hub = true; }
+
+void NoteTransactionOptions(const List* options) {
+  for (int index = 0; index < list_length(options); ++index) {
+    // A standby has refused the opposite by now.
+    if (TextOf(list_nth_node(DefElem, options, index)->defname) == "transaction_read_only")
+      refusal.declared_read_only = true;
+  }
 }
 
 void ExpectRefusal() { refusal.expected = true; }

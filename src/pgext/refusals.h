@@ -5,6 +5,8 @@
 // A hub's library has this file too.
 #pragma once
 
+struct List;
+
 namespace pgdiode {
 
 // Call once, as the library loads.
@@ -12,6 +14,12 @@ void GuardRefusals();
 
 // Whether this is a reader's backend, or a parallel worker.
 bool WorksForReader();
+
+// A hub sees only SQLSTATEs. So from now on, a refusal whose class the plant uses too is sent as HV000.
+void MarkRefusalsForHub();
+
+// Those of a BEGIN or SET TRANSACTION that has run. After READ ONLY, the plant refuses a write too.
+void NoteTransactionOptions(const List* options);
 
 // The transaction's next error is a refusal, whatever it is called. Some of PostgreSQL's code reports a
 // failed allocation as bad input.

@@ -118,8 +118,8 @@ void RequireAllowed(const List* answers, Tolerance tolerance) {
     if (tolerance.Allows(*answer)) continue;
     const char* const name = answer->historian->name;
     if (answer->outcome == Outcome::kError) {
-      // With these three, a standby says what it cannot do.
-      const bool refusal = IsOneOf(unpack_sql_state(answer->sqlstate), {"0A000", "25006", "55000"});
+      // See MarkRefusalsForHub().
+      const bool refusal = answer->sqlstate == ERRCODE_FDW_ERROR;
       ereport_domain(ERROR, refusal ? TEXTDOMAIN : kDomainOfPlant, errcode(answer->sqlstate),
                      errmsg("historian \"%s\": %s", name, answer->reason));
     }

@@ -10,6 +10,7 @@ pytestmark = needs_hub
 HANDLED = "DO $$BEGIN PERFORM {}; EXCEPTION WHEN OTHERS THEN NULL; END$$; SELECT 'done'".format
 SCHEMA = """CREATE TABLE numbers AS SELECT generate_series(0, 9) n;
     CREATE VIEW inverses AS SELECT 1 / n AS inverse FROM numbers;
+    CREATE VIEW position AS SELECT pg_current_wal_lsn()::text AS lsn;
     CREATE VIEW denied AS SELECT pg_read_file('PG_VERSION') AS version"""
 
 
@@ -18,6 +19,8 @@ def test_a_handler_does_not_hide_a_historian_that_is_stale_or_gone(create_plant)
     h = lab.historian
     h.primary.sql(SCHEMA)
     with hub_over({"north": lab}, HUB_SERVERS[-1], allow_stale=True) as hub:
+        with hub.session() as session:
+            assert outcome_in(session, HANDLED("lsn FROM position")) == "FATAL HV000"
         with hub.session() as session:
             assert outcome_in(session, "TABLE inverses") == "ERROR 22012"
             assert outcome_in(session, HANDLED("sum(inverse) FROM inverses")) == "done"

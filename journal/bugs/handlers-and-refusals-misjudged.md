@@ -1,0 +1,13 @@
+# Four errors that a handler was wrongly given or denied
+
+**Found by** a model-run trial of the rule that no function may hide a mirror's refusal.
+
+**How it showed.** Two were new. A mirror ended a session whose handler caught a write after `BEGIN READ ONLY`, and a hub did so for the plant's own 55000 and 0A000. Two were older. A handler hid a mirror's smaller stack, and on a hub a file that the mirror could not open.
+
+**Cause.** A standby is always read-only, so the mirror could not see that the reader had asked for it. The hub guessed from the SQLSTATE whose error it was. 54001 was not counted as a limit of the machine.
+
+**Fix.** The mirror notes `READ ONLY`, and counts 54001 as a refusal. It tells a hub its own verdict, by sending HV000 in place of a class that the plant uses too.
+
+**Cost.** A handler cannot catch a stack overflow on a mirror, though the plant may have had it too. Through a hub, what no standby can do fails with HV000. A mirror of 0.5.0 gives no verdict.
+
+**Test.** `tests/e2e/hub/test_errors_in_a_handler.py` and `test_refusals_in_a_handler.py`.
