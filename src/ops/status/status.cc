@@ -95,7 +95,9 @@ Json ToJson(const std::optional<HeardBeacon>& heard, Instant now) {
 void HealthLog::Note(const Health& health) {
   const std::string text = fmt::format("state is {}{}{}", StateName(health.state),
                                        health.reason.empty() ? "" : ": ", health.reason);
-  if (std::exchange(last_, text) == text) return;
+  // Each beacon cuts the sender's trouble, which stands in the last parentheses, to the room that it has.
+  if (last_ == text || (text.ends_with(')') && last_.starts_with(text.substr(0, text.size() - 1)))) return;
+  last_ = text;
   spdlog::log(health.state == State::kHalted  ? spdlog::level::err
               : health.state == State::kStale ? spdlog::level::warn
                                               : spdlog::level::info,

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
 
 #include <fstream>
 #include <set>
@@ -11,6 +13,16 @@
 
 namespace pgdiode {
 namespace {
+
+TEST(HealthLogTest, ATroubleThatIsCutShorterIsNoNews) {
+  const auto lines = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(10);
+  spdlog::default_logger()->sinks().push_back(lines);
+  HealthLog log;
+  for (const char* reason : {"no WAL (a or b)", "no WAL (a or)", "no WAL (a or b)", "no WAL (c)"})
+    log.Note({State::kStale, "plant_down", reason});
+  spdlog::default_logger()->sinks().pop_back();
+  EXPECT_EQ(lines->last_formatted().size(), 2);
+}
 
 TEST(StatusTest, AMirrorThatStopsCheckingItselfIsNoLongerFreshButStillAnswers) {
   const Json status = {{"role", "mirror"}, {"state", "live"}, {"open", true}, {"lag_seconds", 0.25}};
