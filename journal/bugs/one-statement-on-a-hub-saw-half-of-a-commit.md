@@ -31,6 +31,26 @@ These are medians of 21 runs, with one historian of 100 rows on a loaded machine
 
 While a plant archived and dropped a partition several times a second, 5,218 statements were right, none was wrong, and 84 failed with 40001.
 
-**Still open.** Two functions among the arguments of one `CALL` or `EXECUTE` count as two statements.
+**What a model-run trial of the fix found.**
+
+- The look at the catalog missed [columns](a-hub-read-old-rows-by-new-column-names.md) and [schemas](a-hub-saw-both-sides-of-a-swap-of-schemas.md).
+- It took any new version of a row of `pg_class` for a new definition, so a `GRANT` or a concurrent refresh failed statements. It now compares the snapshot's names with the present ones.
+- It read `pg_rewrite`, which a plant may hide. It now reads `pg_depend`, which also covers policies and the functions of views.
+  If a plant hides that or its locks, the hub falls back on a coarse look, in which any change of any table counts.
+- An ordinary error ended the mirror's transaction, so a function that caught a division by zero lost its session at the next call. Such scans now have a savepoint.
+  So do scans with a time zone, which no longer send the offsets of all years.
+- Rescans were so slow that replay cancelled short statements under plain updates. The look is now prepared once for each connection.
+  After four scans of a table, the rest share one look before the query returns.
+
+| Statement, at a load of about 100 | 0.5.0 | Now |
+|---|---|---|
+| A difference of two counts | 0.5 ms | 3.8 ms |
+| A subquery that runs 100 times | 13 ms | 19 ms |
+| The same, with dates in Oslo's time | 65 ms | 50 ms |
+
+A check in the mirror's extension could be cheaper, but a hub must also work with mirrors of 0.5.0.
+
+**Still open.** Nothing starts a cancelled statement again, so one that takes over 200 ms can fail on a live mirror, as it would if sent there directly.
+Two functions among the arguments of one `CALL` or `EXECUTE` count as two statements.
 
 **Test.** `tests/e2e/hub/test_one_moment.py`.

@@ -1,5 +1,6 @@
 #include "hub/fdw/attempt.h"
 
+#include "hub/fdw/redefinitions.h"
 #include "pgext/shared/hub_login.h"
 
 extern "C" {
@@ -24,25 +25,6 @@ constexpr const char* kCatalogSettingsSql =
 constexpr const char* kPositionSql =
     "SELECT pg_catalog.pg_last_wal_replay_lsn(), pg_catalog.pg_last_wal_receive_lsn(), "
     "pg_catalog.pg_last_xact_replay_timestamp()";
-
-// PostgreSQL reads rows as of the snapshot, but finds tables, partitions and views as they are now. This
-// finds a relation that the transaction has used, and whose definition or name a commit has changed since the
-// snapshot. The snapshot then shows a row of the catalog that has been deleted.
-constexpr const char* kRedefinedSql = R"(
-  SELECT name
-  FROM pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot()) oldest,
-       (SELECT relation, relation::pg_catalog.regclass::pg_catalog.text AS name FROM pg_catalog.pg_lock_status()
-        WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND relation OPERATOR(pg_catalog.>=) 16384) used,
-       pg_catalog.parse_ident(name) parts,
-       pg_catalog.unnest(ARRAY(
-         SELECT xmax FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) relation UNION ALL
-         SELECT xmax FROM pg_catalog.pg_class
-         WHERE relname OPERATOR(pg_catalog.=) parts[pg_catalog.cardinality(parts)]::pg_catalog.name COLLATE pg_catalog."C" UNION ALL
-         SELECT xmax FROM pg_catalog.pg_inherits WHERE inhparent OPERATOR(pg_catalog.=) relation UNION ALL
-         SELECT xmax FROM pg_catalog.pg_rewrite WHERE ev_class OPERATOR(pg_catalog.=) relation)) deleter,
-       pg_catalog.int8mi(pg_catalog.age(oldest::pg_catalog.xid), pg_catalog.age(deleter)) later
-  WHERE CASE WHEN later OPERATOR(pg_catalog.>=) 0 THEN 'committed' OPERATOR(pg_catalog.=) pg_catalog.txid_status(
-          oldest::pg_catalog.text::pg_catalog.int8 OPERATOR(pg_catalog.+) later) END)";
 
 // A pg_lsn or a timestamp of the first row. Null is 0.
 uint64 Uint64At(const PGresult* result, int column) {
@@ -77,6 +59,7 @@ void Attempt::Start(const Question& question, const MirrorAddress& mirror, uint6
   mirror_ = &mirror;
   store_ = &store;
   keys_tried_ = 0;
+  failure_ = nullptr;
   stale_from_ = stale_from;
   batch_ = store.BeginBatch();
   answer_ = {.historian = question.historian, .mirror = pstrdup(mirror.label)};
@@ -171,18 +154,34 @@ void Attempt::Send() {
   unread_commit_ = connection_->TakeUnreadCommit();
   const char* const state_sql =
       question_->reads_catalog ? psprintf("%s, %s", kStateSql, kCatalogSettingsSql) : kStateSql;
-  const auto send = [&](Step step, const char* sql) { return !Includes(step) || SendStatement(to, sql); };
   // The state is flushed by itself, so that no time is spent on a long query whose answer would be rejected.
   // A snapshot that is kept comes in a later transaction, so that it is no older than the state's position.
-  const bool sent = send(Step::kState, state_sql) &&
+  const bool sent = SendIfIncluded(Step::kState, state_sql) &&
                     (Includes(Step::kStateSync) ? PQpipelineSync(to) : PQsendFlushRequest(to)) == 1 &&
-                    send(Step::kBegin, "BEGIN ISOLATION LEVEL REPEATABLE READ") &&
+                    SendIfIncluded(Step::kBegin, "BEGIN ISOLATION LEVEL REPEATABLE READ") &&
+                    SendIfIncluded(Step::kSavepoint, "SAVEPOINT scan") &&
                     SendDescribe(to, question_->columns_sql) &&
                     SendStatement(to, question_->rows_sql, question_->parameters) &&
-                    SendStatement(to, question_->absence_sql) && send(Step::kRedefined, kRedefinedSql) &&
-                    send(Step::kPosition, kPositionSql) && PQpipelineSync(to) == 1;
+                    SendStatement(to, question_->absence_sql) && SendEnding();
   NextStep();
   sent ? Flush() : FailAsLost();
+}
+
+bool Attempt::SendIfIncluded(Step step, const char* sql) const {
+  return !Includes(step) || SendStatement(connection(), sql);
+}
+
+// Sends all that follows the question's own statements.
+bool Attempt::SendEnding() {
+  bool sent =
+      SendIfIncluded(Step::kRollback, "ROLLBACK TO scan") && SendIfIncluded(Step::kRelease, "RELEASE scan");
+  if (Includes(Step::kRedefined)) {
+    const List* const check =
+        RedefinitionCheckSql(question_->historian->hides_catalog, connection_->has_check());
+    check_statements_left_ = list_length(check);
+    for (const char* sql : Each<char>(check)) sent = sent && SendStatement(connection(), sql);
+  }
+  return sent && SendIfIncluded(Step::kPosition, kPositionSql) && PQpipelineSync(connection()) == 1;
 }
 
 void Attempt::Flush() {
@@ -200,7 +199,7 @@ void Attempt::Receive() {
     const bool open = PQconsumeInput(connection()) == 1;
     while (running() && PQstatus(connection()) == CONNECTION_OK && PQisBusy(connection()) == 0) {
       result_ = PQgetResult(connection());
-      result_ == nullptr ? NextStep() : Take(result_);
+      result_ == nullptr ? EndStatement() : Take(result_);
       PQclear(result_);
       result_ = nullptr;
       fruitless_reads = -1;
@@ -229,8 +228,14 @@ bool Attempt::Includes(Step step) const {
       return question_->rows_sql != nullptr;
     case Step::kAbsence:
       return question_->absence_sql != nullptr;
+    case Step::kSavepoint:
+    case Step::kRelease:
+      return question_->outlasts_error;
+    case Step::kSkipped:
+    case Step::kRollback:
+      return failure_ != nullptr;
     case Step::kRedefined:
-      return question_->keeps_snapshot;
+      return question_->checks_definitions;
     default:
       return true;
   }
@@ -243,6 +248,11 @@ void Attempt::NextStep() {
   } while (!Includes(step_));
   if (step_ == Step::kRows && PQsetSingleRowMode(connection()) != 1)
     elog(ERROR, "could not read a mirror's rows one by one");
+}
+
+void Attempt::EndStatement() {
+  if (step_ == Step::kRedefined && --check_statements_left_ > 0) return;
+  if (step_ != Step::kSkipped) NextStep();
 }
 
 void Attempt::Take(const PGresult* result) {
@@ -261,6 +271,9 @@ void Attempt::Take(const PGresult* result) {
       if (PQntuples(result) == 0) return;
       return Fail(Outcome::kInterrupted,
                   psprintf("the plant has redefined %s during this statement", PQgetvalue(result, 0, 0)));
+    case Step::kSkipped:
+      if (PQresultStatus(result) == PGRES_PIPELINE_SYNC) NextStep();
+      return;
     case Step::kLastSync:
     case Step::kStateSync:
       return PQresultStatus(result) == PGRES_PIPELINE_SYNC ? NextStep() : FailAsLost();
@@ -340,16 +353,20 @@ void Attempt::TakeError(const PGresult* result) {
   if (code == nullptr || strlen(code) != 5 || message == nullptr) return FailAsLost();
   message = pstrdup(message);
   answer_.sqlstate = MAKE_SQLSTATE(code[0], code[1], code[2], code[3], code[4]);
-  if (answer_.sqlstate == ERRCODE_INSUFFICIENT_PRIVILEGE) return Fail(Outcome::kRefused, message);
+  if (answer_.sqlstate == ERRCODE_INSUFFICIENT_PRIVILEGE) {
+    if (step_ != Step::kRedefined) return FailScan(Outcome::kRefused, message);
+    question_->historian->hides_catalog = true;  // The next attempt makes the coarse check.
+    return Fail(Outcome::kInterrupted, message);
+  }
   // No such table, column or schema, or a column that is no longer composite or an array.
   if (step_ == Step::kParse && IsOneOf(code, {"42P01", "42703", "3F000", "42809", "42804"}))
-    return FailAsChanged(message);
+    return FailScan(Outcome::kChanged, psprintf("%s: %s", question_->table, message));
   // The classes that are the mirror's trouble: the connection, a conflict with replay, a lack of resources, a
   // cancellation or shutdown, an I/O error, and damage. So are the limits on a transaction's time.
   if (IsOneOf(pnstrdup(code, 2), {"08", "40", "53", "57", "58", "XX"}) || IsOneOf(code, {"25P03", "25P04"}))
     return Fail(Outcome::kInterrupted, message);
   if (step_ == Step::kState) return Fail(Outcome::kUnreachable, psprintf("it is no mirror: %s", message));
-  Fail(Outcome::kError, message);
+  FailScan(Outcome::kError, message);
 }
 
 void Attempt::Complete() {
@@ -359,9 +376,16 @@ void Attempt::Complete() {
     historian->seen = {answer_.position, replaying_ && answer_.outcome == Outcome::kAnswered, last_commit_};
     strlcpy(historian->seen.mirror.data(), answer_.mirror, historian->seen.mirror.size());
   }
-  store_->CompleteBatch(batch_, historian);
+  if (Includes(Step::kRedefined)) connection_->NoteCheck();
+  if (failure_ == nullptr) {
+    store_->CompleteBatch(batch_, historian);
+  } else {
+    failure_->but_for_error = New<Answer>(answer_);
+    answer_ = *failure_;
+  }
   if (question_->keeps_snapshot) {
     question_->reading->connection = connection_;
+    question_->reading->owes_check = !question_->checks_definitions;
   } else {
     historian->connections.GiveBack(*connection_);
   }
@@ -374,6 +398,20 @@ void Attempt::Fail(Outcome outcome, const char* reason) {
   answer_.reason = reason;
   answer_.rows = 0;
   Abandon();
+}
+
+// For an error that leaves the mirror's session sound. After a refusal of a first scan, a sibling is asked.
+void Attempt::FailScan(Outcome outcome, const char* reason) {
+  const bool has_moment = outcome == Outcome::kError || question_->EarlierAnswer() != nullptr;
+  if (!question_->outlasts_error || !has_moment || step_ < Step::kParse || step_ > Step::kAbsence)
+    return Fail(outcome, reason);
+  answer_.rows = 0;
+  failure_ = New<Answer>(answer_);
+  failure_->outcome = outcome;
+  failure_->reason = reason;
+  answer_.sqlstate = 0;
+  step_ = Step::kSkipped;
+  SendEnding() ? Flush() : FailAsLost();
 }
 
 void Attempt::FailAsChanged(const char* how) {

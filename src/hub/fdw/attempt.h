@@ -36,10 +36,14 @@ class Attempt {
     kState,
     kStateSync,
     kBegin,
+    kSavepoint,
     kParse,
     kColumns,
     kRows,
     kAbsence,
+    kSkipped,  // All that was sent after a statement which has failed.
+    kRollback,
+    kRelease,
     kRedefined,
     kPosition,
     kSync,
@@ -52,10 +56,13 @@ class Attempt {
   void ContinueLogin();
   void FailLogin();
   void Send();
+  bool SendIfIncluded(Step step, const char* sql) const;
+  bool SendEnding();
   void Flush();
   void Receive();
   bool Includes(Step step) const;
   void NextStep();
+  void EndStatement();
   void Take(const PGresult* result);
   void TakeState(const PGresult* result);
   void TakeColumns(const PGresult* result);
@@ -63,6 +70,7 @@ class Attempt {
   void TakeError(const PGresult* result);
   void Complete();
   void Fail(Outcome outcome, const char* reason);
+  void FailScan(Outcome outcome, const char* reason);
   void FailAsChanged(const char* how);
   void FailAsLost();
 
@@ -72,6 +80,7 @@ class Attempt {
   Connection* connection_ = nullptr;  // Null once the attempt has ended.
   bool unread_commit_ = false;
   int keys_tried_ = 0;
+  int check_statements_left_ = 0;  // Only kRedefined has several.
   uint64 stale_from_ = kOnlyLive;
   Step step_ = Step::kEnded;
   int16 events_ = 0;
@@ -82,6 +91,7 @@ class Attempt {
   PGresult* result_ = nullptr;  // Kept here so that Abandon() can free it after an error.
   Liveness liveness_;
   Answer answer_;
+  Answer* failure_ = nullptr;  // The answer to give once the scan has been rolled back.
 };
 
 }  // namespace pgdiode::hub

@@ -156,6 +156,7 @@ void Connection::Close() {
   connection_ = nullptr;
   identity_ = nullptr;
   unread_commit_ = false;
+  has_check_ = false;
 }
 
 // A signal handler cannot call libpq, so the descriptor and its memory are freed at the next use.

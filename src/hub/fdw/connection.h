@@ -34,6 +34,9 @@ class Connection {
   void SendCommit();
   // Whether the replies to SendCommit() are still to be read. The caller must then read them.
   bool TakeUnreadCommit() { return std::exchange(unread_commit_, false); }
+  // Whether the mirror's session has prepared the check of redefinitions.h.
+  bool has_check() const { return has_check_; }
+  void NoteCheck() { has_check_ = true; }
   // Never waits. The mirror ends a running statement within 100 ms.
   void Close();
 
@@ -52,6 +55,7 @@ class Connection {
   volatile sig_atomic_t idle_socket_ = -1;
   volatile int64 idle_until_ms_ = 0;
   bool unread_commit_ = false;
+  bool has_check_ = false;
   bool taken_ = false;
   bool listed_ = false;
   Connection* volatile next_ = nullptr;

@@ -68,6 +68,8 @@ class Inquiry {
 
   // Null until the inquiry has ended.
   Answer* answer() const { return answer_; }
+  // Whether to abandon it would end a transaction that the statement needs after another historian's error.
+  bool MustFinish() const { return question_->outlasts_error && question_->EarlierAnswer() != nullptr; }
 
  private:
   struct Candidate {
@@ -193,14 +195,16 @@ class Inquiry {
 
 bool MustWait(std::span<const Inquiry> inquiries, Tolerance tolerance) {
   bool waiting = false;
+  bool failed = false;
   for (const Inquiry& inquiry : inquiries) {
     if (inquiry.answer() == nullptr) {
+      if (inquiry.MustFinish()) return true;
       waiting = true;
     } else if (!tolerance.Allows(*inquiry.answer())) {
-      return false;
+      failed = true;
     }
   }
-  return waiting;
+  return waiting && !failed;
 }
 
 // A WaitEventSet cannot drop a socket, so it would have to be built again whenever a mirror has answered.

@@ -19,6 +19,7 @@ struct Tolerance {
 
 // Returns a list of Answer, in the order of `questions`, and leaves the rows in `store`. At the first answer
 // that `tolerance` does not allow, it gives up on the historians that have not answered, and omits them.
+// It still waits for those whose open transaction must outlast an error.
 // Whether it returns or raises an error, no mirror goes on working. No historian may be asked twice.
 List* AskAll(std::span<const Question> questions, Tolerance tolerance, RowStore& store);
 

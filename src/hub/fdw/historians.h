@@ -32,6 +32,7 @@ struct Historian {
   Login login;
 
   ConnectionPool connections;
+  bool hides_catalog = false;  // Its plant has refused the exact check of redefinitions.h.
   Seen seen;
   mutable Warned warned;
 };

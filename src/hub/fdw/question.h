@@ -21,6 +21,8 @@ struct Reading {
   Historian* historian = nullptr;
   const Answer* first = nullptr;     // To the first scan that asked.
   Connection* connection = nullptr;  // Its open transaction has that answer's snapshot.
+  List* checked_tables = NIL;        // An OID for each scan that has looked for redefinitions.
+  bool owes_check = false;           // The last scan has not looked.
 };
 
 // Any of the statements may be null. They run in one transaction, so the table cannot change between them.
@@ -43,7 +45,9 @@ struct Question {
   const char* rows_sql = nullptr;
   Parameters parameters;
   Reading* reading = nullptr;
-  bool keeps_snapshot = false;  // The transaction is left open in `reading`, for later scans.
+  bool keeps_snapshot = false;      // The transaction is left open in `reading`, for later scans.
+  bool outlasts_error = false;      // It is left open even if the statements fail, as by a division by zero.
+  bool checks_definitions = false;  // See redefinitions.h.
 };
 
 // From the best to the worst.
@@ -82,6 +86,7 @@ struct Answer {
   int attempts = 0;
   const char* lacks = nullptr;  // As in the question.
   bool required = false;        // The statement has used the historian's rows, so it cannot leave it out.
+  const Answer* but_for_error = nullptr;  // Set if the transaction has outlasted this error.
 };
 
 }  // namespace pgdiode::hub

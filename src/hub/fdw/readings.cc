@@ -3,8 +3,10 @@
 #include <utility>
 
 #include "hub/fdw/query_tree.h"
+#include "hub/fdw/report.h"
 
 extern "C" {
+#include <access/xact.h>
 #include <catalog/objectaccess.h>
 #include <catalog/pg_proc.h>
 #include <executor/executor.h>
@@ -15,12 +17,17 @@ extern "C" {
 namespace pgdiode::hub {
 namespace {
 
+// A look for redefinitions costs more than a small scan. So after this many scans of one table, the rest
+// share one look before the query returns. That needs the mirror's transaction to last until then.
+constexpr int kScansWithOwnCheck = 4;
+
 // A query between ExecutorStart() and ExecutorEnd(), whether or not it has scans of its own.
 struct OpenQuery {
   const QueryDesc* query;
   Snapshot snapshot;
   ResourceOwner owner;  // It holds the snapshot, and is released if the query fails.
   bool finished = false;
+  bool running = false;          // Within ExecutorRun().
   bool runs_queries = false;     // By a built-in function.
   Readings* readings = nullptr;  // Shared by all that have the snapshot. Null until one of them has a scan.
   OpenQuery* next = nullptr;
@@ -46,6 +53,13 @@ int UnfinishedQueriesWith(Snapshot snapshot) {
   for (const OpenQuery* each = open_queries; each != nullptr; each = each->next)
     count += each->snapshot == snapshot && !each->finished ? 1 : 0;
   return count;
+}
+
+bool IsRunning(Snapshot snapshot) {
+  for (const OpenQuery* each = open_queries; each != nullptr; each = each->next) {
+    if (each->snapshot == snapshot && each->running) return true;
+  }
+  return false;
 }
 
 template <typename Test>
@@ -97,18 +111,20 @@ void NoteFunction(ObjectAccessType access, Oid catalog, Oid object, int part, vo
 // mirrors must not wait for that.
 template <typename... Rest>
 void NoteQueryRun(QueryDesc* query, ScanDirection direction, uint64 count, Rest... rest) {
-  next_run_hook(query, direction, count, rest...);
+  OpenQuery* open = open_queries;
+  while (open != nullptr && open->query != query) open = open->next;
+  if (open == nullptr) return next_run_hook(query, direction, count, rest...);
+  open->running = true;
+  Finally([&] { next_run_hook(query, direction, count, rest...); }, [&] { open->running = false; });
+  if (open->readings != nullptr && !IsRunning(open->snapshot)) open->readings->MakeOwedChecks();
   const bool at_end =
       ScanDirectionIsForward(direction) && (count == 0 || query->estate->es_processed < count);
   const bool may_run_again = (query->estate->es_top_eflags & (EXEC_FLAG_REWIND | EXEC_FLAG_BACKWARD)) != 0 ||
                              query->plannedstmt->hasModifyingCTE;
   if (!at_end || may_run_again) return;
-  for (OpenQuery* each = open_queries; each != nullptr; each = each->next) {
-    if (each->query != query) continue;
-    each->finished = true;
-    if (each->readings != nullptr && UnfinishedQueriesWith(each->snapshot) == 0)
-      each->readings->EndTransactions();
-  }
+  open->finished = true;
+  if (open->readings != nullptr && UnfinishedQueriesWith(open->snapshot) == 0)
+    open->readings->EndTransactions();
 }
 
 void NoteQueryEnd(QueryDesc* query) {
@@ -183,29 +199,65 @@ Reading* Readings::Find(const Historian* historian) const {
   return nullptr;
 }
 
-void Readings::Attach(std::span<Question> questions, const ForeignScanState& scan) {
+void Readings::Attach(std::span<Question> questions, const ForeignScanState& scan, Oid table,
+                      bool may_repeat) {
+  Snapshot snapshot = scan.ss.ps.state->es_snapshot;
+  const bool may_catch = IsSubTransaction() && UnfinishedQueriesWith(snapshot) > 1;
   MemoryContext caller = MemoryContextSwitchTo(memory_);
   for (Question& question : questions) {
-    question.keeps_snapshot = any_recorded_ || !IsLastFetch(scan);
-    question.reading = Find(question.historian);
-    if (question.reading == nullptr) {
-      question.reading = New<Reading>(Reading{question.historian});
-      readings_ = lappend(readings_, question.reading);
-    } else if (question.reading->first == nullptr) {
-      EndTransaction(*question.reading);  // No scan has used its answer.
+    Reading* reading = Find(question.historian);
+    if (reading == nullptr) {
+      reading = New<Reading>(Reading{question.historian});
+      readings_ = lappend(readings_, reading);
+    } else if (reading->first == nullptr) {
+      EndTransaction(*reading);  // No scan has used its answer.
     }
+    int checks = 0;
+    for (int i = 0; i < list_length(reading->checked_tables); ++i)
+      checks += list_nth_oid(reading->checked_tables, i) == table ? 1 : 0;
+    const bool has_moment = reading->first != nullptr && reading->first->HasRows();
+    const bool checks_later = has_moment && checks >= kScansWithOwnCheck && IsRunning(snapshot);
+    if (checks < kScansWithOwnCheck) reading->checked_tables = lappend_oid(reading->checked_tables, table);
+    question.reading = reading;
+    question.keeps_snapshot = any_recorded_ || !IsLastFetch(scan);
+    question.outlasts_error = question.keeps_snapshot && (may_repeat || may_catch);
+    question.checks_definitions = question.keeps_snapshot && !checks_later;
   }
   MemoryContextSwitchTo(caller);
 }
 
-void Readings::Record(const List* answers) {
+// An error that a function catches says nothing of later scans, so it is never kept as the first answer.
+void Readings::Record(const List* answers, Tolerance tolerance) {
   MemoryContext caller = MemoryContextSwitchTo(memory_);
   for (const Answer* answer : Each<Answer>(answers)) {
     Reading* const reading = Find(answer->historian);
-    if (reading->first == nullptr) reading->first = New<Answer>(answer->Copy());
+    const Answer& lasting = answer->but_for_error == nullptr ? *answer : *answer->but_for_error;
+    if (reading->first == nullptr && tolerance.Allows(lasting)) reading->first = New<Answer>(lasting.Copy());
     any_recorded_ = true;
   }
   MemoryContextSwitchTo(caller);
+}
+
+void Readings::MakeOwedChecks() {
+  size_t count = 0;
+  for (const Reading* reading : Each<Reading>(readings_)) count += reading->owes_check ? 1 : 0;
+  if (count == 0) return;
+  MemoryContext memory = NewMemoryContext(CurrentMemoryContext, "pgdiode checks");
+  MemoryContext caller = MemoryContextSwitchTo(memory);
+  const auto questions = NewArray<Question>(count);
+  for (Reading* reading : Each<Reading>(readings_)) {
+    if (!reading->owes_check) continue;
+    questions[--count] = {.historian = reading->historian,
+                          .reading = reading,
+                          .keeps_snapshot = true,
+                          .checks_definitions = true};
+  }
+  const Tolerance tolerance{.stale = true, .partial = false};
+  auto* const no_rows = New<RowStore>(NIL);
+  RequireAllowed(AskAll(questions, tolerance, *no_rows), tolerance);
+  no_rows->End();
+  MemoryContextSwitchTo(caller);
+  MemoryContextDelete(memory);
 }
 
 void Readings::EndTransactions() {

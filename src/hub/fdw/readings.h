@@ -4,7 +4,7 @@
 // the statement that calls it, and each query of a VOLATILE function is a statement by itself, as on a plant.
 #pragma once
 
-#include "hub/fdw/question.h"
+#include "hub/fdw/fanout.h"
 
 extern "C" {
 #include <nodes/execnodes.h>
@@ -27,11 +27,13 @@ class Readings {
   explicit Readings(MemoryContext memory) : memory_(memory) {}
 
   void CountScan() { ++scans_; }
-  // Sets each question's `reading` and `keeps_snapshot`.
-  void Attach(std::span<Question> questions, const ForeignScanState& scan);
+  // Sets each question's `reading`, and what it does in that transaction. `may_repeat` says that the scan may
+  // ask again after an error.
+  void Attach(std::span<Question> questions, const ForeignScanState& scan, Oid table, bool may_repeat);
   // Notes the answers that a scan goes by. A list of Answer.
-  void Record(const List* answers);
-  bool AnyRecorded() const { return any_recorded_; }
+  void Record(const List* answers, Tolerance tolerance);
+  // Raises an error if the scans that have not looked for redefinitions may have met one.
+  void MakeOwedChecks();
   // Ends the transactions on the mirrors. It neither waits nor raises an error.
   void EndTransactions();
   // Does so too, and frees this object.

@@ -152,18 +152,17 @@ class FleetScan {
     auto* const rows = New<RowStore>(types);
     Readings& readings = Readings::Of(*node_->ss.ps.state);
     const std::span<Question> questions = WriteQuestions();
-    readings.Attach(questions, *node_);
-    // A lack of offsets ends the mirrors' transactions, which only a statement's first scan can afford.
-    const bool first = !readings.AnyRecorded();
-    SetZoneRules(questions, first ? ZoneYears::k1800To2099 : ZoneYears::kAllTo10000);
-    const List* answers = AskAll(questions, tolerance, *rows);
-    if (first && LackOfOffsets(answers) != nullptr) {
+    const auto ask = [&](ZoneYears years) {
+      readings.Attach(questions, *node_, statement_.table, /*may_repeat=*/statement_.zones != NIL);
+      SetZoneRules(questions, years);
+      return AskAll(questions, tolerance, *rows);
+    };
+    const List* answers = ask(ZoneYears::k1800To2099);
+    if (LackOfOffsets(answers) != nullptr) {
       rows->Clear();
-      readings.EndTransactions();
-      SetZoneRules(questions, ZoneYears::kAllTo10000);
-      answers = AskAll(questions, tolerance, *rows);
+      answers = ask(ZoneYears::kAllTo10000);
     }
-    readings.Record(answers);
+    readings.Record(answers, tolerance);
     if (const Answer* lacking = LackOfOffsets(answers)) {
       ereport(ERROR, errcode(ERRCODE_DATETIME_VALUE_OUT_OF_RANGE),
               errmsg("historian \"%s\" cannot work out summer time after the year 10000",

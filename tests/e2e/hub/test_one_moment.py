@@ -31,6 +31,22 @@ INSERT INTO events VALUES (1), (2), (5);
 CREATE TABLE swapped AS SELECT 1 AS n;
 CREATE TABLE heat AS SELECT tag, 0 AS c FROM generate_series(1, 100) tag;
 CREATE VIEW shown AS SELECT 1 AS n;
+CREATE SCHEMA live; CREATE SCHEMA staging;
+CREATE TABLE live.loads AS SELECT 1 AS n;
+CREATE TABLE staging.loads AS SELECT 2 AS n;
+GRANT USAGE ON SCHEMA live, staging TO PUBLIC;
+GRANT SELECT ON live.loads, staging.loads TO PUBLIC;
+CREATE TABLE meters AS SELECT 10 AS n, 0 AS spare;
+CREATE TABLE lines AS SELECT 1 AS n;
+CREATE TABLE spur AS SELECT 1 AS n;
+CREATE FUNCTION factor() RETURNS int STABLE RETURN 1;
+CREATE VIEW scaled AS SELECT n * factor() AS n FROM lines;
+CREATE TABLE guarded AS SELECT 1 AS n;
+ALTER TABLE guarded ENABLE ROW LEVEL SECURITY;
+CREATE POLICY few ON guarded USING (n = 1);
+CREATE MATERIALIZED VIEW daily AS SELECT 1 AS n;
+CREATE UNIQUE INDEX ON daily (n);
+CREATE VIEW checks AS SELECT generic_plans AS runs FROM pg_prepared_statements WHERE name = 'redefined';
 """
 _FUNCTIONS = """
 CREATE FUNCTION gate() RETURNS int LANGUAGE plpgsql
@@ -41,7 +57,19 @@ CREATE FUNCTION stable_alarms() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT co
 CREATE FUNCTION difference() RETURNS bigint LANGUAGE plpgsql
   AS $$ BEGIN RETURN count_of('readings') + gate() - stable_alarms(); END $$;
 CREATE FUNCTION latest_alarms() RETURNS bigint VOLATILE LANGUAGE sql AS 'SELECT count(*) FROM alarms';
+CREATE FUNCTION alarms_per(hours int) RETURNS numeric STABLE LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (SELECT sum(n / hours) FROM alarms);
+EXCEPTION WHEN division_by_zero THEN
+  RETURN 0;
+END $$;
 """
+_SWAP_COLUMNS = "; ".join(
+    f"ALTER TABLE meters RENAME {how}" for how in ("n TO x", "spare TO n", "x TO spare")
+)
+_SWAP_SCHEMAS = (
+    "ALTER SCHEMA live RENAME TO x; ALTER SCHEMA staging RENAME TO live; ALTER SCHEMA x RENAME TO staging"
+)
 _READINGS, _ALARMS = "(SELECT count(*) FROM readings)", "(SELECT count(*) FROM alarms)"
 _DIFFERENCE = f"SELECT {_READINGS} + gate() - {_ALARMS}"
 _RESCANS = "SELECT (SELECT count(*) FROM alarms WHERE n <= g) FROM generate_series(1, 3) g"
@@ -208,16 +236,100 @@ def test_a_change_of_the_catalog_that_has_not_committed_fails_nothing(hub, lab, 
         ),
         ("swapped", "DROP TABLE swapped; CREATE TABLE swapped AS SELECT 1 AS n", "SELECT"),
         ("shown", "CREATE OR REPLACE VIEW shown AS SELECT 2 AS n", "SELECT"),
+        ("live.loads", _SWAP_SCHEMAS, _SWAP_SCHEMAS),
+        ("meters WHERE n = 10", _SWAP_COLUMNS, _SWAP_COLUMNS),
+        ("lines", "ALTER TABLE spur INHERIT lines", "ALTER TABLE spur NO INHERIT lines"),
+        ("scaled WHERE n = 1", "CREATE OR REPLACE FUNCTION factor() RETURNS int STABLE RETURN 2", "SELECT"),
+        ("guarded", "ALTER POLICY few ON guarded USING (n > 0)", "SELECT"),
     ],
-    ids=["dropped_partition", "attached_partition", "swapped_table", "replaced_view"],
+    ids=[
+        "dropped_partition",
+        "attached_partition",
+        "swapped_table",
+        "replaced_view",
+        "swapped_schemas",
+        "swapped_columns",
+        "new_child",
+        "replaced_function",
+        "altered_policy",
+    ],
 )
 def test_a_definition_that_is_newer_than_the_moment_fails_the_statement(hub, lab, table, redefine, undo):
     query = f"SELECT {_READINGS} + gate() - (SELECT count(*) FROM {table})"
     with hub.session() as session:
         with held_at_the_gate(hub, session, query) as answer:
             change(lab, f"{_ADD}; {redefine}")
+        answer.exception()  # The second scan must not meet the undoing.
         change(lab, undo)
         with fails("40001", 'historian "north" could not finish'):
             answer.result()
         session.execute("SET pgdiode.use_audit_mirrors = on")
         assert rows(session, query) == [(lab.historian.primary.value(query.replace("gate()", "0")),)]
+
+
+def rescans_of(table):
+    """Twelve scans, with the gate before the tenth."""
+    pause = "CASE g WHEN 10 THEN (SELECT gate()) ELSE 0 END"
+    sums = f"SELECT {pause} + (SELECT sum(n) FROM {table} WHERE n > -g)"
+    return f"SELECT max(s) - min(s) FROM ({sums} FROM generate_series(1, 12) g OFFSET 0) rescans (s)"
+
+
+def test_many_rescans_share_a_check_of_definitions(alice):
+    rows(alice, _HOT)
+    assert rows(alice, "SELECT runs FROM checks") == [(5,)]
+
+
+def test_a_late_rescan_does_not_read_another_schemas_table(hub, lab):
+    with hub.session() as session:
+        with held_at_the_gate(hub, session, rescans_of("live.loads")) as answer:
+            change(lab, _SWAP_SCHEMAS)
+        with fails("40001", "the plant has redefined (live|staging).loads"):
+            answer.result()
+
+
+@pytest.mark.parametrize(
+    "table, meanwhile",
+    [
+        ("daily", "REFRESH MATERIALIZED VIEW CONCURRENTLY daily"),
+        ("events", "GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC"),
+        ("scaled", "GRANT SELECT ON scaled TO PUBLIC; GRANT EXECUTE ON FUNCTION factor TO reader"),
+        (
+            "live.loads",
+            "GRANT USAGE ON SCHEMA live, staging TO reader; GRANT SELECT (n) ON live.loads TO reader",
+        ),
+    ],
+    ids=["refresh", "grant_on_tables", "grant_on_view", "grant_on_schema_and_column"],
+)
+def test_a_statement_outlasts_what_redefines_nothing(hub, lab, table, meanwhile):
+    with hub.session() as session:
+        with held_at_the_gate(hub, session, rescans_of(table)) as answer:
+            change(lab, meanwhile)
+        assert answer.result() == [(0,)]
+
+
+@pytest.mark.parametrize("hidden", ["pg_rewrite", "pg_depend", "FUNCTION pg_lock_status"])
+def test_a_plant_may_hide_parts_of_its_catalog(hub, lab, hidden):
+    change(lab, f"REVOKE ALL ON {hidden} FROM PUBLIC")
+    try:
+        with hub.session() as session:
+            assert rows(session, _DIFFERENCE) == [(0,)]
+        test_a_late_rescan_does_not_read_another_schemas_table(hub, lab)
+    finally:
+        change(lab, f"GRANT {'EXECUTE' if 'FUNCTION' in hidden else 'SELECT'} ON {hidden} TO PUBLIC")
+
+
+def test_a_function_that_catches_an_error_keeps_the_moment(hub, lab, alice):
+    for before_the_gate in ("alarms_per(0)", f"0 * {_READINGS} + alarms_per(0)"):
+        expected = rows(alice, _ALARMS)
+        query = f"SELECT {before_the_gate} + gate() + alarms_per(0) + alarms_per(1)"
+        with held_at_the_gate(hub, alice, query) as answer:
+            change(lab, _ADD)
+        assert answer.result() == expected, query
+
+
+def test_one_historians_error_does_not_end_anothers_transaction(lab):
+    with hub_over({"north": lab, "south": lab}, HUB_SERVERS[0], allow_stale=True) as hub:
+        (hub.sql_dir / "functions.sql").write_text(_FUNCTIONS)
+        hub.reload()
+        total = hub.value("SELECT sum(alarms_per(g % 2)) FROM generate_series(1, 40) g")
+        assert total == 40 * lab.historian.primary.value(_ALARMS)
