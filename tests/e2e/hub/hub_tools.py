@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -90,3 +91,31 @@ def warnings_of(session):
     seen = []
     session.add_notice_handler(lambda notice: seen.append(notice.message_primary))
     return seen
+
+
+def outcome(session, query):
+    """The rows, or the error."""
+    try:
+        return rows(session, query)
+    except psycopg.Error as error:
+        return error
+
+
+def is_refusal(answer):
+    """A lost connection or an internal error is no refusal."""
+    return isinstance(answer, psycopg.Error) and (answer.sqlstate or "08")[:2] not in ("08", "XX")
+
+
+@contextlib.contextmanager
+def waiting_query(hub, query, event="PgSleep"):
+    """Yields the future outcome of a query, once it waits for that event. Its session ends with the block."""
+    waits = "SELECT 1 FROM pg_stat_activity WHERE pid = %s AND wait_event = %s"
+    with hub.session() as session, ThreadPoolExecutor(1) as pool:
+        pid = session.info.backend_pid
+        answer = pool.submit(outcome, session, query)
+        try:
+            wait_for(lambda: answer.done() or hub.admin.sql(waits, pid, event), "the query", interval=0.1)
+            assert not answer.done(), answer.result()
+            yield answer
+        finally:
+            hub.admin.sql("SELECT pg_terminate_backend(%s)", pid)

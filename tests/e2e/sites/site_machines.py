@@ -45,7 +45,7 @@ exec nsenter --target "$(</run/machines/$1)" --mount --net --uts --ipc sh -c "${
 """,
     "systemctl": """#!/bin/bash
 unit=${*: -1}
-as_service() { exec setpriv --reuid=pgdiode --regid=pgdiode --clear-groups \\
+as_service() { exec env -i "PATH=$PATH" setpriv --reuid=pgdiode --regid=pgdiode --clear-groups \\
   $(sed -n "s/^$1=//p" "/lib/systemd/system/$unit.service"); }
 running() { [[ -e /run/$unit.pid && -e /proc/$(</run/$unit.pid) ]]; }
 start() {

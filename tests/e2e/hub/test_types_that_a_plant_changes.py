@@ -1,0 +1,104 @@
+"""Open bugs: a hub's own copy of a type gives other answers than the plant's type."""
+
+import pytest
+from hub_tools import BY_AGE, change, hub_over, is_refusal, outcome, rows, waiting_query
+from verdict import open_bug, promise
+
+from lab import Options
+from lab.hub import major_of
+
+TABLES = """
+DROP TABLE IF EXISTS alarms, actions, readings; DROP TYPE IF EXISTS severity;
+CREATE TYPE severity AS ENUM ('info', 'trip', 'warning');
+CREATE TABLE alarms AS SELECT unnest('{info,warning,warning,trip}'::severity[]) AS level;
+CREATE TABLE readings AS SELECT 99.9::real AS value FROM generate_series(1, 500)
+"""
+REORDER = """
+ALTER TYPE severity RENAME TO old; CREATE TYPE severity AS ENUM ('info', 'warning', 'trip');
+ALTER TABLE alarms ALTER level TYPE severity USING level::text::severity; DROP TYPE old
+"""
+RENAME = "ALTER TYPE severity RENAME VALUE 'trip' TO 'tripped'"
+ADD = "ALTER TYPE severity ADD VALUE 'fire'"
+NEW_TYPE = open_bug("a hub names an enum by its labels, so a new label makes another type")
+
+
+@pytest.fixture(scope="module")
+def labs(create_plant):
+    return {"north": create_plant(), "south": create_plant()}
+
+
+@pytest.fixture(scope="module")
+def shared_hub(labs):
+    with hub_over(labs, Options.pg_bin, allow_stale=True) as hub:
+        yield hub
+
+
+@pytest.fixture
+def session(labs, hub):
+    for lab in labs.values():
+        change(lab, TABLES)
+    hub.reload()
+    with hub.session() as session:
+        yield session
+
+
+@open_bug("a query does not check an enum's labels, or their order, on the mirror")
+@pytest.mark.parametrize(
+    "command, condition", [(REORDER, "level >= 'warning'"), (RENAME, "level = 'trip'")], ids=["order", "name"]
+)
+def test_a_query_of_a_changed_enum_is_right_or_fails(labs, hub, session, command, condition):
+    """Somebody's report keeps the hub from following the change."""
+    query = f"SELECT count(*) FROM alarms WHERE {condition}"
+    with waiting_query(hub, "SELECT pg_sleep(600) FROM (SELECT count(*) FROM alarms) c"):
+        change(labs["north"], command)
+        got = outcome(session, f"{query} AND historian = 'north'")
+    with labs["north"].historian.primary.connect() as plant:
+        expected = outcome(plant, query)
+    promise(got == expected or is_refusal(got), f"{got} for the plant's {expected}")
+
+
+@open_bug("a hub widens every plant's column before it applies a condition")
+def test_a_wider_column_on_one_plant_changes_no_answer_about_another(labs, hub, session):
+    query = "SELECT count(*) FILTER (WHERE value > '99.9'), count(*) FILTER (WHERE value IN (0.1, 99.9))"
+    change(labs["south"], "ALTER TABLE readings ALTER value TYPE double precision")
+    hub.reload()
+    expected = labs["north"].historian.primary.sql(f"{query} FROM readings")
+    got = outcome(session, f"{query} FROM readings WHERE historian = 'north'")
+    promise(got == expected or is_refusal(got), f"{got} for the plant's {expected}")
+
+
+@NEW_TYPE
+def test_a_join_on_an_enum_goes_on_after_another_plant_adds_a_label(labs, hub, session):
+    change(labs["north"], "CREATE TABLE actions AS SELECT 'warning'::severity AS level")
+    change(labs["south"], ADD)
+    hub.reload()
+    join = "SELECT count(*) FROM alarms a JOIN actions b ON (a.historian, a.level) = (b.historian, b.level)"
+    got = outcome(session, join)
+    promise(got == [(2,)], got)
+
+
+@NEW_TYPE
+def test_prepared_statements_go_on_after_an_enum_gains_a_label(labs, hub, session):
+    """By default, psycopg prepares a query once it has run five times."""
+    session.execute("PREPARE takes AS SELECT count(*) FROM alarms WHERE level = $1")
+    session.execute("PREPARE gives AS SELECT min(level) FROM alarms")
+    queries, expected = ["EXECUTE takes('trip')", "EXECUTE gives"], [[(2,)], [("info",)]]
+    assert [rows(session, query) for query in queries] == expected
+    for lab in labs.values():
+        change(lab, ADD)
+    hub.reload()
+    got = [outcome(session, query) for query in queries]
+    promise(got == expected, got)
+
+
+@open_bug("a parameter is sent in binary, which an older mirror takes for a finite interval")
+@pytest.mark.skipif(
+    not major_of(BY_AGE[0]) < 17 <= major_of(BY_AGE[-1]), reason="needs a PostgreSQL before 17, and one since"
+)
+def test_an_infinite_interval_does_not_reach_an_older_plant(create_plant):
+    lab = create_plant(pg_bin=BY_AGE[0])
+    lab.historian.primary.sql("CREATE TABLE outages AS SELECT unnest('{1 hour,NULL}'::interval[]) AS length")
+    query = "SELECT count(*) FROM outages WHERE coalesce(length, 'infinity') - interval '5 min' < 'infinity'"
+    with hub_over({"north": lab}, BY_AGE[-1], allow_stale=True) as hub, hub.session() as session:
+        got = outcome(session, query)
+    promise(got == [(1,)] or is_refusal(got), f"{got} for 1")

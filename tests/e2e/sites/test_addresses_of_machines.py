@@ -1,0 +1,110 @@
+"""Open bugs: an address or a name in the site file leads to the wrong machine, or to none."""
+
+import contextlib
+import time
+
+import pytest
+from guided_site import get
+from small_site import APPLY, BALANCER, FLEET, HUB, MIRROR, ORDINARY, STRICT, read, wait_to_read
+from steps import within
+from verdict import open_bug, promise
+
+from lab import wait_for
+
+pytestmark = pytest.mark.long
+
+BOTH = ["corp-a", "corp-b"]
+ON_LOOPBACK = 'status_listen = "127.0.0.1:25001"\n'
+PASSED_ON = open_bug("a loopback address is passed on to other machines, which then ask their own mirror")
+
+
+def set_hosts(site, lines):
+    for machine in (site.a, site.b):
+        machine.write("/etc/hosts", f"127.0.0.1 localhost\n{lines}")
+
+
+def on_the_page():
+    """North, as the fleet page has it."""
+
+    def historians():
+        with contextlib.suppress(OSError):
+            return get("http://10.1.0.11:6170/status")["historians"]
+
+    return wait_for(historians, "the fleet page", 120, interval=0.3)[0]
+
+
+@PASSED_ON
+def test_the_strict_port_leaves_out_a_stale_mirror_whose_status_is_on_loopback(site):
+    site.start(ON_LOOPBACK + BALANCER, receivers=["corp-c"], mirrors=BOTH)
+    north = site.join()
+    wait_to_read(STRICT, "SELECT inet_server_addr() = '10.1.0.12'")
+    site.b.run("ip route add blackhole 10.1.0.13")
+    site.machines["corp-c"].run("ip route add blackhole 10.1.0.12")
+    north.sql("\\connect historian\nINSERT INTO marks VALUES (1)")
+    time.sleep(15)  # The port's limit is 5 s.
+    lacks = within(120, lambda: read(STRICT, "SELECT count(*) = 0 FROM marks")[0])
+    promise(not lacks, "whether every session had a row that was 15 s old")
+
+
+@PASSED_ON
+def test_the_page_does_not_show_a_stopped_mirror_as_its_sibling(site):
+    site.start(ON_LOOPBACK + FLEET, mirrors=BOTH)
+    site.join()
+    wait_to_read(MIRROR)
+    site.b.run("systemctl stop pgdiode-site")
+
+    def live():
+        return [n["name"] for n in on_the_page()["nodes"] if (n["role"], n["state"]) == ("mirror", "live")]
+
+    twice = within(120, lambda: live().count("north-corp-a") > 1, 0.5)
+    promise(not twice and within(60, lambda: live() == ["north-corp-a"]), f"live mirrors: {live()}")
+
+
+@open_bug("the page lists a balancer's address, and never tries it")
+def test_the_page_tells_of_a_frozen_balancer(site):
+    site.start(BALANCER + FLEET)
+    site.join()
+    wait_to_read(ORDINARY)
+    site.a.run("kill -STOP $(pgrep -P $(</run/pgdiode-site.pid) haproxy)")
+    honest = within(15, lambda: read(ORDINARY)[0] or "balancer" in str(on_the_page()["problems"]), 1)
+    promise(honest, f"a reader gets {read(ORDINARY)}, and the page says {on_the_page()['state']}")
+
+
+@open_bug("HAProxy must resolve every mirror's name at its start")
+def test_the_balancer_starts_though_one_name_does_not_resolve(site):
+    set_hosts(site, "10.1.0.12 corp-b\n")
+    site.start(BALANCER, mirrors=BOTH, by_name=["corp-b"])
+    site.join()
+    wait_to_read(ORDINARY)
+    site.a.write("/etc/hosts", "127.0.0.1 localhost\n")
+    site.a.run("systemctl stop pgdiode-site; systemctl start pgdiode-site")
+    wait_to_read(MIRROR)
+    promise(within(15, lambda: read(ORDINARY)[0], 1), read(ORDINARY))
+
+
+@open_bug("HAProxy resolves a mirror's name only once")
+def test_the_balancer_follows_a_name_to_its_new_address(site):
+    set_hosts(site, "10.1.0.12 corp-b\n")
+    site.start(BALANCER, mirrors=["corp-b"], by_name=["corp-b"])
+    site.join()
+    wait_to_read(ORDINARY)
+    site.machines["corp-c"].run("ip address flush dev eth0")
+    site.b.run("systemctl stop pgdiode-site; ip address flush dev eth0; ip address add 10.1.0.13/24 dev eth0")
+    set_hosts(site, "10.1.0.13 corp-b\n")
+    site.b.run("systemctl start pgdiode-site")
+    wait_to_read(MIRROR, machine="corp-c")  # Whose address corp-b now has.
+    site.a.attempt(f"{APPLY}; pgdiode site restart")
+    promise(within(15, lambda: read(ORDINARY)[0], 1), read(ORDINARY))
+
+
+@open_bug("services listen on IPv4, and callers keep only a name's first address")
+def test_machines_whose_names_have_an_ipv6_address_too_reach_each_other(site):
+    hosts = ""
+    for number, name in enumerate(BOTH, 11):
+        site.machines[name].run(f"ip address add 2001:db8::{number}/64 dev eth0 nodad")
+        hosts += f"10.1.0.{number} {name}\n2001:db8::{number} {name}\n"
+    set_hosts(site, hosts)
+    site.start(BALANCER + site.hub(), receivers=BOTH, by_name=BOTH)
+    site.join()
+    ports = MIRROR, ORDINARY, HUB
+    promise(within(30, lambda: all(read(port)[0] for port in ports), 1), [read(port) for port in ports])
