@@ -7,7 +7,7 @@
 **Cause.** The second scan read the snapshot's rows by the present catalog. The look for redefinitions left out `pg_attribute`.
 
 **Fix.** The look compares each changed column's name in the snapshot with its name now. To count every changed row would have failed statements after a `GRANT` on a column.
-The same gap hid `ALTER TABLE ... INHERIT`, whose only trace in the snapshot may be those rows. So any change of a column counts if the statement also uses a table that may be a parent.
+But those rows may be the only trace of `ALTER TABLE ... INHERIT` in the snapshot. So any change of a column counts if the statement also uses a table that may be a parent.
 
 **Cost.** Such a statement fails with 40001. So can one that uses a partitioned table while the plant grants a right on a column.
 
