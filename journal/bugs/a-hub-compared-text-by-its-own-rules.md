@@ -14,6 +14,8 @@ What still differs is recorded on each column and table. Before a query of such 
 But a hub in LATIN9 shut out a person named Jürgen, because PostgreSQL does not convert a login's name. So such a name keeps the hub in UTF-8. The first trace missed the later branches of a `UNION`.
 The first supervisor ended sessions to take a locale that it already had.
 A model-run trial of the fix found that the trace expanded a recursive SQL function until the stack ran out. It now enters a function only once on each path.
+The trial also found that a hub in UTF-8 refuses `ILIKE` on a plant in LATIN1, and said that it lacked the locale. The message now names the encoding.
+The refusal is still open. It cannot simply be lifted, since `upper('ÿ')` does differ. See `tests/e2e/hub/test_one_plant_needs_no_choice.py`.
 
 **Cost.** Unless the plants are in `C.UTF-8`, a start makes the database twice. In one run on a busy machine with 1,000 tables, it took 9.3 s for 3.5 s, and following a change took 1.1 s for 0.7 s. Each query is walked once more.
 A hub that learns of another default while it runs ends its sessions. A refusal goes by all plants that have the table, even if the query asks only one.

@@ -13,6 +13,7 @@ So does a `REVOKE` from one role, or of one column, while `PUBLIC` may read the 
 Files' cursors, deferred triggers and temporary tables no longer outlast the run in the superuser's session.
 
 **What was rejected.** The supervisor could listen for the warning itself, but a file can hide it with `client_min_messages`.
+The first check [missed some forms of `REVOKE`](an-idle-revoke-on-a-schema-passed-a-hubs-check.md).
 
 **Cost.** A failing file that also fills a table now takes all others with it. A plant that makes a schema with the name of a closed one has the files left out until it is renamed.
 

@@ -12,6 +12,7 @@ One function reads keys and certificates for a start, a reload and the periodic 
 
 **What did not work.** A model-run trial of the fix found that a file with a typo ended the queries in its way, and was then refused. A dry run now comes first.
 It renames the schemas and the files' role, which locks no table, runs the files and rolls back. If the present files fail in it too, as they may if they make an extension, it proves nothing and the queries are ended as before.
+The trial also found [two removals that still waited](an-sql-file-kept-a-persons-access-to-a-hub.md).
 
 **Cost.** A refused reload no longer changes nothing. A reload can end a long query of a local table. A reload is refused while the certificate's file holds a bad renewal.
 

@@ -19,7 +19,7 @@ Result<> RunHub(const Path& file) {
   const auto act = [&](const std::string& command) -> Result<> {
     if (command == kConfirmCommand) return {};  // It takes up its keys in a reload.
     if (command != kReloadCommand) return Fail("a hub takes no command but `pgdiode reload`");
-    return hub->Reload(LoadHubConfig(file));
+    return hub->Reload(file);
   };
   for (bool ready = false;;) {
     if (const std::optional<Error> fatal = hub->Fatal()) {
@@ -33,8 +33,7 @@ Result<> RunHub(const Path& file) {
     if (ready) control.Serve(act);  // Until then, nothing says that it can start.
     const int signal = WaitForSignal(signals, 100ms);
     if (signal == SIGINT || signal == SIGTERM) return {};
-    if (signal == SIGHUP)
-      std::ignore = hub->Reload(LoadHubConfig(file));  // The log and the status tell of a failure.
+    if (signal == SIGHUP) std::ignore = hub->Reload(file);  // The log and the status tell of a failure.
   }
 }
 

@@ -64,7 +64,9 @@ CREATE TYPE pgdiode.chosen_collation AS (collation_oid oid, order_fault text, le
 -- Where the plants differ, an operator who has set postgres.locale has chosen for them.
 CREATE FUNCTION pgdiode.text_fault(on_plants text[], on_hub text) RETURNS text LANGUAGE sql STABLE RETURN (
   SELECT CASE WHEN every(rule = on_hub) OR count(*) > 1 AND current_setting('pgdiode.locale_chosen')::bool THEN ''
-              WHEN count(*) = 1 AND NOT EXISTS (SELECT FROM pgdiode.collations WHERE on_plants[1] IN (ordering, letters))
+              WHEN count(*) = 1 AND NOT EXISTS (
+                SELECT FROM pgdiode.collations, unnest(ARRAY[ordering, letters]) own
+                WHERE own IN (on_plants[1], regexp_replace(on_plants[1], ' in [A-Z0-9_]+$', '')))
               THEN format('the plants have %s, and the hub lacks that locale or that version of it', min(rule))
               ELSE format('the plants have %s, and the hub has %s', string_agg(rule, ' or ' ORDER BY rule), on_hub) END
   FROM (SELECT DISTINCT unnest(on_plants) COLLATE "C") r (rule));

@@ -91,9 +91,9 @@ void ValidateOptions(const List* options, Oid catalog) {
     if (IsOneOf(name, {"absent_at", "encodings"})) ListOption(options, name);
   }
   const char* const user = TextOption(options, "user");
-  if (catalog == UserMappingRelationId && (user == nullptr || *user == '\0'))
-    ereport(ERROR, errcode(ERRCODE_FDW_OPTION_NAME_NOT_FOUND),
-            errmsg("a user mapping needs the option \"user\""));
+  if (catalog == UserMappingRelationId && user != nullptr &&
+      *user == '\0')  // Without it, it maps to no role.
+    ereport(ERROR, errcode(ERRCODE_FDW_OPTION_NAME_NOT_FOUND), errmsg("the option \"user\" is empty"));
 }
 
 }  // namespace pgdiode::hub

@@ -49,6 +49,23 @@ EXCEPTION WHEN OTHERS THEN
 END
 $$;
 
+-- The search path that finds on the hub what `path` finds for that role on a plant. On the hub, "$user" is the person.
+CREATE FUNCTION pgdiode.search_path_for(path text, plant_role text, plant_schemas text[]) RETURNS text LANGUAGE sql STABLE RETURN (
+  SELECT coalesce(string_agg(CASE WHEN btrim(item, ' "') <> '$user' THEN item
+                                  WHEN plant_role = ANY (plant_schemas) THEN quote_ident(plant_role)
+                                  WHEN NOT EXISTS (SELECT FROM pg_roles WHERE rolname = ANY (plant_schemas::name[])) THEN item
+                             END, ',' ORDER BY place), '')
+  FROM string_to_table(path, ',') WITH ORDINALITY items (item, place));
+
+-- Each value that a setting has on some plant. The search path is given for each role that is mapped there.
+CREATE VIEW pgdiode.found_settings AS
+  SELECT key, value FROM pgdiode.surveyed, jsonb_each_text(database -> 'settings') WHERE key <> 'search_path'
+  UNION
+  SELECT 'search_path', btrim(pgdiode.search_path_for(path, plant_role, ARRAY(SELECT DISTINCT schema_name FROM pgdiode.plant_tables)))
+  FROM (SELECT DISTINCT database #>> '{settings, search_path}' AS path, option_value AS plant_role
+        FROM pgdiode.surveyed, unnest(ARRAY[historian, 'all historians']) server
+             JOIN pg_user_mappings ON srvname = server, pg_options_to_table(umoptions)) paths;
+
 -- As of the last sync_tables(). A fault says why the hub cannot follow the plants, and is empty if it can.
 CREATE TABLE pgdiode.plant_settings (name text, value text, fault text);
 GRANT SELECT ON pgdiode.plant_settings TO PUBLIC;
@@ -64,9 +81,11 @@ CREATE PROCEDURE pgdiode.derive_settings() LANGUAGE sql BEGIN ATOMIC
                 ELSE '' END
     FROM (SELECT key, min(value COLLATE "C") AS value, count(DISTINCT pgdiode.plain_spelling(key, value)) AS meanings,
                  string_agg(DISTINCT quote_literal(value) COLLATE "C", ' or ') AS all_values
-          FROM pgdiode.surveyed, jsonb_each_text(database -> 'settings')
-          WHERE key = ANY (pgdiode.followed_settings()) GROUP BY key) s
-    -- If no two tables share a name, the wrong search path finds no table, and never the wrong one.
+          FROM pgdiode.found_settings WHERE key = ANY (pgdiode.followed_settings()) GROUP BY key) s
+    -- If no two tables on these paths share a name, the wrong search path finds no table, and never the wrong one.
     WHERE key <> 'search_path' OR meanings = 1
-       OR EXISTS (SELECT FROM pgdiode.plant_tables GROUP BY table_name HAVING min(schema_name) <> max(schema_name));
+       OR EXISTS (SELECT FROM pgdiode.plant_tables
+                  WHERE schema_name !~ '^[a-z0-9_]+$' OR schema_name::name IN (SELECT rolname FROM pg_roles)
+                     OR schema_name = ANY (regexp_split_to_array(lower(all_values) || ' public', '[^a-z0-9_]+'))
+                  GROUP BY table_name HAVING min(schema_name) <> max(schema_name));
 END;

@@ -3,11 +3,16 @@
 #include <utility>
 
 extern "C" {
+#include <access/genam.h>
+#include <access/table.h>
 #include <access/xact.h>
 #include <catalog/namespace.h>
 #include <catalog/pg_class.h>
+#include <catalog/pg_namespace.h>
+#include <catalog/pg_proc.h>
 #include <executor/executor.h>
 #include <executor/spi.h>
+#include <parser/parse_func.h>
 #include <parser/parser.h>
 #include <tcop/utility.h>
 #include <utils/acl.h>
@@ -21,10 +26,33 @@ ExecutorCheckPerms_hook_type next_relations_hook = nullptr;
 ProcessUtility_hook_type next_command_hook = standard_ProcessUtility;
 emit_log_hook_type next_message_hook = nullptr;
 
+// A kind of object through which a reader can get at what a file holds.
+struct ObjectKind {
+  Oid catalog;
+  const char* right;  // The right of use, which PUBLIC has unless a file revokes it.
+  PGFunction has_right;
+  char* (*name_of)(Oid);
+};
+constexpr ObjectKind kTable{RelationRelationId, "select", has_table_privilege_name_id, get_rel_name};
+constexpr ObjectKind kSchema{NamespaceRelationId, "usage", has_schema_privilege_name_id, get_namespace_name};
+constexpr ObjectKind kRoutine{ProcedureRelationId, "execute", has_function_privilege_name_id, get_func_name};
+
+const ObjectKind* KindOf(ObjectType type) {
+  if (type == OBJECT_TABLE) return &kTable;
+  if (type == OBJECT_SCHEMA) return &kSchema;
+  return type == OBJECT_FUNCTION || type == OBJECT_PROCEDURE || type == OBJECT_ROUTINE ? &kRoutine : nullptr;
+}
+
+// An object whose right of use was revoked from a named role, or on a column.
+struct Restricted {
+  const ObjectKind* kind;
+  Oid object;
+};
+
 struct FileRun {
   MemoryContext memory = CurrentMemoryContext;
   const char* failed_revoke = nullptr;  // PostgreSQL's warning.
-  List* restricted_tables = NIL;        // SELECT was revoked from a named role, or on a column.
+  List* restricted = NIL;
   bool may_read_configuration = false;
 };
 FileRun* file_run = nullptr;
@@ -60,32 +88,67 @@ bool CheckRelations(List* range_table, Rest... rest) {
   return next_relations_hook == nullptr || next_relations_hook(range_table, rest...);
 }
 
-// Whether it revokes a right to read in a way that a grant of the whole table to PUBLIC would override.
-bool RevokesPartOfSelect(const GrantStmt& command) {
-  if (command.is_grant || command.grant_option || command.objtype != OBJECT_TABLE ||
-      command.targtype != ACL_TARGET_OBJECT)
-    return false;
+// The kind of object on which the command revokes the right of use in a way that a grant of the whole object
+// to PUBLIC would override. Null if it does not.
+const ObjectKind* RestrictedKind(const GrantStmt& command) {
+  const ObjectKind* const kind = KindOf(command.objtype);
+  if (command.is_grant || command.grant_option || kind == nullptr) return nullptr;
   bool from_public = false;
   for (const RoleSpec* role : Each<RoleSpec>(command.grantees))
     from_public |= role->roletype == ROLESPEC_PUBLIC;
   for (const AccessPriv* right : Each<AccessPriv>(command.privileges)) {
-    if (right->priv_name == nullptr || strcmp(right->priv_name, "select") == 0)
-      return !from_public || right->cols != NIL;
+    if (right->priv_name == nullptr || strcmp(right->priv_name, kind->right) == 0)
+      return !from_public || right->cols != NIL ? kind : nullptr;
   }
-  return command.privileges == NIL && !from_public;
+  return command.privileges == NIL && !from_public ? kind : nullptr;
+}
+
+void NoteRestricted(const ObjectKind& kind, Oid object) {
+  MemoryContext caller = MemoryContextSwitchTo(file_run->memory);
+  file_run->restricted = lappend(file_run->restricted, New<Restricted>(Restricted{&kind, object}));
+  MemoryContextSwitchTo(caller);
+}
+
+// For ALL TABLES IN SCHEMA and its like.
+void NoteAllRestricted(const ObjectKind& kind, ObjectType type, Oid schema) {
+  Relation catalog = table_open(kind.catalog, AccessShareLock);
+  SysScanDesc scan = systable_beginscan(catalog, InvalidOid, false, nullptr, 0, nullptr);
+  while (HeapTuple row = systable_getnext(scan)) {
+    if (type == OBJECT_TABLE) {
+      const auto* const table = As<FormData_pg_class>(GETSTRUCT(row));
+      if (table->relnamespace == schema && table->relkind != RELKIND_SEQUENCE)
+        NoteRestricted(kind, table->oid);
+    } else {
+      const auto* const routine = As<FormData_pg_proc>(GETSTRUCT(row));
+      const ObjectType other_type =
+          routine->prokind == PROKIND_PROCEDURE ? OBJECT_FUNCTION : OBJECT_PROCEDURE;
+      if (routine->pronamespace == schema && type != other_type) NoteRestricted(kind, routine->oid);
+    }
+  }
+  systable_endscan(scan);
+  table_close(catalog, AccessShareLock);
+}
+
+void NoteRevoke(const GrantStmt& command) {
+  const ObjectKind* const kind = RestrictedKind(command);
+  if (kind == nullptr) return;
+  for (Node* name : Each<Node>(command.objects)) {
+    if (command.targtype == ACL_TARGET_ALL_IN_SCHEMA) {
+      NoteAllRestricted(*kind, command.objtype, get_namespace_oid(strVal(name), false));
+    } else if (command.objtype == OBJECT_SCHEMA) {
+      NoteRestricted(*kind, get_namespace_oid(strVal(name), false));
+    } else if (command.objtype == OBJECT_TABLE) {
+      NoteRestricted(*kind, RangeVarGetRelid(As<RangeVar>(name), NoLock, false));
+    } else {
+      NoteRestricted(*kind, LookupFuncWithArgs(command.objtype, As<ObjectWithArgs>(name), false));
+    }
+  }
 }
 
 template <typename... Rest>
 void NoteCommand(PlannedStmt* statement, Rest... rest) {
-  Node* const command = statement->utilityStmt;
-  if (file_run != nullptr && IsA(command, GrantStmt) && RevokesPartOfSelect(*As<GrantStmt>(command))) {
-    MemoryContext caller = MemoryContextSwitchTo(file_run->memory);
-    for (const RangeVar* name : Each<RangeVar>(As<GrantStmt>(command)->objects)) {
-      file_run->restricted_tables =
-          lappend_oid(file_run->restricted_tables, RangeVarGetRelid(name, NoLock, false));
-    }
-    MemoryContextSwitchTo(caller);
-  }
+  if (file_run != nullptr && IsA(statement->utilityStmt, GrantStmt))
+    NoteRevoke(*As<GrantStmt>(statement->utilityStmt));
   next_command_hook(statement, rest...);
 }
 
@@ -101,12 +164,14 @@ void RefuseIdleRevokes(const FileRun& run) {
     ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
             errmsg("%s, which is the plants' or the hub's own", run.failed_revoke));
   }
-  for (int i = 0; i < list_length(run.restricted_tables); ++i) {
-    const Oid table = list_nth_oid(run.restricted_tables, i);
-    const char* const name = get_rel_name(table);
-    if (name == nullptr || pg_class_aclcheck(table, ACL_ID_PUBLIC, ACL_SELECT) != ACLCHECK_OK) continue;
+  for (const Restricted* each : Each<Restricted>(run.restricted)) {
+    const char* const name = each->kind->name_of(each->object);
+    if (name == nullptr || !DatumGetBool(DirectFunctionCall3(
+                               each->kind->has_right, DirectFunctionCall1(namein, CStringGetDatum("public")),
+                               ObjectIdGetDatum(each->object), CStringGetTextDatum(each->kind->right))))
+      continue;
     ereport(ERROR, errcode(ERRCODE_INVALID_GRANT_OPERATION),
-            errmsg("a REVOKE on \"%s\" has no effect, since PUBLIC may read all of it", name));
+            errmsg("a REVOKE on \"%s\" has no effect, since PUBLIC may use all of it", name));
   }
 }
 

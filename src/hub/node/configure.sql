@@ -80,12 +80,13 @@ BEGIN
   FOR r IN
     SELECT DISTINCT role, server, plant_role, umoptions
     FROM jsonb_to_recordset(mappings) w (role name, server name, plant_role text) FULL JOIN (
-      SELECT usename AS role, srvname AS server, umoptions FROM pg_user_mappings
+      SELECT usename AS role, srvname AS server, coalesce(umoptions, '{user=}') AS umoptions FROM pg_user_mappings
       WHERE srvname = 'all historians' OR servers ? srvname
     ) p USING (role, server)
     WHERE ARRAY['user=' || plant_role] IS DISTINCT FROM umoptions
   LOOP
     EXECUTE format(CASE WHEN r.plant_role IS NULL THEN 'DROP USER MAPPING FOR %I SERVER %I'
+                        WHEN r.plant_role = '' THEN 'CREATE USER MAPPING FOR %I SERVER %I'
                         WHEN r.umoptions IS NULL THEN 'CREATE USER MAPPING FOR %I SERVER %I OPTIONS (user %L)'
                         ELSE 'ALTER USER MAPPING FOR %I SERVER %I OPTIONS (SET user %L)' END,
                    r.role, r.server, r.plant_role);

@@ -90,7 +90,8 @@ Declarations Declare(const HubConfig& config, const DirectoryMembers& directory,
     grant(kEverybody, role);
   }
   for (const PeopleGroup& group : config.people.groups) add_group(group.name);
-  for (const auto& [name, person] : AllPeople(config.people, directory, declared.warnings)) {
+  const std::map<std::string, Person> everybody = AllPeople(config.people, directory, declared.warnings);
+  for (const auto& [name, person] : everybody) {
     if (person.login == LoginMethod::kNone) {
       add_group(name);  // A mapping or an SQL file may still name the role.
       shut_out.insert(name);
@@ -116,6 +117,10 @@ Declarations Declare(const HubConfig& config, const DirectoryMembers& directory,
       grant(group, reader);
     for (const std::string& server : servers) map(group, server, mapping.role);
   }
+  for (const auto& [person, server] :
+       config.people.unmapped) {  // A person's own mapping precedes their groups'.
+    if (everybody.contains(person)) map(person, server, "");
+  }
 
   for (const HubHistorian& historian : config.historians) {
     declared.servers[historian.name] = {{"mirrors", MirrorsOption(historian.mirrors, contacts)},
@@ -126,6 +131,25 @@ Declarations Declare(const HubConfig& config, const DirectoryMembers& directory,
       map(kHubSuperuser, historian.name, role);
   }
   return declared;
+}
+
+PeopleAtServers LostMappings(const HubConfig& config, const DirectoryMembers& directory, const People& next) {
+  PeopleAtServers lost;
+  std::vector<std::string> warnings;
+  for (const auto& [name, person] : AllPeople(config.people, directory, warnings)) {
+    if (person.login == LoginMethod::kNone) continue;
+    const auto listed = std::ranges::find(next.listed, name, &Person::name);
+    const Person& next_person = listed != next.listed.end() ? *listed : person;
+    std::vector<std::string> servers;
+    for (const HubHistorian& historian : config.historians) {
+      const std::string_view role = config.people.RoleOf(person, historian.name);
+      if (!role.empty() && role != next.RoleOf(next_person, historian.name))
+        servers.push_back(historian.name);
+    }
+    if (servers.size() == config.historians.size()) servers = {kAllHistorians};
+    for (const std::string& server : servers) lost.emplace(name, server);
+  }
+  return lost;
 }
 
 }  // namespace pgdiode

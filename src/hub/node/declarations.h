@@ -17,7 +17,7 @@ std::string LoginRole(LoginMethod method);
 struct Declarations {
   Json roles = Json::array();           // {name, login, verifier}. A group's login is null.
   Json memberships = Json::array();     // {role, member}
-  Json mappings = Json::array();        // {role, server, plant_role}
+  Json mappings = Json::array();        // {role, server, plant_role}. An empty one maps to no role.
   std::map<std::string, Json> servers;  // Each historian's options.
 
   size_t people = 0;
@@ -29,5 +29,8 @@ struct Declarations {
 // `key_files` has the server's path of each historian's key.
 Declarations Declare(const HubConfig& config, const DirectoryMembers& directory,
                      const MirrorContacts& contacts, const std::map<std::string, std::string>& key_files);
+
+// Where a person reads as a role that `next` does not give them.
+PeopleAtServers LostMappings(const HubConfig& config, const DirectoryMembers& directory, const People& next);
 
 }  // namespace pgdiode

@@ -160,6 +160,8 @@ Result<> HubCatalog::Change(const Declarations& declared, const std::vector<SqlF
     const Rows before = TRY(Query(count));
     TRY(SyncTables(unread, next));
     files_needed |= TRY(Query(count)) != before;  // Views have gone with a table.
+  } else if (declared != old) {
+    TRY(Query("CALL pgdiode.derive_settings()"));  // The search path depends on the people and their roles.
   }
   if (files.empty() && !files_needed) next.files_due = false;
   if (!files_needed && !next.files_due) return {};

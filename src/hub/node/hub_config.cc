@@ -68,6 +68,8 @@ void CheckMappings(TomlFile& file, const HubConfig& config) {
   }
 }
 
+}  // namespace
+
 Result<std::vector<SqlFile>> ReadSqlFiles(const Path& directory) {
   std::vector<SqlFile> files;
   if (directory.empty()) return files;
@@ -83,8 +85,6 @@ Result<std::vector<SqlFile>> ReadSqlFiles(const Path& directory) {
   return files;
 }
 
-}  // namespace
-
 std::vector<Endpoint> HubConfig::AllMirrors() const {
   std::vector<Endpoint> all;
   for (const HubHistorian& historian : historians) {
@@ -96,7 +96,7 @@ std::vector<Endpoint> HubConfig::AllMirrors() const {
 
 bool IsHubFile(const TomlFile& file) { return file.Has("key_dir") && file.Has("postgres.listen"); }
 
-Result<HubConfig> LoadHubConfig(const Path& path) {
+Result<HubConfig> LoadHubConfigWithoutSql(const Path& path) {
   TomlFile file = TRY(TomlFile::Load(path));
   const ConfigValues values = ConfigValues::Read(file, HubSettingList());
   HubConfig config{.data_dir = values.File("data_dir"),
@@ -112,13 +112,19 @@ Result<HubConfig> LoadHubConfig(const Path& path) {
                    .tls = ReadTls(file, values),
                    .historians = ReadHistorians(file, values),
                    .people = ReadPeople(file),
+                   .sql_dir = values.File("sql_dir"),
                    .timezone = values.Text("postgres.timezone"),
                    .max_pull_mb = values.Whole("postgres.max_pull_mb"),
                    .log_readers = values.Text("log.readers"),
                    .settings = ReadServerSettings(file, values)};
   CheckMappings(file, config);
   TRY(file.Finish());
-  config.sql_files = TRY(ReadSqlFiles(values.File("sql_dir")));
+  return config;
+}
+
+Result<HubConfig> LoadHubConfig(const Path& path) {
+  HubConfig config = TRY(LoadHubConfigWithoutSql(path));
+  config.sql_files = TRY(ReadSqlFiles(config.sql_dir));
   return config;
 }
 

@@ -40,6 +40,7 @@ struct HubConfig {
   TlsFiles tls;
   std::vector<HubHistorian> historians;
   People people;
+  Path sql_dir;  // May be empty.
   std::vector<SqlFile> sql_files;
   std::string timezone;  // Empty: the plants'.
   uint64_t max_pull_mb = 0;
@@ -52,6 +53,9 @@ struct HubConfig {
 
 bool IsHubFile(const TomlFile& file);
 Result<HubConfig> LoadHubConfig(const Path& path);
+// The two steps of LoadHubConfig(), for a reload, which shuts people out even if an SQL file cannot be read.
+Result<HubConfig> LoadHubConfigWithoutSql(const Path& path);
+Result<std::vector<SqlFile>> ReadSqlFiles(const Path& directory);
 
 // Fails if `next` differs from `running` in what changes only at a start.
 Result<> CheckReloadable(const HubConfig& running, const HubConfig& next);

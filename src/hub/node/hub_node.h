@@ -13,8 +13,9 @@ class HubNode {
   virtual ~HubNode() = default;
   virtual Json Status() = 0;
   // Returns once the change is in force, and the sessions that it revokes have been told to end. If it fails,
-  // nothing has changed. The status shows a failure, also one to read `config`, until a reload succeeds.
-  virtual Result<> Reload(const Result<HubConfig>& config) = 0;
+  // it has only taken access away. The status shows a failure, also one to read the file, until a reload
+  // succeeds.
+  virtual Result<> Reload(const Path& config_file) = 0;
   // Set if it cannot go on.
   virtual std::optional<Error> Fatal() = 0;
 };

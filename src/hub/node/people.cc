@@ -164,6 +164,17 @@ std::string People::CatalogRole(const std::string& historian) const {
   return role;
 }
 
+std::string_view People::RoleOf(const Person& person, const std::string& historian) const {
+  const auto is_theirs = [&](const std::string& reader) {
+    return reader == person.name || std::ranges::count(person.groups, reader) > 0;
+  };
+  for (const RoleMapping& mapping : mappings) {
+    if ((!mapping.readers || std::ranges::any_of(*mapping.readers, is_theirs)) && mapping.Covers(historian))
+      return mapping.role;
+  }
+  return {};
+}
+
 void People::ShutOutAs(const People& next) {
   for (Person& person : listed) {
     const auto kept = std::ranges::find(next.listed, person.name, &Person::name);

@@ -54,10 +54,13 @@ struct KerberosConfig {
   std::string realm;
 };
 
+using PeopleAtServers = std::set<std::pair<std::string, std::string>>;  // A person and a foreign server.
+
 struct People {
   std::vector<Person> listed;
   std::vector<PeopleGroup> groups;
   std::vector<RoleMapping> mappings;  // The first that fits decides.
+  PeopleAtServers unmapped;  // No mapping applies to these, since a refused reload would have changed theirs.
   std::optional<LdapConfig> ldap;
   std::optional<KerberosConfig> kerberos;
   Path client_ca;  // Both may be empty.
@@ -65,6 +68,8 @@ struct People {
 
   // The role as which the hub reads that historian's catalog: that of the last mapping there. Empty if none.
   std::string CatalogRole(const std::string& historian) const;
+  // The role as which that person reads there. Empty if none.
+  std::string_view RoleOf(const Person& person, const std::string& historian) const;
   // Takes up from `next` only what ends sessions: removed people, memberships and directory groups, and new
   // passwords. Every role stays, since an SQL file may name it.
   void ShutOutAs(const People& next);

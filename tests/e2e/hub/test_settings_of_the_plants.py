@@ -1,5 +1,7 @@
 """A hub's sessions have the settings on which its plants agree. Where they differ, somebody must choose."""
 
+import re
+
 import pytest
 from hub_tools import BY_AGE, HUB_SERVERS, change, fails, hub_over, needs_hub, rows
 
@@ -123,3 +125,11 @@ def test_a_plant_may_hide_its_settings(hub, labs, catalog):
         assert hub.value(_DECEMBER) == 31
     finally:
         change(north, f"GRANT SELECT ON {catalog} TO PUBLIC; DROP TABLE more")
+
+
+def test_plants_that_agree_need_no_choice(hub, labs):
+    assert not [key for key in hub.config() if re.match(r"postgres\.(locale|timezone|settings)", key)]
+    query = """SELECT ROW(day, day::timestamptz, n * interval '25 h', n / 7.0::float8, n::money, note::bytea,
+      to_char(day, 'TMMonth'), to_char(n, 'L999D9'), to_tsvector(note), xmlelement(name a, note::bytea),
+      upper(note), note < 'b', ARRAY[note, NULL], quote_ident('a'))::text FROM log WHERE n = 200"""
+    assert hub.sql(query) == [(lab.historian.mirrors[0].value(query),) for lab in labs.values()]

@@ -162,6 +162,26 @@ def test_a_revoke_without_effect_fails_its_file(hub):
         hub.sql("TABLE pay")
 
 
+@pytest.mark.parametrize(
+    "right, name",
+    [
+        ("SELECT ON ALL TABLES IN SCHEMA hr", "pay"),
+        ("ALL ON SCHEMA hr", "hr"),
+        ("EXECUTE ON FUNCTION hr.top", "top"),
+        ("ALL ON ALL FUNCTIONS IN SCHEMA hr", "top"),
+    ],
+)
+def test_a_revoke_of_a_schema_or_a_function_counts_or_fails_its_file(hub, right, name):
+    file = f"""CREATE SCHEMA hr; CREATE TABLE hr.pay (id serial PRIMARY KEY); CREATE TABLE other ();
+        GRANT SELECT ON hr.pay_id_seq TO PUBLIC; CREATE PROCEDURE hr.rest() LANGUAGE sql AS '';
+        CREATE FUNCTION hr.top() RETURNS int RETURN 9; REVOKE {right} FROM alice;"""
+    (hub.sql_dir / "1.sql").write_text(file)
+    assert f'a REVOKE on "{name}" has no effect' in refused_reload(hub, {})
+    use_files(hub, f"{file} REVOKE {right} FROM PUBLIC")
+    with fails("42501", "permission denied"):
+        hub.sql("SELECT hr.top() FROM hr.pay")
+
+
 def test_a_plants_schema_does_not_open_a_files_schema_of_that_name(hub, follow):
     use_files(
         hub,

@@ -100,6 +100,41 @@ def test_a_refused_reload_shuts_out_whom_it_removes_and_lets_nobody_in(hub, lab)
     assert logs_in(hub, "bea")
 
 
+def test_a_removal_waits_for_no_sql_file_that_cannot_be_read(hub):
+    hub.reload({"person": [hub.person("alice"), hub.person("bea")]})
+    (hub.sql_dir / "a.sql").write_bytes(b"-- \xff")
+    assert "a.sql is not text" in refused_reload(hub, {"person": [hub.person("alice")]})
+    assert not logs_in(hub, "bea")
+
+
+@pytest.mark.parametrize(
+    "beas, left",
+    [([], 0), ([{"role": "crew"}], 0), ([{"role": "reader", "historians": ["south"]}], 1)],
+    ids=["none", "another role", "one historian"],
+)
+def test_a_refused_reload_takes_a_mapping_away_and_gives_none(hub, lab, beas, left):
+    def count(person):
+        with hub.session(person) as session:
+            session.execute("SET pgdiode.allow_partial = on")
+            return rows(session, "SELECT count(*) FROM notes")[0][0]
+
+    names = ("alice", "bea", "bob")
+    hub.reload(
+        {
+            "historian": [*hub.config()["historian"], hub.entry("south", lab.historian)],
+            "person": [hub.person(name) for name in names],
+            "mapping": [{"role": "reader", "for": ["alice", "bea"]}],
+        }
+    )
+    (hub.sql_dir / "a.sql").write_text("CREATE VIEW v AS TABLE missing")
+    mappings = [*({**each, "for": ["bea"]} for each in beas), {"role": "reader", "for": ["alice", "bob"]}]
+    assert "missing" in refused_reload(hub, {"mapping": mappings})
+    assert list(map(count, names)) == [2, left, 0]
+    (hub.sql_dir / "a.sql").unlink()
+    hub.reload()
+    assert list(map(count, names)) == [2, 2, 0]
+
+
 def test_a_revocation_list_is_checked_whole_and_waits_for_no_other_file(hub, lab):
     authority = issue(hub.site, "authority")
     carl = issue(hub.site, "carl", authority)
