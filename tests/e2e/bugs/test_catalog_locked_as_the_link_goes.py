@@ -32,7 +32,7 @@ def h(new_lab):
     return h
 
 
-@open_bug("replay's lock on a catalog is kept until the link is back", race=True)
+@open_bug("replay's lock on a catalog is kept until the link is back")
 def test_a_stale_mirror_answers_a_query_that_needs_the_catalog(h):
     rows, error = ask(h.mirrors[0], QUERY, connect_timeout=10, options="-c statement_timeout=10s")
     promise(rows == 100, f"it answered {rows}: {error}")

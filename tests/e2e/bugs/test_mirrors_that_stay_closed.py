@@ -8,7 +8,7 @@ from steps import add_readings, ask, brief, serving, within
 from verdict import open_bug, promise
 
 
-@open_bug("PostgreSQL lets nobody in until that transaction has ended", race=True)
+@open_bug("PostgreSQL lets nobody in until that transaction has ended")
 def test_a_mirror_opens_again_during_a_transaction_with_many_subtransactions(new_lab):
     lab = new_lab(FOR_READERS)
     h, mirror = lab.historian, lab.historian.mirrors[0]
@@ -25,8 +25,14 @@ def test_a_mirror_opens_again_during_a_transaction_with_many_subtransactions(new
         promise(opened, f"20 s after its start: {brief(mirror)}")
 
 
-@open_bug("without USAGE on that schema, PostgreSQL lists no settings, or refuses the login", race=True)
-@pytest.mark.parametrize("scope", ["SYSTEM", "DATABASE postgres"], ids=["system", "database"])
+@pytest.mark.parametrize(
+    "scope",
+    [
+        pytest.param("SYSTEM", marks=open_bug("no settings are listed without USAGE on it", race=True)),
+        pytest.param("DATABASE postgres", marks=open_bug("the sender cannot log in without USAGE on it")),
+    ],
+    ids=["system", "database"],
+)
 def test_a_text_search_configuration_in_its_own_schema_needs_no_grant(new_lab, scope):
     lab = new_lab(FOR_READERS)
     h, mirror = lab.historian, lab.historian.mirrors[0]
