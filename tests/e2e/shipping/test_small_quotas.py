@@ -20,6 +20,29 @@ def set_quota(node, megabytes):
     node.start()
 
 
+def most_used_under_load(h, cuts):
+    """The most bytes that the receiver has on its disk."""
+    (receiver,) = h.receivers
+    most = 0
+
+    def measure():
+        nonlocal most
+        if used_bytes(receiver.data_dir) > most:
+            with receiver.frozen():
+                most = max(most, used_bytes(receiver.data_dir))
+
+    with repeating(measure, 0.02), repeating(lambda: noise(h, 1), 0.3):
+        for seconds in (2, 6, 10, 0):
+            for _ in during(8):
+                pass
+            if cuts:
+                h.proxy.cut()
+            for _ in during(seconds):
+                pass
+            h.proxy.mend()
+    return most
+
+
 def test_a_receiver_says_that_its_quota_is_below_the_senders(new_lab):
     lab = new_lab(FOR_LINK, config={"receiver": {"spool.quota_mb": 48}})
     h = lab.historian
@@ -102,21 +125,5 @@ def test_a_receiver_keeps_to_a_small_quota(new_lab, quota, senders, cuts):
     if quota <= senders / 16:  # The segment that is arriving fills it, and cannot be evicted.
         receiver.wait_until(lambda s: BELOW_THE_SENDERS in s.get("trouble", ""), "name the sender's quota")
         allowed += LARGEST_SEGMENT_MB
-    most = 0
-
-    def measure():
-        nonlocal most
-        if used_bytes(receiver.data_dir) > most:
-            with receiver.frozen():
-                most = max(most, used_bytes(receiver.data_dir))
-
-    with repeating(measure, 0.02), repeating(lambda: noise(h, 1), 0.3):
-        for seconds in (2, 6, 10, 0):
-            for _ in during(8):
-                pass
-            if cuts:
-                h.proxy.cut()
-            for _ in during(seconds):
-                pass
-            h.proxy.mend()
+    most = most_used_under_load(h, cuts)
     promise(most < allowed << 20, f"{most / 2**20:.1f} MB under a quota of {quota}")
