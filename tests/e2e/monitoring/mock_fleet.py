@@ -18,18 +18,19 @@ def merged(status, changes):
 
 
 class MockNode:
-    """Set `changes` to edit its answers, and `hangs` to withhold them."""
+    """Set `changes` to edit its answers, `hangs` to withhold them, and `hangs_up` to fail at once."""
 
     def __init__(self, status):
         self.status = status
         self.changes = {}
         self.hangs = False
+        self.hangs_up = False
         self.address = None
         self._random = random.Random(json.dumps(status))
 
     async def serve(self, reader, writer):
         with contextlib.closing(writer), contextlib.suppress(asyncio.IncompleteReadError, ConnectionError):
-            while await reader.readuntil(b"\r\n\r\n"):
+            while await reader.readuntil(b"\r\n\r\n") and not self.hangs_up:
                 if not self.hangs:
                     body = json.dumps(merged(self._moving(), self.changes)).encode()
                     writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
