@@ -84,6 +84,13 @@ def test_a_detached_partition_counts(held):
     promise_it_counts(held(), "ALTER TABLE memos DETACH PARTITION secret_memos")
 
 
+@open_bug("the definitions of views are not reported")
+def test_a_narrowed_view_counts(held):
+    view = "CREATE OR REPLACE VIEW memos AS SELECT * FROM all_memos"
+    h = held(f"REVOKE ALL ON memos FROM ann; ALTER TABLE memos RENAME TO all_memos; {view}")
+    promise_it_counts(h, f"{view} WHERE level = 1")
+
+
 @open_bug("groups count even if their rights are not inherited")
 def test_a_revoked_connect_counts_for_a_reader_who_inherits_nothing(held):
     h = held(

@@ -2,6 +2,8 @@
 
 import pytest
 from hub_tools import HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows, warnings_of
+from steps import ask
+from verdict import open_bug, promise
 
 from lab import wait_for
 
@@ -84,3 +86,15 @@ def test_a_hub_starts_although_its_list_of_tables_is_damaged(hub):
     start(hub)
     assert hub.value(_TOTAL) == 2000
     assert f"{file.name}: invalid input syntax" in hub.log()
+
+
+@open_bug("only the hub's own list says that a plant once had a table")
+def test_a_hub_that_starts_with_an_empty_disk_gives_no_short_total(hub, labs):
+    assert hub.value(_TOTAL) == 2000
+    hub.stop()
+    hub.wipe()
+    change(labs["north"], "DROP TABLE daily")
+    start(hub)
+    hub.reload()
+    total, error = ask(hub, _TOTAL, connect_timeout=120)
+    promise(total != 1000, f"the total is {total}: {error}")

@@ -4,6 +4,8 @@ import re
 
 import pytest
 from hub_tools import BY_AGE, HUB_SERVERS, change, fails, hub_over, needs_hub, rows
+from steps import ask
+from verdict import open_bug, promise
 
 from lab import wait_for
 
@@ -133,3 +135,21 @@ def test_plants_that_agree_need_no_choice(hub, labs):
       to_char(day, 'TMMonth'), to_char(n, 'L999D9'), to_tsvector(note), xmlelement(name a, note::bytea),
       upper(note), note < 'b', ARRAY[note, NULL], quote_ident('a'))::text FROM log WHERE n = 200"""
     assert hub.sql(query) == [(lab.historian.mirrors[0].value(query),) for lab in labs.values()]
+
+
+@open_bug("everybody gets the settings of the role in the last mapping")
+def test_a_person_has_the_settings_of_the_role_that_they_read_as(hub, labs):
+    for lab in labs.values():
+        change(lab, "CREATE USER crew PASSWORD 'crew' IN ROLE pgdiode_readers")
+        change(lab, "ALTER ROLE crew SET datestyle = 'iso, mdy'")
+    with hub.also(person=[hub.person("bea")], mapping=[{"for": ["bea"], "role": "crew"}]):
+        with hub.session("bea") as bea:
+            days = rows(bea, _DECEMBER.replace("log", "shifts.log"))
+    promise(days == [(354,)], f"{days} days from 12 January")
+
+
+@open_bug("the hub reads the plants' settings only every 10 s", race=True)
+def test_a_new_session_has_the_time_zone_that_the_mirrors_have(hub, set_zones):
+    set_zones("Asia/Tokyo", "Asia/Tokyo")
+    zone, error = ask(hub, "SELECT current_setting('timezone') FROM log WHERE day < now()")
+    promise(zone != "America/New_York", f"the zone is {zone}: {error}")

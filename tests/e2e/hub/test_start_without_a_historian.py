@@ -1,0 +1,23 @@
+"""A hub starts while the only historian that has some table is down."""
+
+from hub_tools import HUB_SERVERS, hub_over, needs_hub
+from steps import ask, within
+from verdict import open_bug, promise
+
+from lab import wait_for
+
+pytestmark = needs_hub
+
+
+@open_bug("each start makes the hub's tables anew, from the historians that answer")
+def test_a_hub_that_starts_while_a_historian_is_down_has_its_tables(create_plant):
+    labs = {"north": create_plant(), "south": create_plant()}
+    for name, lab in labs.items():
+        lab.historian.primary.sql(f"CREATE TABLE {name}_only (n int)")
+    with hub_over(labs, HUB_SERVERS[-1], allow_stale=True) as hub:
+        assert hub.value("SELECT to_regclass('north_only')")
+        hub.stop()
+        labs["north"].historian.mirrors[0].stop()
+        hub.start()
+        wait_for(lambda: ask(hub, "SELECT to_regclass('south_only')")[0], "the other's table", 120, 0.2)
+        promise(within(10, lambda: hub.value("SELECT to_regclass('north_only')")), "whether it has the table")
