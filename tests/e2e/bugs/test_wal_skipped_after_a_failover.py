@@ -88,3 +88,18 @@ def test_a_spare_repairs_from_its_spool_while_the_primary_is_down(new_lab):
     h.mirrors[0].wait_for_state("stale")
     h.proxy.mend()
     promise_arrival(h, row)
+
+
+@open_bug("an empty sender looks back only to the last promotion")
+def test_an_empty_sender_ships_what_was_unsent_before_the_promotion(new_lab):
+    h, standby = start(new_lab, primary_settings={"wal_keep_size": "256MB"})
+    wait_for_row(h.mirrors[0], commit(h))
+    h.sender.kill()
+    h.sender.wipe()
+    switch(h.primary, 4)
+    row = commit(h)
+    h.primary.sql("CHECKPOINT")
+    plant.fail_over(h, standby, crash=False)
+    standby.sql("CHECKPOINT")
+    h.sender.start()
+    promise_arrival(h, row)
