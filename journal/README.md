@@ -141,3 +141,4 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Labs that start faster](fast-labs.md)
 - [Checks that fit in 15 minutes](fast-checks.md)
 - [Checking release 0.5.0](checking-release-0.5.0.md)
+- [What the fixes after 0.5.0 cost](what-the-fixes-cost.md)

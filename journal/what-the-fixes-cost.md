@@ -1,0 +1,21 @@
+# What the fixes after 0.5.0 cost
+
+Release 0.5.0 (4839cbf0) and the fixed code ran in turn, three times each, on a virtual machine of 32 AMD EPYC cores that did nothing else.
+The lag is of 1f543575, and the rest of 83964551. Each bug's own costs are in [its file](bugs).
+
+| Case | 0.5.0 | Fixed |
+|---|---|---|
+| p99 lag at peak, ms | 278, 270, 274 | 271, 271, 269 |
+| p50 lag at peak, ms | 9.4, 8.8, 8.7 | 8.7, 8.5, 8.2 |
+| The top 20 of 14 historians, ms, of which each mirror waits 50 | 53.3, 53.3, 53.2 | 53.3, 53.1, 53.3 |
+| A join with a local table, ms | 36, 33, 38 | 35, 32, 23 |
+| A hub session's first query, ms | 50, 58, 59 | 61, 62, 61 |
+| The first answer of a 500 MB database, from its base copy and 210 MB of WAL, s | 1.77, 1.61, 1.60 | 1.98, 1.67, 1.55 |
+| The same from a snapshot and 100 MB of WAL, s | 1.28, 1.19, 1.39 | 1.25, 1.13, 1.15 |
+
+    scripts/bench-lag --case peak --seconds 60
+    scripts/bench-hub --aliases 0 --people 0       # only its first table
+    scripts/bench-past --parts restore --megabytes 300 --replay-megabytes 100 --runs 1
+
+The labs were on a tmpfs. Each of the hub's queries here scans a historian once. A statement with
+[several scans](bugs/one-statement-on-a-hub-saw-half-of-a-commit.md) costs more.
