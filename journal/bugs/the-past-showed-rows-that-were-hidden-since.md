@@ -10,6 +10,6 @@
 
 **Cost.** Most row security now needs `--allow`, and so does a filtering view for a reader who may not read its table. Readers who may read every table lose no view.
 
-**What failed.** The first plan kept filters on a row's own columns open. Those leak after a plain `UPDATE`, and nothing cheap proves that a table has had none. `test_pg_past.py` expected such a policy to be open, and now names it with `--allow`. A model-run trial of the fix found three more leaks: two through a relation that had moved to another schema, of which one was new, and one through a materialized view over a view that calls a function. A moved relation now closes its views too, and functions are sought in every view below a materialized one (`owners_loss`, `inner_moved`, `stored_call`).
+**What failed.** The first plan kept filters on a row's own columns open. Those leak after a plain `UPDATE`, and nothing cheap proves that a table has had none. `test_pg_past.py` expected such a policy to be open, and now names it with `--allow`. A model-run trial of the fix found three more leaks: two through a relation that had moved to another schema, of which one was new, and one through a materialized view over a view that calls a function. A moved relation now closes its views too, and functions are sought in every view below a materialized one (`owners_loss`, `inner_moved`, `stored_call`). A second trial found a materialized view of `pg_stats`, so system catalogs no longer count as pure (`stored_sample`).
 
 **Test.** `test_the_past_shows_nothing_that_the_plant_has_since_hidden` in `tests/e2e/postgres/test_pg_closed_in_the_past.py`: `grouped`, `distinct`, `latest`, `offset`, `filtered`, `masked`, `nested` and `own_row`.

@@ -76,6 +76,15 @@ bool IsRefusal(const ErrorData& error) {
           (code == ERRCODE_READ_ONLY_SQL_TRANSACTION && !DefaultXactReadOnly && !refusal.declared_read_only));
 }
 
+// A hub takes these classes for the mirror's trouble. A right that the extension denies keeps its SQLSTATE
+// too.
+bool HubWouldMistake(const ErrorData& error) {
+  if (error.sqlerrcode == ERRCODE_INSUFFICIENT_PRIVILEGE) return TextOf(error.domain) != TEXTDOMAIN;
+  return !IsAmong(ERRCODE_TO_CATEGORY(error.sqlerrcode),
+                  {ERRCODE_CONNECTION_EXCEPTION, ERRCODE_TRANSACTION_ROLLBACK, ERRCODE_INSUFFICIENT_RESOURCES,
+                   ERRCODE_OPERATOR_INTERVENTION, ERRCODE_SYSTEM_ERROR, ERRCODE_INTERNAL_ERROR});
+}
+
 void EndForCaughtRefusal(ErrorData* error) {
   constexpr const char* kWhy =
       "The session ends because a function caught this error, and so might not give the plant's answer.";
@@ -111,11 +120,7 @@ void BeforeThrow(void* /*argument*/) {
   if (refusal.thrown) {
     refusal.copy = error;
     if (IsParallelWorker()) errcontext_msg("%s", kWorkersVerdict);
-    if (refusal.for_hub &&
-        !IsAmong(ERRCODE_TO_CATEGORY(error->sqlerrcode),
-                 {ERRCODE_CONNECTION_EXCEPTION, ERRCODE_TRANSACTION_ROLLBACK, ERRCODE_INSUFFICIENT_RESOURCES,
-                  ERRCODE_OPERATOR_INTERVENTION, ERRCODE_SYSTEM_ERROR, ERRCODE_INTERNAL_ERROR}))
-      errcode(ERRCODE_FDW_ERROR);
+    if (refusal.for_hub && HubWouldMistake(*error)) errcode(ERRCODE_FDW_ERROR);
   } else {
     MemoryContextReset(refusal.memory);
   }

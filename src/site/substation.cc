@@ -159,10 +159,8 @@ class Preparation {
 
   // A historian that has no key yet has never had a slot. So if the usual one is there, it is another's.
   Result<> ChooseSlot() {
-    if (substation_.settings.contains("primary.slot")) return {};
-    for (const Path& earlier : {draft_, held_, config_}) {
-      if (RealDisk().Exists(earlier)) return {};
-    }
+    if (values_.given().contains("primary.slot") || RealDisk().Exists(held_) || RealDisk().Exists(config_))
+      return {};
     const std::string slot = values_.Text("primary.slot");
     const std::string conninfo = values_.Text("primary.conninfo");
     const auto names_it = [&](const Path& other) {

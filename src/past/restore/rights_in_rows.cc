@@ -49,7 +49,10 @@ std::set<std::string> WholeReaders::Of(ObjectId id, const std::set<std::string>&
 // The tables and schemas on which a role needs a grant to read all that an object could show. No grants are
 // enough if a table has row security, or if it is not known what the object reads.
 std::optional<std::set<ObjectId>> WholeReaders::NeededGrants(ObjectId id) const {
-  const auto is_pure = [&](ObjectId each) { return objects_.contains(each) && objects_.at(each).pure; };
+  // A system view, such as pg_stats, shows its caller's share.
+  const auto is_pure = [&](ObjectId each) {
+    return !each.IsBuiltIn() && objects_.contains(each) && objects_.at(each).pure;
+  };
   std::set<ObjectId> needed;
   for (const ObjectId used : Reachable({id}, uses_)) {
     const auto found = objects_.find(used);

@@ -91,6 +91,13 @@ _LEAKS = {
         "CREATE OR REPLACE VIEW w_@ AS SELECT 'masked' note; ALTER VIEW w_@ SET SCHEMA closed",
         "CREATE VIEW w_@ AS SELECT note FROM t_@",
     ),
+    "stored_sample": (
+        """ANALYZE t_@; CREATE MATERIALIZED VIEW v_@ AS
+            SELECT histogram_bounds::text FROM pg_stats WHERE tablename = 't_@';
+        GRANT SELECT ON v_@ TO ann""",
+        "UPDATE t_@ SET note = id; ANALYZE t_@; REFRESH MATERIALIZED VIEW v_@",
+        "v_@",
+    ),
     "sample": (
         "GRANT SELECT ON t_@ TO ann; ANALYZE t_@",
         "DROP TABLE t_@",

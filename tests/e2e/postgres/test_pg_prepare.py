@@ -122,3 +122,23 @@ def test_grants_that_the_plant_has_chosen_stay_as_they_are(own_network, new_lab)
     rights = """SELECT has_table_privilege('reader', 'wages', 'SELECT'),
         has_database_privilege('reader', 'postgres', 'CONNECT')"""
     promise(primary.sql(rights) == [(False, False)], primary.sql(rights))
+
+
+def test_a_grant_that_a_table_has_brought_along_keeps_no_schema_closed(own_network, new_lab):
+    lab = new_lab(FOR_COMMANDS)
+    primary = lab.historian.primary
+    primary.sql("DROP OWNED BY pgdiode_readers")
+    prepared(lab, "north")
+    primary.sql("CREATE TABLE old (); CREATE SCHEMA attic; ALTER TABLE old SET SCHEMA attic")
+    prepared(lab, "north", "plant", "--schema=attic")
+    assert primary.value("SELECT has_schema_privilege('reader', 'attic', 'USAGE')")
+
+
+def test_a_failed_run_is_no_claim_to_the_usual_slot(own_network, new_lab):
+    lab = new_lab(FOR_COMMANDS)
+    primary, prepare = lab.historian.primary, preparer(lab, "north")
+    primary.sql("ALTER ROLE pgdiode NOREPLICATION")
+    assert "no sender was set up" in prepare("--database=postgres").stderr
+    primary.sql("ALTER ROLE pgdiode REPLICATION")
+    primary.sql("SELECT pg_create_physical_replication_slot('pgdiode', true)")
+    assert "--slot" in prepare("--database=postgres").stderr

@@ -70,6 +70,8 @@ def test_mirrors_follow_a_rebuilt_plant_with_no_copy(start_lab, fires):
             shown = mirror.wait_until(lambda status: status["replayed_lsn"], "report")["replayed_lsn"]
             if (done := fire.export(check=False)).returncode != 0:  # Frames were in flight.
                 assert "does not lead on to the newer WAL" in done.stderr
+                stretches = [receiver.status()["spool"]["wal"][-1] for receiver in h.receivers]
+                assert any(lsn_number(start) > lsn_number(shown) for start, _ in stretches), "no hole"
                 fire.export("--partial")
             fire.restore()
             fire.start_primary()

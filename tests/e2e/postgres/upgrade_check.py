@@ -5,6 +5,7 @@ It needs that release's program, so it is not part of the suite:
     PGDIODE_OLD=/path/to/pgdiode pytest tests/e2e/postgres/upgrade_check.py
 """
 
+import filecmp
 import os
 import re
 import shutil
@@ -152,7 +153,7 @@ def mixed_site(upgrade, start_lab):
             wait_until_well(h)
             let_run(load)
     for mirror in h.mirrors:
-        assert mirror.status()["version"] != h.sender.status()["version"]
+        assert not filecmp.cmp(*(f"/proc/{node.pid}/exe" for node in (mirror, h.sender)), shallow=False)
         assert mirror.log().count("built a database") == 1
     return lab
 
