@@ -15,6 +15,8 @@ constexpr Duration kFirstPause = 1s;
 constexpr Duration kLongestPause = 16s;
 constexpr Duration kStopPatience = 100s;  // A mirror's stop waits for its PostgreSQL.
 
+Endpoint EndpointOf(const std::string& listen) { return Endpoint::Parse(listen).value_or(Endpoint()); }
+
 }  // namespace
 
 Children::~Children() {
@@ -39,6 +41,26 @@ void Children::Want(const SitePrograms& programs, Instant now) {
     child.start_at = now;
     child.data_dirs.insert(program.data_dirs.begin(), program.data_dirs.end());
   }
+  FreePortsFor(programs);
+}
+
+// A reload would not do: two programs that trade ports would each find the other in its way.
+void Children::FreePortsFor(const SitePrograms& programs) {
+  std::map<uint16_t, std::string> takers;
+  for (const auto& [name, program] : programs) {
+    for (const std::string& listen : program.listeners) {
+      if (children_.at(name).listeners.insert(listen).second) takers[EndpointOf(listen).port] = name;
+    }
+  }
+  for (auto& [name, child] : children_) {
+    for (const std::string& listen : child.listeners) {
+      const auto taker = takers.find(EndpointOf(listen).port);
+      const bool keeps = child.wanted && child.wanted->listeners.contains(listen);
+      if (keeps || taker == takers.end() || taker->second == name) continue;
+      Stop(child, Now());
+      while (child.pid != 0 && Sleep(10ms, {})) Reap(name, child, Now());
+    }
+  }
 }
 
 Children::State Children::StateOf(const std::string& name) const {
@@ -49,7 +71,6 @@ Children::State Children::StateOf(const std::string& name) const {
 void Children::Tend(Instant now) {
   for (auto& [name, child] : children_) {
     if (child.pid != 0) Reap(name, child, now);
-    if (child.pid != 0 && child.kill_at && now >= *child.kill_at) kill(child.pid, SIGKILL);
     if (child.pid == 0 && child.wanted && now >= child.start_at) Start(name, child, now);
   }
   std::erase_if(children_, [](const auto& entry) { return entry.second.pid == 0 && !entry.second.wanted; });
@@ -62,6 +83,7 @@ void Children::Stop(Child& child, Instant now) {
 }
 
 void Children::Reap(const std::string& name, Child& child, Instant now) {
+  if (child.kill_at && now >= *child.kill_at) kill(child.pid, SIGKILL);
   int status = 0;
   if (waitpid(child.pid, &status, WNOHANG) == 0) return;
   const pid_t pid = std::exchange(child.pid, 0);
@@ -85,6 +107,7 @@ void Children::Start(const std::string& name, Child& child, Instant now) const {
   const bool is_mirror = command.size() > 1 && command[1] == "mirror";
   const Result<pid_t> pid = StartProgram(std::move(command), name, child.wanted->niceness, is_mirror);
   child.pid = pid.value_or(0);
+  child.listeners = child.wanted->listeners;
   child.started_at = now;
   child.start_at = now + kFirstPause;
   if (pid) {

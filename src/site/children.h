@@ -5,7 +5,7 @@
 
 namespace pgdiode {
 
-// Keeps a set of programs running as child processes. It is for one thread, and only its destructor waits.
+// Keeps a set of programs running as child processes. It is for one thread.
 class Children {
  public:
   // `pgdiode` is the path of this program.
@@ -15,7 +15,8 @@ class Children {
   ~Children();
 
   // Their files must be in place. A program is restarted only if a reload would not do.
-  // ConfirmPrograms() has the nodes reload.
+  // ConfirmPrograms() has the nodes reload. This waits until each program whose port goes to another has
+  // stopped.
   void Want(const SitePrograms& programs, Instant now);
   // Starts what is due, and notes what has ended. Call it often.
   void Tend(Instant now);
@@ -38,12 +39,14 @@ class Children {
  private:
   struct Child : State {  // Its `pid` stays until the process has ended.
     std::optional<SiteProgram> wanted;
+    std::set<std::string> listeners;  // All that its process was given, and so may still have.
     Instant started_at;
     Instant start_at;
     Duration pause{};  // Before its latest start. It grows while the program keeps failing.
     std::optional<Instant> kill_at;
   };
 
+  void FreePortsFor(const SitePrograms& programs);
   static void Stop(Child& child, Instant now);
   static void Reap(const std::string& name, Child& child, Instant now);
   void Start(const std::string& name, Child& child, Instant now) const;

@@ -37,13 +37,10 @@ std::string NodeFile(const SiteService& service) {
 
 // Notes where the program of a service can be found.
 void Locate(const SiteService& service, SiteProgram& program) {
-  if (!service.kind->key_role.empty()) {
-    program.data_dirs.insert(service.values.File("data_dir"));
-    return;
-  }
+  if (!service.kind->key_role.empty()) program.data_dirs.insert(service.values.File("data_dir"));
   for (const auto& port : service.kind->ports) {
     if (const auto address = service.values.OptionalAddress(port.first))
-      program.listeners.push_back(address->Text());
+      program.listeners.insert(address->Text());
   }
 }
 

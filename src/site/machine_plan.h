@@ -12,11 +12,11 @@ struct SiteProgram {
       "pgdiode";  // As a command's first word, it stands for this program.
 
   std::vector<std::string> command;
-  std::map<Path, std::string> files;   // By their paths within the state directory.
-  std::string fixed;                   // What of those only a restart takes up.
-  bool reloads = false;                // It takes up the rest on SIGHUP.
-  std::set<Path> data_dirs;            // Of its nodes, which take commands there instead.
-  std::vector<std::string> listeners;  // If it has no nodes.
+  std::map<Path, std::string> files;  // By their paths within the state directory.
+  std::string fixed;                  // What of those only a restart takes up.
+  bool reloads = false;               // It takes up the rest on SIGHUP.
+  std::set<Path> data_dirs;           // Of its nodes, which take commands there instead.
+  std::set<std::string> listeners;    // TCP.
   int niceness = 0;  // Below 0, it gets the processor ahead of the others, if RLIMIT_NICE allows that.
 
   bool operator==(const SiteProgram&) const = default;

@@ -55,7 +55,7 @@ class MachineService {
     const std::optional<std::string> last_good = TextOf(options_.state_dir / kLastGood);
     const std::optional<std::string> text = TextOf(options_.file);
     if (last_good && text && (text == last_good || text == TextOf(options_.state_dir / kRefused))) {
-      ShowWhetherBehind(false);
+      if (text == last_good) ShowWhetherBehind(false);
       return RunLastGood();
     }
     Result<> loaded = Reload();
@@ -127,7 +127,6 @@ class MachineService {
     if (!last_good) TRY(NoteApplied(options_, plan.text));  // There is none to go back to.
     TRY(Run(plan));
     Error error;
-    bool good = true;
     bool go_back = false;
     for (const auto& [name, why, said] : TRY(ConfirmPrograms(programs, children_))) {
       error.message += fmt::format("{}{}: {}", error.message.empty() ? "" : "; ", name, said.message);
@@ -136,14 +135,16 @@ class MachineService {
       if (why == Unconfirmed::kOther || !before.contains(name) ||
           before.at(name).files == programs.at(name).files)
         continue;
-      good = false;
-      // A hub that refuses goes on by itself. Its old file could let in somebody whom it has just shut out.
+      // A hub that refuses still shuts out whom the file removes, so no older file may ever run again.
       go_back |= why == Unconfirmed::kCannotStart || name != Kinds().hub.name;
     }
-    if (good) TRY(NoteApplied(options_, plan.text));
     if (go_back) {
       TRY(Run(*last_good));
       TRY(ConfirmPrograms(before, children_));
+      error.message +=
+          ". This machine has gone back to its last good file, so none of the change is in force";
+    } else {
+      TRY(NoteApplied(options_, plan.text));
     }
     if (!error.message.empty()) return Fail(error);
     return {};

@@ -1,5 +1,7 @@
 """`site apply` succeeds only once every program has confirmed it, and a start runs what was applied."""
 
+import socket
+
 import pytest
 from site_services import FOLLOW_FROM_THE_FILE, SiteService
 from small_labs import FOR_COMMANDS, bring_up
@@ -10,6 +12,7 @@ from verdict import promise
 from lab import ports, toml, wait_for
 
 MIRROR = "historian.h1.mirror.on.m1."
+RECEIVER = "historian.h1.receiver.on.m1."
 
 
 class OneMachine:
@@ -136,3 +139,32 @@ def test_a_file_that_came_while_the_service_was_stopped_counts_though_a_disk_is_
     promise(within(60, is_told) if how == "copied" else not site.admits("bob"), "what the start ran and told")
     disk.chmod(0o700)
     wait_for(lambda: site.admits("alice") and not site.admits("bob") and not is_told(), "the new file", 180)
+
+
+@pytest.mark.parametrize("how", ["restart", "going back"])
+def test_a_person_whom_a_refusing_hub_has_shut_out_stays_out(site, how):
+    views = site.hub.sql_dir / "views.sql"
+    views.write_text("CREATE VIEW wrong AS SELECT * FROM no_such_table;")
+    site.refuses(site.without_bob, "no_such_table")
+    views.unlink()
+    if how == "restart":
+        site.refuses(site.without_bob | {MIRROR + "postgres.bin_dir": "/absent"}, "No machine has taken up")
+        site.service.stop(120)
+        site.start()
+    else:
+        with socket.socket(type=socket.SOCK_DGRAM) as taken:
+            taken.bind(("127.0.0.1", 0))
+            change = {RECEIVER + "link.listen": "%s:%d" % taken.getsockname()}
+            site.refuses(site.without_bob | change, "cannot listen")
+    promise(site.admits("alice") and not site.admits("bob"), "whom the hub admits")
+
+
+def test_two_programs_trade_ports(site):
+    mirror, receiver = MIRROR + "status_listen", RECEIVER + "status_listen"
+    traded = {mirror: site.settings[receiver], receiver: site.settings[mirror]}
+    for change, role in ((traded, "mirror"), ({}, "receiver")):
+        done = site.apply(change)
+        promise(done.returncode == 0, done.stderr)
+        assert site.receiver.status(timeout=60)["role"] == role
+    row = commit(site.h)
+    wait_for(lambda: newest_row(site.mirror) == row, "the mirror to follow", 120)
