@@ -19,6 +19,16 @@ Endpoint EndpointOf(const std::string& listen) { return Endpoint::Parse(listen).
 
 }  // namespace
 
+// A socket that is bound like this, and does not listen, is in nobody's way.
+bool HasListener(const std::string& listen) {
+  const Result<Address> address = Address::Resolve(EndpointOf(listen));
+  if (!address) return false;
+  const Result<Fd> socket = address->OpenSocket(SOCK_STREAM);
+  const int on = 1;
+  return socket && setsockopt(socket->get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) == 0 &&
+         bind(socket->get(), address->get(), address->size) != 0 && errno == EADDRINUSE;
+}
+
 Children::~Children() {
   Want({}, Now());
   while (!children_.empty() && Sleep(10ms, {})) Tend(Now());
@@ -105,7 +115,14 @@ void Children::Start(const std::string& name, Child& child, Instant now) const {
   std::vector<std::string> command = child.wanted->command;
   if (command.front() == SiteProgram::kPgdiode) command.front() = pgdiode_;
   const bool is_mirror = command.size() > 1 && command[1] == "mirror";
-  const Result<pid_t> pid = StartProgram(std::move(command), name, child.wanted->niceness, is_mirror);
+  const Result<pid_t> pid = [&]() -> Result<pid_t> {
+    // A program with no nodes shows that it runs by listening, so another's socket would pass for it.
+    for (const std::string& listen : child.wanted->listeners) {
+      if (child.data_dirs.empty() && HasListener(listen))
+        return Fail(fmt::format("cannot listen on {}: another program does", listen));
+    }
+    return StartProgram(std::move(command), name, child.wanted->niceness, is_mirror);
+  }();
   child.pid = pid.value_or(0);
   child.listeners = child.wanted->listeners;
   child.started_at = now;

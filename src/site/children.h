@@ -5,6 +5,9 @@
 
 namespace pgdiode {
 
+// Whether any process listens on that address.
+bool HasListener(const std::string& listen);
+
 // Keeps a set of programs running as child processes. It is for one thread.
 class Children {
  public:

@@ -9,16 +9,6 @@
 namespace pgdiode {
 namespace {
 
-// A socket that is bound like this, and does not listen, is in nobody's way.
-bool HasListener(const std::string& listen) {
-  const Result<Address> address = Address::Resolve(Endpoint::Parse(listen).value_or(Endpoint()));
-  if (!address) return false;
-  const Result<Fd> socket = address->OpenSocket(SOCK_STREAM);
-  const int on = 1;
-  return socket && setsockopt(socket->get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) == 0 &&
-         bind(socket->get(), address->get(), address->size) != 0 && errno == EADDRINUSE;
-}
-
 bool IsToldToStop() {
   sigset_t pending;
   return sigpending(&pending) == 0 &&

@@ -126,3 +126,13 @@ def test_historians_on_one_fibre_change_its_rate_with_no_failed_start(new_lab):
     promise("Trying again" not in sender.log(), sender.log_tail(8))
     for h in lab.historians:
         wait_for_row(h.mirrors[0], commit(h))
+
+
+def test_a_receivers_status_takes_the_port_of_its_channel(new_lab):
+    lab = new_lab(FOR_COMMANDS)
+    (receiver,) = lab.historian.receivers
+    bring_up(lab)
+    before = receiver.config()
+    receiver.configure({"status_listen": before["channel.listen"], "channel.listen": before["status_listen"]})
+    done = receiver.run("reload", check=False)
+    promise(done.returncode == 0 and starts(receiver) == 2, done.stderr)

@@ -168,3 +168,26 @@ def test_two_programs_trade_ports(site):
         assert site.receiver.status(timeout=60)["role"] == role
     row = commit(site.h)
     wait_for(lambda: newest_row(site.mirror) == row, "the mirror to follow", 120)
+
+
+def test_a_mirror_whose_wider_address_is_taken_fails_the_apply(site):
+    port = int(site.settings[MIRROR + "postgres.listen"].rsplit(":", 1)[1])
+    wider, other = ({MIRROR + "postgres.listen": f"{host}:{port}"} for host in ("0.0.0.0", "127.0.0.2"))
+    with socket.create_server(("127.0.0.2", port)):
+        site.refuses(wider, "cannot listen")
+        site.refuses(other, "cannot listen")
+        row = commit(site.h)
+        wait_for(lambda: newest_row(site.mirror) == row, "the mirror to follow", 120)
+    done = site.apply(other)
+    assert done.returncode == 0, done.stderr
+
+
+def test_a_fleet_page_whose_port_is_taken_fails_the_apply(site, cleanup):
+    port = cleanup.enter_context(ports.claim())
+    site.settings |= {"fleet.machines": ["m1"], "fleet.listen": f"127.0.0.1:{port}"}
+    assert site.apply({}).returncode == 0
+    site.service.stop(120)
+    with socket.create_server(("127.0.0.1", port)):
+        site.start()
+        site.refuses(site.without_bob, "fleet: it cannot start")
+    assert site.apply(site.without_bob).returncode == 0
