@@ -56,8 +56,11 @@ bool Continues(const Replica::Report& staged, const Replica::Report& current, Ls
   return staged.health.state == State::kLive && next.run == last.run;
 }
 
-// Whether `staged` is proven to have the history that readers have seen, which `current` cannot reach.
-bool HasAllShown(const Replica::Report& staged, const Replica::Report& current, const Outlook& outlook) {
+// Whether `staged` is proven to have the history that readers have seen, which `current` cannot reach, and
+// begins within `reach` of that.
+bool HasAllShown(const Replica::Report& staged, const Replica::Report& current, Lsn reach,
+                 const Outlook& outlook) {
+  if (staged.log.system_id != current.log.system_id || staged.log.legs.front().from > reach) return false;
   if (staged.log.Includes(*current.unreached)) return true;
   return staged.health.state == State::kLive && staged.log.tip.point.lsn >= current.unreached->lsn &&
          outlook.heard && current.descent.ProvenIn(outlook.heard->beacon.life());
@@ -401,10 +404,11 @@ void Lifecycle::ForgetAbandonedRuns(const Outlook& outlook, Instant now) {
   std::erase_if(foreign, [&](RunId run) { return current_.abandoned.contains(run); });
 }
 
-void Lifecycle::ReviewService() {
+void Lifecycle::ReviewService(const Outlook& outlook) {
   const Replica::Report& current = current_.report;
   const bool was_outdated = current_.outdated;
-  current_.outdated = current.unreached && (was_outdated || AtGap(current)) && !HasMetFork(current);
+  const bool cut_off = AtGap(current) && outlook.silent.empty();  // A silent receiver may have the WAL.
+  current_.outdated = current.unreached && (was_outdated || cut_off) && !HasMetFork(current);
   if (current.standby.damage || current_.outdated) {
     if (!notes_.replaceable()) notes_.service = MirrorNotes::kDamaged;
   } else if (current.cleared || (was_outdated && notes_.service == MirrorNotes::kDamaged)) {
@@ -416,7 +420,7 @@ void Lifecycle::ReviewCurrent(const Outlook& outlook, Instant now) {
   const Replica::Report& current = current_.report;
   const StandbyStatus& standby = current.standby;
   const Health& health = current.health;
-  ReviewService();
+  ReviewService(outlook);
 
   // A fork does not show with no word from the plant, with only its first, or with no room to fetch WAL. Only
   // damaged files are replaced in that state.
@@ -432,9 +436,12 @@ void Lifecycle::ReviewCurrent(const Outlook& outlook, Instant now) {
     const Situation situation{own, current.log, standby, now};
     const Intervals offered = situation.Offered();
     current_.reach = std::max(current_.reach, ReachFrom(offered, situation.tip()));
+    if (current_.outdated)
+      current_.shown_reach = std::max(current_.shown_reach, ReachFrom(offered, current.unreached->lsn));
     staged_.continues =
-        staged_.replica && (Continues(staged_.report, current, current_.reach, offered) ||
-                            (current_.outdated && HasAllShown(staged_.report, current, outlook)));
+        staged_.replica &&
+        (Continues(staged_.report, current, current_.reach, offered) ||
+         (current_.outdated && HasAllShown(staged_.report, current, current_.shown_reach, outlook)));
   }
   current_.replica->Rest(HasGivenUp() && health.cause == "fork");
   current_.follows = health.state == State::kLive || (health.cause == kUnanswerableCause && current.current &&

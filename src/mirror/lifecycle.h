@@ -95,6 +95,7 @@ class Lifecycle {
     bool follows = false;
     std::optional<Patient> patient;
     bool outdated = false;      // A gap has kept it from what readers have seen, so it cannot open.
+    Lsn shown_reach = 0;        // How far the receivers' WAL has led on from what they saw.
     bool passed_over = false;   // A new database that could not be proven to have that was given up.
     std::set<RunId> abandoned;  // Runs that contradict it, but that the plant has left.
   };
@@ -120,7 +121,7 @@ class Lifecycle {
   void ForgetAbandonedRuns(const Outlook& outlook, Instant now);
   void ReviewCurrent(const Outlook& outlook, Instant now);
   void ReviewUnaskedOrder(const Outlook& outlook);
-  void ReviewService();
+  void ReviewService(const Outlook& outlook);
   void ReviewOrder(const Outlook& outlook);
   Seeder::Progress Building() const;
   bool MaySwitch() const { return staged_.continues || notes_.MayPass(current_.ahead); }

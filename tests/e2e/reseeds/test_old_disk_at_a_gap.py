@@ -1,9 +1,13 @@
 """A mirror's disk is put back to before the receivers' oldest WAL, so its database can never open."""
 
 import pytest
+from files_tools import builds
+from restore_tools import KEEPS_PAST, now, past_answer, wait_until_kept
 from small_labs import FOR_COPIES, bring_up
 from steps import noise, serving
-from story import commit, newest_row, send_a_copy, wait_for_cause, wait_for_row
+from story import commit, during, newest_row, send_a_copy, wait_for_cause, wait_for_row
+from test_outvoted_at_a_gap import lose_wal
+from verdict import promise
 
 from lab import wait_for
 from lab.disk import Snapshot
@@ -71,3 +75,47 @@ def test_it_waits_for_an_order_if_the_plant_has_lost_what_readers_saw(new_lab):
     mirror.run("reseed")
     wait_for(lambda: serving(mirror), "the mirror to open", 120)
     assert newest_row(mirror) == row - 1
+
+
+def test_an_old_disk_takes_no_mirror_past_the_gap_at_which_it_had_halted(new_lab):
+    h, old_disk = start(new_lab, mirrors=1)
+    (mirror,), row = h.mirrors, commit(h)
+    wait_for_row(mirror, row)
+    lose_wal(h)
+    commit(h)
+    wait_for_cause(mirror, "halted", "gap")
+    mirror.reboot()
+    old_disk.restore()
+    mirror.start()
+    mirror.wait_until(
+        lambda status: "is not proven" in str(status.get("building")) or serving(mirror),
+        "await an order",
+        120,
+    )
+    promise(newest_row(mirror) is None, "it passed the gap with no order")
+    mirror.run("reseed")
+    assert wait_for(lambda: newest_row(mirror), "the mirror to open", 120) > row
+
+
+def test_an_old_disk_waits_for_the_receiver_that_has_its_wal(new_lab):
+    config = {"h1-receiver-1": {"spool.quota_mb": 48}, "h1-mirror-1": KEEPS_PAST["mirror"]}
+    lab = new_lab(FOR_COPIES, mirrors=2, receivers=2, config=config)
+    h, mirror = lab.historian, lab.historian.mirrors[0]
+    commit(h)
+    bring_up(lab)
+    wait_until_kept(h)
+    old_disk = save(mirror)
+    row, moment = commit(h), now(h)
+    commit(h)
+    outrun_the_spools(h)
+    mirror.reboot()
+    old_disk.restore()
+    h.receivers[1].stop()
+    mirror.start()
+    any(serving(mirror) for _ in during(20))
+    h.receivers[1].start()
+    wait_for(lambda: serving(mirror), "the mirror to open", 120)
+    wait_until_kept(h)
+    restored = past_answer(h, moment, "SELECT max(n) FROM public.notes")
+    assert restored == row
+    promise(builds(mirror) == 1, f"{builds(mirror)} builds")
