@@ -33,7 +33,7 @@ std::vector<Lsn> PageVersions(ByteView bytes, uint32_t first_block) {
     const PageState state = StateOfPage(page, first_block + i);
     // A page that was written without WAL has the LSN 0, and must still differ from zeros.
     if (state != PageState::kZero)
-      versions.at(i) = state == PageState::kInvalid ? kInvalidPage : std::max<Lsn>(PageLsn(page), 1);
+      versions.at(i) = state == PageState::kInvalid ? kInvalidPage : std::max(PageLsn(page), kOldestPage);
   }
   return versions;
 }
@@ -48,11 +48,11 @@ std::optional<uint32_t> PageOfFinding(std::string_view finding) {
   return parsed.ec == std::errc() ? std::optional(page) : std::nullopt;
 }
 
-void KeepPagesForRepair(CopyPiece& piece, const std::vector<Lsn>& damaged) {
+void KeepPagesForRepair(CopyPiece& piece, const std::vector<Lsn>& damaged, Lsn redo) {
   const std::vector<Lsn> sound = PageVersions(piece.bytes, piece.first_block());
   Bytes kept;
   for (size_t i = 0; i < piece.bytes.size() / kPageBytes; ++i) {
-    const bool stale = damaged.at(i) < sound[i];
+    const bool stale = damaged.at(i) < sound[i] && (sound[i] <= redo || damaged.at(i) == 0);
     piece.left_out[i] = sound[i] == kInvalidPage || (damaged.at(i) != kInvalidPage && !stale);
     if (!piece.left_out[i]) ByteWriter(kept).Raw(ByteView(piece.bytes).subspan(i * kPageBytes, kPageBytes));
   }

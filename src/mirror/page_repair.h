@@ -10,6 +10,7 @@ namespace pgdiode {
 inline constexpr Lsn kInvalidPage = UINT64_MAX;
 // In a request, for a page that is not wanted. No page is newer.
 inline constexpr Lsn kUnwantedPage = kInvalidPage - 1;
+inline constexpr Lsn kOldestPage = 1;
 // For each page of a piece: its LSN, 0 if it is zeros or missing, or kInvalidPage.
 std::vector<Lsn> PageVersions(ByteView bytes, uint32_t first_block);
 
@@ -28,8 +29,9 @@ struct PagesRequest {
 };
 
 // Leaves out of the sibling's whole piece all but the sound pages whose versions in `damaged` are invalid or
-// older. Replay need not write a page whole that has changed since the redo point: a vacuum may log no image.
-void KeepPagesForRepair(CopyPiece& piece, const std::vector<Lsn>& damaged);
+// older. One that has changed since `redo` replaces only zeros or an invalid page, since any other may be
+// sound.
+void KeepPagesForRepair(CopyPiece& piece, const std::vector<Lsn>& damaged, Lsn redo);
 
 // An Error::code: ask again once more WAL has come.
 inline constexpr const char* kWalAwaited = "WAL awaited";

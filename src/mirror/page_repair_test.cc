@@ -7,9 +7,11 @@
 namespace pgdiode {
 namespace {
 
+constexpr Lsn kRedo = 5000;
+
 bool IsTaken(Bytes siblings_page, Lsn own_version) {
   CopyPiece piece{.path = "base/5/100", .file_bytes = kPageBytes, .bytes = std::move(siblings_page)};
-  KeepPagesForRepair(piece, std::vector(kPagesPerPiece, own_version));
+  KeepPagesForRepair(piece, std::vector(kPagesPerPiece, own_version), kRedo);
   return !piece.bytes.empty();
 }
 
@@ -19,7 +21,10 @@ TEST(PageRepairTest, OnlyPagesThatAreInvalidMissingOrStaleAreTaken) {
   EXPECT_TRUE(IsTaken(TablePages(1, 4000, 1), 3000));
   EXPECT_TRUE(IsTaken(TablePages(1, 0, 1), 0));
   EXPECT_FALSE(IsTaken(TablePages(1, 4000, 1), 4000));
-  EXPECT_FALSE(IsTaken(TablePages(1, 6000, 1), kUnwantedPage));
+  EXPECT_FALSE(IsTaken(TablePages(1, 6000, 1), 4000));
+  EXPECT_TRUE(IsTaken(TablePages(1, 6000, 1), 0));
+  EXPECT_FALSE(IsTaken(TablePages(1, 6000, 1), kOldestPage));
+  EXPECT_FALSE(IsTaken(TablePages(1, 4000, 1), kUnwantedPage));
   EXPECT_FALSE(IsTaken(TablePages(1, 3000, 1), 4000));
   EXPECT_FALSE(IsTaken(Bytes(kPageBytes), 4000));
   EXPECT_FALSE(IsTaken(Bytes(kPageBytes, 7), kInvalidPage));

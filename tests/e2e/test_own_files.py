@@ -184,9 +184,7 @@ def test_a_readers_checksum_error_ends_all_sessions_and_a_sibling_mends_it(plant
         with pytest.raises(psycopg.OperationalError):
             bystander.execute("SELECT 1")
     assert_mirrored(h)
-    # The sibling may also have written pages that this mirror had only in its 16 MB of buffers.
-    (pages,) = repairs(mirror)
-    assert 1 <= pages <= 1 + (16 << 20) // PAGE and builds(mirror) == 1
+    assert repairs(mirror) == [1] and builds(mirror) == 1
 
 
 def test_a_reader_cannot_take_a_mirror_down_by_claiming_damage(plant):

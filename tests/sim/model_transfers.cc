@@ -135,6 +135,10 @@ Result<> Repair(const BuildingSite& site, Replica& replica, Replica& sibling) {
   Database& database = site.database;
   const auto& standby = dynamic_cast<ModelStandby&>(sibling.standby());
   if (!database.damaged || database.damaged_page % 2 == 0) return Fail("the damage is not to a page");
+  if (const Database& theirs = standby.database(); theirs.damaged) {
+    if (theirs.damaged_page % 2 == 0) return Fail("its own damage may reach to any page");
+    if (theirs.restart_point < database.restart_point) return Fail("it is damaged too, and further behind");
+  }
   if (standby.replayed().lsn < database.restart_point) return Fail("it has yet to replay so far");
   const Branch branch = replica.follower().branch();
   TRY(CheckRepairSource(branch, sibling.follower().branch()));
@@ -147,9 +151,8 @@ Result<> Repair(const BuildingSite& site, Replica& replica, Replica& sibling) {
       SetChecksum(MutableBytes(*file).subspan(page * kPageBytes, kPageBytes), page);
   }
   own.back() ^= 1;
-  KeepPagesForRepair(piece, PageVersions(own, 0));
-  if (piece.left_out[0] == (standby.replayed().lsn > database.restart_point))
-    site.world.Violation("a repair took a page that was no newer, or left one that was: {}", piece.path);
+  KeepPagesForRepair(piece, PageVersions(own, 0), database.restart_point);
+  if (!piece.left_out[0]) site.world.Violation("a repair took a page that was sound: {}", piece.path);
   if (piece.bytes.empty()) return Fail("it has no better pages");
   // Replay must reach that moment, in that history, before anybody reads.
   if (standby.replayed().lsn > branch.tip.point.lsn)

@@ -377,15 +377,14 @@ Result<> Prover::Vouch(const std::stop_token& stop) {
   return {};
 }
 
-Result<> Prover::VouchFor(const Piece& piece, const std::stop_token& stop) {
-  SiblingPanel panel(config_, kSiblingRest, stop);
+SiblingPanel Prover::MakePanel(const std::stop_token& stop) const { return {config_, 0s, stop}; }
+
+Result<> Prover::VouchFor(const Piece& piece, SiblingPanel& panel) {
   if (TRY(FollowDatabase()).readable()) TRY(Examine(piece, panel, SiblingPanel::Whom::kAll));
   return CheckUndisputed();
 }
 
-Result<> Prover::CheckUncontradicted(const Piece& piece, const Evidence& ours,
-                                     const std::stop_token& stop) const {
-  SiblingPanel panel(config_, kSiblingRest, stop);
+Result<> Prover::CheckUncontradicted(const Piece& piece, const Evidence& ours, SiblingPanel& panel) {
   for (const auto& [index, theirs] : panel.Ask(piece, ours, SiblingPanel::Whom::kAll)) {
     if (const Intervals pages = Compare(ours, theirs).different; !pages.empty())
       return Fail("another machine holds other bytes in " + FormatPages(piece, pages));

@@ -25,9 +25,11 @@ class Prover {
   // The same, after it has compared all pages with every sibling that answers.
   Result<> Vouch(const std::stop_token& stop);
   // The same for one piece.
-  Result<> VouchFor(const Piece& piece, const std::stop_token& stop);
+  Result<> VouchFor(const Piece& piece, SiblingPanel& panel);
   // For a damaged database, which can hold no dispute. Fails if a sibling has other bytes than `ours`.
-  Result<> CheckUncontradicted(const Piece& piece, const Evidence& ours, const std::stop_token& stop) const;
+  static Result<> CheckUncontradicted(const Piece& piece, const Evidence& ours, SiblingPanel& panel);
+  // For all the pieces of one repair, so that a silent sibling is not awaited at each.
+  SiblingPanel MakePanel(const std::stop_token& stop) const;
 
   struct Report {
     std::optional<ProofNotes::Proof> proof;

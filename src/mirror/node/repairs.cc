@@ -83,7 +83,13 @@ class FileRepair {
     const Slice own = TRY(reader.Read(path_, piece.first_page, SliceReader::From::kDisk));
     const std::vector<Lsn> versions = PageVersions(own.bytes, piece.first_block());
     PagesRequest request{path_, piece.first_page / kPagesPerPiece, redo_, versions};
+    for (uint32_t page = piece.first_page; Lsn & version : request.versions) {
+      if (page++ >= lost_to_) version = std::max(version, kOldestPage);
+    }
     if (wrong) {
+      const uint64_t own_pages = own.file_bytes.value_or(0) / kPageBytes;
+      if (versions[*wrong] == 0)
+        lost_to_ = piece.first_page + *wrong < own_pages ? own_pages : kPagesPerSegment;
       std::ranges::fill(request.versions, kUnwantedPage);
       request.versions[*wrong] = kInvalidPage;
     } else if (const uint32_t taken = wrong_page_.value_or(UINT32_MAX) - piece.first_page;
@@ -152,6 +158,9 @@ class FileRepair {
   const std::string damage_;
   const std::string path_ = PathOfFinding(damage_);
   const std::optional<uint32_t> wrong_page_ = PageOfFinding(damage_);
+  // Below this page, the finding suggests that zeros are lost pages, which replay need not write whole: a
+  // vacuum may log no image. Other zeros and missing pages that are newer on the sibling are left to replay.
+  uint64_t lost_to_ = wrong_page_ ? 0 : kPagesPerSegment;
   const Lsn redo_;
   const std::stop_token& stop_;
   Lsn prepared_to_ = 0;
@@ -226,9 +235,9 @@ Result<> NarrowToUndamaged(PagesRequest& request, Replica& replica) {
   if (log.pinned || log.tip.point.lsn < std::max(control.reach, notes.open_from))
     return Fail("it lacks WAL that it has replayed");
   if (control.redo < request.redo) return Fail("it is damaged too, and further behind");
-  if (path != request.path) return {};
-  // Any page of this file may be another's, so none replaces a page that looks sound.
-  const std::optional<uint32_t> wrong_page = PageOfFinding(notes.damage);
+  // Its check stopped at the first finding, so no page of any file replaces one that looks sound.
+  const std::optional<uint32_t> wrong_page =
+      path == request.path ? PageOfFinding(notes.damage) : std::nullopt;
   for (uint32_t page = request.index * kPagesPerPiece; Lsn & version : request.versions) {
     if (page++ == wrong_page || (version != kInvalidPage && version != 0)) version = kUnwantedPage;
   }
@@ -246,8 +255,8 @@ Result<> FlushTo(Lsn redo, Replica& replica, const std::stop_token& stop) {
   return Fail("it has yet to replay up to " + FormatLsn(redo));
 }
 
-Result<> SendPages(PagesRequest request, Replica& replica, Prover& prover, Channel& channel,
-                   const std::stop_token& stop) {
+Result<> SendPages(PagesRequest request, Replica& replica, Prover& prover, SiblingPanel& panel,
+                   Channel& channel, const std::stop_token& stop) {
   TRY(prover.CheckUndisputed());
   TRY(CheckNothingWithheld(replica));
   const bool damaged = replica.standby().Status().damage.has_value();
@@ -265,16 +274,16 @@ Result<> SendPages(PagesRequest request, Replica& replica, Prover& prover, Chann
   piece.file_bytes =
       std::max<uint64_t>(slice.file_bytes.value_or(0), piece.offset() + kPageBytes) / kPageBytes * kPageBytes;
   piece.bytes.resize(piece.size());
-  KeepPagesForRepair(piece, request.versions);
+  KeepPagesForRepair(piece, request.versions, request.redo);
   if (piece.bytes.empty()) return channel.Send(piece.Encode());
   const Branch branch = replica.follower().branch();
   if (damaged) {
     const Evidence ours{.lineage = {branch.copy, branch.pinned_until},
                         .history = EndsOfRuns(branch),
                         .reading = PieceReading::Of(slice.bytes, place.first_block(), redo)};
-    TRY(prover.CheckUncontradicted(place, ours, stop));
+    TRY(Prover::CheckUncontradicted(place, ours, panel));
   } else {
-    TRY(prover.VouchFor(place, stop));
+    TRY(prover.VouchFor(place, panel));
   }
   TRY(channel.Send(piece.Encode()));
   return channel.Send(branch.Encode());
@@ -289,8 +298,9 @@ std::unique_ptr<Transfer> StartRepair(const MirrorConfig& config, Replica& repli
 
 Result<> ServeRepair(Bytes request, Replica& replica, Prover& prover, Channel& channel,
                      const std::stop_token& stop) {
+  SiblingPanel panel = prover.MakePanel(stop);
   for (; !stop.stop_requested(); request = TRY(channel.Receive()))
-    TRY(SendPages(TRY(PagesRequest::Parse(request)), replica, prover, channel, stop));
+    TRY(SendPages(TRY(PagesRequest::Parse(request)), replica, prover, panel, channel, stop));
   return Fail("stopping");
 }
 
