@@ -10,4 +10,6 @@
 
 **Cost.** A handler cannot catch a stack overflow on a mirror, though the plant may have had it too. Through a hub, what no standby can do fails with HV000. A mirror of 0.5.0 gives no verdict.
 
-**Test.** `tests/e2e/hub/test_errors_in_a_handler.py` and `test_refusals_in_a_handler.py`.
+**What failed.** A second trial found that the note of `READ ONLY` outlasted its savepoint and missed `AND CHAIN`, and that HV000 kept the hub from asking a sibling for an unreadable file. That error is now 58030. The test of the stack failed now and then, because libpq lost a last message with 2,000 lines of context. That context is now cut.
+
+**Test.** `test_read_only_in_a_handler.py`, `test_sibling_of_an_unreadable_file.py`, `tests/e2e/hub/test_errors_in_a_handler.py` and `test_refusals_in_a_handler.py`.

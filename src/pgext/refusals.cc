@@ -32,7 +32,8 @@ namespace {
 struct {
   MemoryContext memory = nullptr;  // It keeps a reserve, since the error may be a lack of memory.
   bool expected = false;
-  bool declared_read_only = false;
+  int read_only_from = 0;  // The level of nesting at which the reader asked for that, or 0.
+  bool chained = false;    // The next transaction inherits it.
   bool for_hub = false;
   bool awaits_flush = false;  // Some error is being thrown.
   bool thrown = false;        // That error is a refusal, or has yet to be judged.
@@ -73,7 +74,7 @@ bool IsRefusal(const ErrorData& error) {
   // What no standby can do, such as to write, or to read an unlogged table.
   return RecoveryInProgress() &&
          (says("during recovery") || says("recovery is in progress") ||
-          (code == ERRCODE_READ_ONLY_SQL_TRANSACTION && !DefaultXactReadOnly && !refusal.declared_read_only));
+          (code == ERRCODE_READ_ONLY_SQL_TRANSACTION && !DefaultXactReadOnly && refusal.read_only_from == 0));
 }
 
 // A hub takes these classes for the mirror's trouble. A right that the extension denies keeps its SQLSTATE
@@ -92,6 +93,10 @@ void EndForCaughtRefusal(ErrorData* error) {
   MemoryContextSwitchTo(refusal.memory);
   if (error == nullptr) ereport(FATAL, errcode(ERRCODE_OUT_OF_MEMORY), errmsg_internal("out of memory"));
   error->elevel = FATAL;
+  // libpq can drop a message of over 32 kB if the connection ends right after it.
+  constexpr size_t kContextBytes = 4096;
+  if (const size_t end = TextOf(error->context).find('\n', kContextBytes); end != std::string_view::npos)
+    error->context[end] = '\0';
   error->hint = error->hint != nullptr ? psprintf("%s %s", error->hint, kWhy) : pstrdup(kWhy);
   ThrowErrorData(error);
 }
@@ -120,7 +125,9 @@ void BeforeThrow(void* /*argument*/) {
   if (refusal.thrown) {
     refusal.copy = error;
     if (IsParallelWorker()) errcontext_msg("%s", kWorkersVerdict);
-    if (refusal.for_hub && HubWouldMistake(*error)) errcode(ERRCODE_FDW_ERROR);
+    // EACCES has the SQLSTATE of a lacking right. After an I/O error, the hub asks a sibling.
+    if (refusal.for_hub && HubWouldMistake(*error))
+      errcode(error->sqlerrcode == ERRCODE_INSUFFICIENT_PRIVILEGE ? ERRCODE_IO_ERROR : ERRCODE_FDW_ERROR);
   } else {
     MemoryContextReset(refusal.memory);
   }
@@ -145,13 +152,20 @@ void GuardRefusals() {
   MemoryContextAllowInCriticalSection(refusal.memory, true);
   // The first such event is the end of the login's transaction.
   RegisterXactCallback(
-      [](XactEvent, void*) {
-        refusal.expected = refusal.declared_read_only = false;
+      [](XactEvent event, void*) {
+        refusal.expected = false;
+        if (IsAmong(event, {XACT_EVENT_COMMIT, XACT_EVENT_ABORT}) && !std::exchange(refusal.chained, false))
+          refusal.read_only_from = 0;
         WatchErrors();
       },
       nullptr);
-  RegisterSubXactCallback([](SubXactEvent, SubTransactionId, SubTransactionId, void*) { WatchErrors(); },
-                          nullptr);
+  RegisterSubXactCallback(
+      [](SubXactEvent event, SubTransactionId, SubTransactionId, void*) {
+        if (event != SUBXACT_EVENT_START_SUB && refusal.read_only_from >= GetCurrentTransactionNestLevel())
+          refusal.read_only_from = 0;
+        WatchErrors();
+      },
+      nullptr);
 }
 
 // A node's own sessions come by a Unix-domain socket.
@@ -161,12 +175,21 @@ bool WorksForReader() {
 
 void MarkRefusalsForHub() { refusal.for_hub = true; }
 
-void NoteTransactionOptions(const List* options) {
-  for (int index = 0; index < list_length(options); ++index) {
-    // A standby has refused the opposite by now.
-    if (TextOf(list_nth_node(DefElem, options, index)->defname) == "transaction_read_only")
-      refusal.declared_read_only = true;
+void NoteTransactionMode(const Node* statement) {
+  const List* options = NIL;
+  bool read_only = false;  // A standby has refused the opposite by now, so the name is enough.
+  if (IsA(statement, TransactionStmt)) {
+    const auto& command = *reinterpret_cast<const TransactionStmt*>(statement);
+    options = command.options;
+    refusal.chained = command.chain && refusal.read_only_from != 0;
+  } else if (IsA(statement, VariableSetStmt)) {
+    const auto& set = *reinterpret_cast<const VariableSetStmt*>(statement);
+    if (set.kind == VAR_SET_MULTI && TextOf(set.name) == "TRANSACTION") options = set.args;
+    read_only = set.kind == VAR_SET_VALUE && TextOf(set.name) == "transaction_read_only";
   }
+  for (int index = 0; index < list_length(options); ++index)
+    read_only |= TextOf(list_nth_node(DefElem, options, index)->defname) == "transaction_read_only";
+  if (read_only && refusal.read_only_from == 0) refusal.read_only_from = GetCurrentTransactionNestLevel();
 }
 
 void ExpectRefusal() { refusal.expected = true; }

@@ -5,7 +5,7 @@
 // A hub's library has this file too.
 #pragma once
 
-struct List;
+struct Node;
 
 namespace pgdiode {
 
@@ -18,8 +18,8 @@ bool WorksForReader();
 // A hub sees only SQLSTATEs. So from now on, a refusal whose class the plant uses too is sent as HV000.
 void MarkRefusalsForHub();
 
-// Those of a BEGIN or SET TRANSACTION that has run. After READ ONLY, the plant refuses a write too.
-void NoteTransactionOptions(const List* options);
+// Call after each utility statement. After READ ONLY, the plant refuses a write too.
+void NoteTransactionMode(const Node* statement);
 
 // The transaction's next error is a refusal, whatever it is called. Some of PostgreSQL's code reports a
 // failed allocation as bad input.
