@@ -66,6 +66,16 @@ CREATE VIEW pgdiode.found_settings AS
         FROM pgdiode.surveyed, unnest(ARRAY[historian, 'all historians']) server
              JOIN pg_user_mappings ON srvname = server, pg_options_to_table(umoptions)) paths;
 
+-- A table's name that `path` finds in different schemas on different plants, or null. On the hub it would lack some plants.
+CREATE FUNCTION pgdiode.ambiguous_name(path text) RETURNS text LANGUAGE sql STABLE RETURN (
+  SELECT table_name
+  FROM (SELECT DISTINCT ON (table_name, historian) table_name, schema_name
+        FROM string_to_table(path, ',') WITH ORDINALITY items (item, place)
+             JOIN pgdiode.plant_tables ON schema_name = CASE WHEN strpos(item, '"') = 0 THEN lower(btrim(item) COLLATE "C")
+                                                             ELSE replace(btrim(item, ' "'), '""', '"') END
+        ORDER BY table_name, historian, place) found
+  GROUP BY table_name HAVING min(schema_name) <> max(schema_name) ORDER BY table_name LIMIT 1);
+
 -- As of the last sync_tables(). A fault says why the hub cannot follow the plants, and is empty if it can.
 CREATE TABLE pgdiode.plant_settings (name text, value text, fault text);
 GRANT SELECT ON pgdiode.plant_settings TO PUBLIC;
@@ -77,6 +87,8 @@ CREATE PROCEDURE pgdiode.derive_settings() LANGUAGE sql BEGIN ATOMIC
     SELECT key, CASE WHEN key = 'search_path' AND value !~ '(^|[ ,])public($|[ ,])'
                      THEN concat_ws(', ', nullif(value, ''), 'public') ELSE value END,
            CASE WHEN meanings > 1 THEN 'the plants have ' || all_values
+                WHEN key = 'search_path' AND pgdiode.ambiguous_name(value) IS NOT NULL
+                THEN format('the plants find %I in different schemas', pgdiode.ambiguous_name(value))
                 WHEN NOT pgdiode.accepts_setting(key, value) THEN format('the hub lacks the plants'' %L', value)
                 ELSE '' END
     FROM (SELECT key, min(value COLLATE "C") AS value, count(DISTINCT pgdiode.plain_spelling(key, value)) AS meanings,
