@@ -59,6 +59,10 @@ BEGIN
     ) d ON schema_name = nspname
     WHERE nspname !~ '^(pg_|(information_schema|pgdiode|pgdiode_supervisor)$)'
   LOOP
+    -- CREATE EXTENSION cannot put a second copy in the new schema, so sound files could fail.
+    IF EXISTS (SELECT FROM pg_extension WHERE extnamespace = r.oid) THEN
+      RAISE 'a dry run cannot set an extension aside';
+    END IF;
     aside := 'pgdiode_aside_' || r.oid;
     EXECUTE format('ALTER SCHEMA %I RENAME TO %I', r.nspname, aside);
     CONTINUE WHEN r.tables IS NULL AND r.nspname <> 'public';
