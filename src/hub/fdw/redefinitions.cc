@@ -8,7 +8,8 @@ namespace {
 constexpr const char* kChangesOfUsedSql = R"(
   WITH RECURSIVE used AS (
     SELECT relation, object_names AS name, ARRAY[nspname, relname]::text[] COLLATE "default" AS old_name,
-           relnatts, relhassubclass OR c.xmax <> 0 AS may_be_parent, n.xmax AS schema_xmax
+           relnatts, relhassubclass OR c.xmax <> 0 AS may_be_parent, n.xmax AS schema_xmax,
+           relrowsecurity, c.xmax AS class_xmax
     FROM pg_lock_status() CROSS JOIN pg_identify_object_as_address('pg_class'::regclass, relation, 0)
          LEFT JOIN pg_class c ON c.oid = relation LEFT JOIN pg_namespace n ON n.oid = relnamespace
     WHERE pid = pg_backend_pid() AND relation >= 16384 AND type NOT IN ('index', 'toast table')),
@@ -20,6 +21,12 @@ constexpr const char* kChangesOfUsedSql = R"(
     SELECT name, refclassid, refobjid FROM code JOIN pg_depend USING (classid, objid)
     WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass))
   SELECT name, unnest(ARRAY(SELECT xmax FROM pg_depend WHERE classid = code.classid AND objid = code.objid)) FROM code
+  UNION ALL
+  -- Nothing records what a function's text calls, so it may be any function that is not temporary.
+  SELECT name, unnest(ARRAY(
+    SELECT xmax FROM pg_depend WHERE classid = 'pg_proc'::regclass AND refclassid = 'pg_namespace'::regclass AND
+      xmax <> 0 AND NOT pg_is_other_temp_schema(refobjid)))
+  FROM (SELECT name FROM code WHERE classid = 'pg_proc'::regclass LIMIT 1) caller
   UNION ALL
   SELECT name, unnest(ARRAY(
     -- It has another name or a further column.
@@ -33,6 +40,9 @@ constexpr const char* kChangesOfUsedSql = R"(
     -- Two schemas may have swapped their names and swapped them back.
     SELECT u.schema_xmax FROM used twin WHERE u.schema_xmax <> 0 AND twin.relation <> u.relation AND
       twin.name[2] = u.name[2] AND (twin.schema_xmax = 0) IS NOT TRUE
+    UNION ALL
+    -- Its row security may have been switched.
+    SELECT class_xmax WHERE class_xmax <> 0 AND (relrowsecurity OR row_security_active(relation))
     UNION ALL
     -- It has lost a child.
     SELECT xmax FROM pg_inherits WHERE inhparent = relation
