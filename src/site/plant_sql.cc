@@ -65,15 +65,14 @@ constexpr const char* kDatabaseGrants =
 constexpr const char* kSchemaOid = "quote_ident(current_setting('setup.schema_name'))::regnamespace::oid";
 constexpr const char* kSchemaGrants = R"(  DECLARE
     target regnamespace := {};
-    usable bool := has_schema_privilege('pgdiode_readers', target, 'USAGE');
     maker regrole;
     kind text;
   BEGIN
     -- Where readers have a grant already, the plant has chosen what they may read.
     IF EXISTS (SELECT FROM (SELECT nspacl FROM pg_namespace WHERE oid = target
-        UNION ALL SELECT relacl FROM pg_class WHERE relnamespace = target AND usable
+        UNION ALL SELECT relacl FROM pg_class WHERE relnamespace = target
         UNION ALL SELECT attacl FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
-          WHERE relnamespace = target AND usable
+          WHERE relnamespace = target
         UNION ALL SELECT defaclacl FROM pg_default_acl WHERE defaclnamespace = target) acls, aclexplode(nspacl)
         WHERE grantee = 'pgdiode_readers'::regrole) THEN RETURN; END IF;
     EXECUTE format('GRANT USAGE ON SCHEMA %s TO pgdiode_readers', target);

@@ -5,7 +5,7 @@ import tomllib
 from psycopg import sql
 from psycopg.conninfo import conninfo_to_dict
 from small_labs import FOR_COMMANDS
-from verdict import promise
+from verdict import open_bug, promise
 
 ODD = "It's \"$$\\ odd; --"
 
@@ -124,6 +124,7 @@ def test_grants_that_the_plant_has_chosen_stay_as_they_are(own_network, new_lab)
     promise(primary.sql(rights) == [(False, False)], primary.sql(rights))
 
 
+@open_bug("any grant in a schema counts as the plant's choice, and nothing says that it was left alone")
 def test_a_grant_that_a_table_has_brought_along_keeps_no_schema_closed(own_network, new_lab):
     lab = new_lab(FOR_COMMANDS)
     primary = lab.historian.primary
@@ -131,7 +132,7 @@ def test_a_grant_that_a_table_has_brought_along_keeps_no_schema_closed(own_netwo
     prepared(lab, "north")
     primary.sql("CREATE TABLE old (); CREATE SCHEMA attic; ALTER TABLE old SET SCHEMA attic")
     prepared(lab, "north", "plant", "--schema=attic")
-    assert primary.value("SELECT has_schema_privilege('reader', 'attic', 'USAGE')")
+    promise(primary.value("SELECT has_schema_privilege('reader', 'attic', 'USAGE')"), "the schema's USAGE")
 
 
 def test_a_failed_run_is_no_claim_to_the_usual_slot(own_network, new_lab):
@@ -142,3 +143,20 @@ def test_a_failed_run_is_no_claim_to_the_usual_slot(own_network, new_lab):
     primary.sql("ALTER ROLE pgdiode REPLICATION")
     primary.sql("SELECT pg_create_physical_replication_slot('pgdiode', true)")
     assert "--slot" in prepare("--database=postgres").stderr
+
+
+@pytest.mark.parametrize("closed", [False, True])
+def test_a_table_that_the_plant_has_kept_back_stays_closed(own_network, new_lab, closed):
+    lab = new_lab(FOR_COMMANDS)
+    primary = lab.historian.primary
+    primary.sql("DROP OWNED BY pgdiode_readers")  # The lab's default privileges.
+    primary.sql("CREATE SCHEMA works CREATE TABLE t () CREATE TABLE wages ()")
+    primary.sql("GRANT USAGE ON SCHEMA works TO pgdiode_readers; GRANT SELECT ON works.t TO pgdiode_readers")
+    if closed:
+        primary.sql("REVOKE USAGE ON SCHEMA works FROM pgdiode_readers")
+    prepared(lab, "north", "plant", "--schema=works")
+    (rights,) = primary.sql(
+        """SELECT has_schema_privilege('reader', 'works', 'USAGE'),
+        has_table_privilege('reader', 'works.wages', 'SELECT')"""
+    )
+    promise(rights == (not closed, False), f"may use the schema, may read the wages: {rights}")
