@@ -2,6 +2,7 @@
 
 import tomllib
 
+import pytest
 from psycopg import sql
 from psycopg.conninfo import conninfo_to_dict
 from small_labs import FOR_COMMANDS
