@@ -46,8 +46,7 @@ def lab(create_plant):
 @pytest.fixture(scope="module")
 def hub(lab):
     with hub_over({"north": lab}, HUB_SERVERS[0], allow_stale=True) as hub:
-        (hub.sql_dir / "gate.sql").write_text(_GATE)
-        hub.reload()
+        hub.admin.sql(f"SET search_path = public; {_GATE}")
         yield hub
 
 

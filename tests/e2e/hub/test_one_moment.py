@@ -90,8 +90,8 @@ def lab(create_plant):
 @pytest.fixture(scope="module", params=HUB_SERVERS, ids=lambda server: f"hub{major_of(server)}")
 def hub(request, lab):
     with hub_over({"north": lab}, request.param, allow_stale=True) as hub:
-        (hub.sql_dir / "functions.sql").write_text(_FUNCTIONS)
-        hub.reload()
+        # Those of an SQL file are dropped under running queries whenever a plant changes a table.
+        hub.admin.sql(f"SET search_path = public; {_FUNCTIONS}")
         yield hub
 
 
