@@ -13,9 +13,9 @@ from lab.historian import Historian
 from lab.waiting import LabError, wait_for
 
 
-def write_file(path: Path, listen: str, historians: dict[str, dict[str, list[str]]]) -> None:
+def write_file(path: Path, listen: str, historians: dict[str, dict[str, list[str]]], hubs: list[str]) -> None:
     """`historians` gives each one's status addresses, under "receivers" and "mirrors"."""
-    lines = [f'listen = "{listen}"']
+    lines = [f'listen = "{listen}"', f"hubs = {json.dumps(hubs)}"]
     for name, nodes in historians.items():
         lines += ["", "[[historian]]", f"name = {json.dumps(name)}"]
         lines += [f"{role} = {json.dumps(addresses)}" for role, addresses in nodes.items()]

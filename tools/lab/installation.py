@@ -155,7 +155,8 @@ class Lab:
                 },
             )
             page = f"{Daemon.host}:{first_ports[-1] + ports.BLOCK - 1}"
-            fleet.write_file(lab.fleet_file, page, {h.name: fleet.corporate_side(h) for h in lab.historians})
+            nodes = {h.name: fleet.corporate_side(h) for h in lab.historians}
+            fleet.write_file(lab.fleet_file, page, nodes, [hub.address(0) for hub in lab.hubs])
             on_failure.pop_all()
             lab._claims = claims.pop_all()
         return lab

@@ -88,16 +88,19 @@ void Monitor::Amend(Json& summary) {
   }
 
   Past& past = pasts_.at(name);
-  if (Is(summary, "state", "live")) {
-    past.was_live = true;
-    return past.unwell_since.reset();
+  const Health health = Is(summary, "state", "live")       ? Health::kLive
+                        : Is(summary, "state", "degraded") ? Health::kDegraded
+                                                           : Health::kNotCurrent;
+  if (past.health != health) {
+    // Data stops being current when the trouble begins, which may be before we began to watch.
+    constexpr double kOldestData = 1e9;
+    const double age = health == Health::kNotCurrent ? NumberAt(summary, "data_age_seconds").value_or(0) : 0;
+    const Duration known = FromSeconds(std::clamp(age, 0.0, kOldestData));
+    past.change_seen = std::exchange(past.health, health).has_value();
+    past.since = Ago(past.change_seen ? std::min(known, kOldest) : known);
   }
-  // Data stops being current when the trouble begins, which may be before we began to watch.
-  constexpr double kOldestData = 1e9;
-  const double age = Is(summary, "state", "degraded") ? 0 : NumberAt(summary, "data_age_seconds").value_or(0);
-  const Duration known = FromSeconds(std::clamp(age, 0.0, kOldestData));
-  if (!past.unwell_since) past.unwell_since = Ago(past.was_live ? std::min(known, kOldest) : known);
-  summary["since"] = {{"time", FormatTime(*past.unwell_since)}, {"or_earlier", !past.was_live}};
+  if (health != Health::kLive)
+    summary["since"] = {{"time", FormatTime(past.since)}, {"or_earlier", !past.change_seen}};
 }
 
 HttpResponse Monitor::Answer(std::string_view path, Instant now) {

@@ -29,11 +29,13 @@ class Monitor {
     Report report;
     Instant at;
   };
+  enum class Health { kLive, kDegraded, kNotCurrent };
   struct Past {
     size_t number = 0;  // In the fleet file, from 0.
     std::map<std::string, History> spans;
-    bool was_live = false;
-    std::optional<WallTime> unwell_since;
+    std::optional<Health> health;
+    WallTime since;            // Of that health.
+    bool change_seen = false;  // If not, it may have begun earlier.
   };
 
   // Adds what only the fleet file, or one who has been watching, can know.

@@ -16,7 +16,10 @@ constexpr const char* kMeasureLink =
 
 std::string HintFor(const Json& report) {
   static const std::map<std::string, const char*> hints = {
-      {"no_answer", "start its service, or check its machine and the network. Its log says why it stopped"},
+      {"no_answer",
+       "start its service, or restart it if it runs, and check its machine and the network. Its log says why "
+       "it "
+       "stopped"},
       {"wrong_node", "correct its address in the fleet file"},
       {"silence",
        "check the fibre and the diode, then run pgdiode status on the plant's side. Mirrors catch up "
@@ -27,11 +30,28 @@ std::string HintFor(const Json& report) {
   return hint == hints.end() ? "" : hint->second;
 }
 
+// Nodes know a receiver by the address of its channel. This gives it the name that it has everywhere else.
+std::string WithReceiversNamed(std::string text, Reports reports) {
+  for (const Report& r : reports) {
+    if (!Is(*r, "role", "receiver") || TextAt(*r, "listen").empty()) continue;
+    for (const char end : {':', ' '}) {
+      const std::string address = fmt::format(" {}{}", TextAt(*r, "listen"), end);
+      for (const char* word : {"receiver", "peer"})
+        boost::replace_all(text, word + address, NameOf(*r) + end);
+      boost::replace_all(text, address, " " + NameOf(*r) + end);
+    }
+  }
+  return text;
+}
+
 // Nodes that have the same problem share an entry.
 class Problems {
  public:
-  void Add(const std::string& who, const std::string& text, const std::string& hint = "") {
-    if (text.empty()) return;
+  explicit Problems(Reports reports) : reports_(reports) {}
+
+  void Add(const std::string& who, const std::string& said, const std::string& hint = "") {
+    if (said.empty()) return;
+    const std::string text = WithReceiversNamed(said, reports_);
     const auto same = std::ranges::find_if(list_, [&](const Json& known) { return Is(known, "text", text); });
     if (same == list_.end()) {
       list_.push_back({{"text", text}, {"nodes", Json::array({who})}});
@@ -45,18 +65,9 @@ class Problems {
   const Json& list() const { return list_; }
 
  private:
+  const Reports reports_;
   Json list_ = Json::array();
 };
-
-// Nodes know a receiver by the address of its channel. This gives it the name that it has everywhere else.
-std::string WithReceiversNamed(std::string trouble, Reports reports) {
-  for (const Report& r : reports) {
-    if (trouble.empty() || !Is(*r, "role", "receiver") || TextAt(*r, "listen").empty()) continue;
-    for (const char* word : {"receiver", "peer"})
-      boost::replace_all(trouble, fmt::format("{} {}:", word, TextAt(*r, "listen")), NameOf(*r) + ":");
-  }
-  return trouble;
-}
 
 }  // namespace
 
@@ -70,11 +81,11 @@ Json ProblemsOf(Reports reports, const Json& representative, const Json& plant) 
   std::vector<Report> ordered(reports.begin(), reports.end());
   std::ranges::stable_sort(
       ordered, {}, [&](const Report& r) { return std::pair(r.get() != &representative, RankOf(*r)); });
-  Problems problems;
+  Problems problems(reports);
   for (const Report& r : ordered) {
     if (Is(*r, "state", "live") || Is(*r, "state", "spare") || (IsAudit(*r) && Is(*r, "cause", "backlog")))
       continue;
-    const std::string state = TextAt(*r, "state");
+    const std::string state = boost::replace_all_copy(TextAt(*r, "state"), "_", " ");
     const std::string reason = TextAt(*r, "reason");
     const std::string text = reason.empty()                    ? state
                              : reason.starts_with(state + " ") ? reason
@@ -96,7 +107,7 @@ Json ProblemsOf(Reports reports, const Json& representative, const Json& plant) 
     }
   }
   for (const Report& r : reports) {
-    problems.Add(NameOf(*r), WithReceiversNamed(TextAt(*r, "trouble"), reports));
+    problems.Add(NameOf(*r), TextAt(*r, "trouble"));
     for (const Json& warning : At(*r, "warnings"))
       problems.Add(NameOf(*r), warning.is_string() ? warning.get<std::string>() : "");
   }

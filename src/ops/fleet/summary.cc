@@ -90,10 +90,13 @@ std::optional<double> DataAgeOf(const Json& report) {
 }
 
 Json ReadersOf(Reports reports) {
+  std::vector<Report> best_first(reports.begin(), reports.end());
+  std::ranges::stable_sort(best_first, std::greater(),
+                           [](const Report& r) { return std::pair(RankOf(*r), !IsAudit(*r)); });
   int mirrors = 0;
   int serving = 0;
   Json addresses = Json::array();
-  for (const Report& r : reports) {
+  for (const Report& r : best_first) {
     if (!Is(*r, "role", "mirror")) continue;
     ++mirrors;
     if (!IsTrueAt(*r, "open")) continue;

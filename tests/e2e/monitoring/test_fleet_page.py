@@ -37,8 +37,9 @@ def watching(lab, names, hubs=()):
     real.mirrors[0].wait_for_state("live")
     with MockFleet(real, names) as mocks, start_browser() as browser:
         historians = {real.name: fleet.corporate_side(real), **mocks.addresses()}
-        fleet.write_file(lab.fleet_file, tomllib.loads(lab.fleet_file.read_text())["listen"], historians)
-        lab.fleet_file.write_text(f"hubs = {json.dumps(hubs)}\n{lab.fleet_file.read_text()}")
+        fleet.write_file(
+            lab.fleet_file, tomllib.loads(lab.fleet_file.read_text())["listen"], historians, hubs
+        )
         with fleet.serve(lab.fleet_file) as (url, server):
             browser.driver.get(url)
             yield mocks, browser, server

@@ -40,8 +40,12 @@ function position(lsn) {
   return html("code", {}, lsn == null ? "–" : lsn);
 }
 
-function address(text) {
-  return html("div", { class: "address" }, position(text));
+// A mirror's own address is marked if its data may be old.
+function address(text, nodes) {
+  const mirror = nodes.find((node) => node.role === "mirror" && node.listen === text) || { state: "live" };
+  return html("div", { class: "address" }, position(text),
+    mirror.mirror_role === "audit" && html("span", { class: "faint" }, " for audits"),
+    mirror.state !== "live" && [" ", badge(mirror.state)]);
 }
 
 function terms(pairs) {
@@ -53,11 +57,11 @@ function section(title, ...children) {
 }
 
 function readersSide(historian) {
-  const { readers, versions } = historian;
+  const { nodes, readers, versions } = historian;
   if (!readers) return null;
   const list = (found) => found.join(", ") || "–";
   return section("Readers and versions", terms([
-    ["Query at", readers.addresses.length > 0 ? readers.addresses.map(address) : "–"],
+    ["Query at", readers.addresses.length > 0 ? readers.addresses.map((each) => address(each, nodes)) : "–"],
     ["PostgreSQL here", list(versions.postgres)],
     ["PostgreSQL on the plant", list(versions.plant_postgres)],
     ["pgdiode here", list(versions.pgdiode)],

@@ -11,8 +11,8 @@ const OLDEST_MS = 4000;
 
 const $ = (selector) => document.querySelector(selector);
 
-// The latest answer, dated from when it was asked for.
-let latest = { asked: mark(), fleet: null, chosen: null };
+// The latest answer, and when it came.
+let latest = { came: mark(), fleet: null, chosen: null };
 let round = 0; // Asking again overtakes whatever is under way.
 
 // One clock can be set back, and the other stands still while the machine sleeps.
@@ -20,14 +20,20 @@ function mark() {
   return { wall: Date.now(), steady: performance.now() };
 }
 
-function age() {
-  return Math.max(Date.now() - latest.asked.wall, performance.now() - latest.asked.steady);
+function isOld(moment) {
+  return Math.max(Date.now() - moment.wall, performance.now() - moment.steady) > OLDEST_MS;
 }
 
 async function get(path) {
   const response = await fetch(path, { signal: AbortSignal.timeout(OLDEST_MS) });
   if (!response.ok) throw new Error(`${path} gives ${response.status}`);
   return response.json();
+}
+
+// It goes by its number in the latest answer, which a reload of the server may have ended.
+function getChosen(path) {
+  const wanted = latest.fleet && latest.fleet.historians.find(({ name }) => name === chosenName());
+  return wanted && get(`${path}/${wanted.number}`).catch(() => null);
 }
 
 // Only its name and those of its nodes are still true.
@@ -48,13 +54,28 @@ function forgotten({ name, nodes, history }) {
   };
 }
 
-function viewOf(historians, lost) {
+// The number in each state that any has, worst first.
+function tally(all) {
+  return ["unknown", ...STATES]
+    .map((state) => ({ state, number: all.filter((each) => each.state === state).length }))
+    .filter(({ number }) => number > 0);
+}
+
+// Hubs count only when they are known to be unwell, and then stand before the live historians.
+function countsOf(historians, hubs) {
+  const unwell = hubs.filter(({ state }) => state !== "live" && state !== "unknown");
+  return [
+    ...tally(historians).map((count) => ({ ...count, text: words(count.state) })),
+    ...tally(unwell).map(({ state, number }) =>
+      ({ state, number, text: `${number > 1 ? "hubs" : "hub"} ${words(state)}` })),
+  ].sort((a, b) => (a.state === "live") - (b.state === "live"));
+}
+
+function viewOf(historians, hubs, lost) {
   const now = Date.parse(latest.fleet.time);
   const name = chosenName();
   const filter = $("#filter").value.trim().toLowerCase();
   if (!name) {
-    const unknown = (hub) => ({ name: hub.name, state: "unknown", problems: [] });
-    const hubs = lost ? latest.fleet.hubs.map(unknown) : latest.fleet.hubs;
     const matching = (all) => all.filter((each) => matches(each, filter));
     return [...hubList(matching(hubs)), ...overview(matching(historians), now)];
   }
@@ -66,27 +87,28 @@ function viewOf(historians, lost) {
 }
 
 function draw() {
-  const lost = age() > OLDEST_MS;
+  const lost = isOld(latest.came);
   // A screen reader would repeat the alert each time that its words changed.
-  const alert = `No word from the fleet server since ${clock(latest.asked.wall)}. ` +
+  const alert = `No word from the fleet server since ${clock(latest.came.wall)}. ` +
     "The state of every mirror is unknown.";
   patch($("#lost"), lost ? [new Text(alert)] : []);
   if (!latest.fleet) return;
   $("#clock").textContent = `as of ${clock(latest.fleet.time)}`;
 
   const historians = lost ? latest.fleet.historians.map(forgotten) : latest.fleet.historians;
-  const counts = ["unknown", ...STATES]
-    .map((state) => [state, historians.filter((historian) => historian.state === state).length])
-    .filter(([, number]) => number > 0);
-  patch($("#counts"), counts.map(([state, number]) =>
-    html("span", { class: "badge", "data-state": state }, html("b", {}, number), ` ${words(state)}`)));
+  const unknown = (hub) => ({ name: hub.name, state: "unknown", problems: [] });
+  const hubs = lost ? latest.fleet.hubs.map(unknown) : latest.fleet.hubs;
+  const counts = countsOf(historians, hubs);
+  patch($("#counts"), counts.map(({ state, number, text }) =>
+    html("span", { class: "badge", "data-state": state }, html("b", {}, number), ` ${text}`)));
   const open = historians.find((historian) => historian.name === chosenName());
-  const [worst, number] = counts[0];
-  document.title = `${open ? `${open.name} ${words(open.state)}` : `${number} ${words(worst)}`} · pgdiode`;
+  const [worst] = counts;
+  const news = open ? `${open.name} ${words(open.state)}` : `${worst.number} ${worst.text}`;
+  document.title = `${news} · pgdiode`;
 
   let view = [html("p", { class: "empty" }, "What the nodes say cannot be shown. Try pgdiode status.")];
   try {
-    view = viewOf(historians, lost);
+    view = viewOf(historians, hubs, lost);
   } finally {
     show($("main"), view); // Whatever went wrong, the last figures must not stay up.
   }
@@ -98,10 +120,10 @@ async function refresh() {
   try {
     const [span] = $("#span").selectedOptions;
     const path = `view/${span.value}`;
-    const fleet = await get(path);
-    const wanted = fleet.historians.find((historian) => historian.name === chosenName());
-    const chosen = wanted && await get(`${path}/${wanted.number}`);
-    if (mine === round) latest = { asked, fleet, chosen, spanMs: 1000 * span.dataset.seconds };
+    const [fleet, chosen] = await Promise.all([get(path), getChosen(path)]);
+    if (mine === round && !isOld(asked)) {
+      latest = { came: mark(), fleet, chosen, spanMs: 1000 * span.dataset.seconds };
+    }
   } catch (error) {
     // The latest answer then grows old, which is what the page shows.
   }
@@ -116,5 +138,5 @@ follow($("main"), [$("#span"), $("#filter")], () => {
 });
 document.addEventListener("visibilitychange", refresh);
 // This does not depend on any request ending.
-setInterval(() => age() > OLDEST_MS && draw(), INTERVAL_MS / 2);
+setInterval(() => isOld(latest.came) && draw(), INTERVAL_MS / 2);
 refresh();

@@ -39,11 +39,11 @@ export function show(main, view) {
   }
 }
 
-// Any part of a row opens the historian that was there when the press began.
+// Any part of a row opens the historian that was there when the press began. An address is for copying.
 function followPresses(main) {
   let pressed = null;
   main.addEventListener("pointerdown", ({ target }) => {
-    const historian = target.closest(".historian");
+    const historian = !target.closest("code") && target.closest(".historian");
     pressed = historian && (historian.querySelector("a") || historian).getAttribute("href");
   });
   main.addEventListener("click", (event) => {

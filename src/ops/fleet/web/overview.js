@@ -30,24 +30,32 @@ function loss({ link, plant }) {
   ];
 }
 
-function plantVersions({ versions }) {
-  if (!versions || versions.plant_postgres.length === 0) return "–";
-  const line = (name, found) => found.length > 0 && html("div", {}, `${name} ${found.join(", ")}`);
-  return [line("PostgreSQL", versions.plant_postgres), line("pgdiode", versions.plant_pgdiode)];
+// What either side runs. The historian's own page says which side runs what.
+function versionLines({ versions }) {
+  if (!versions) return [];
+  return [["PostgreSQL", "postgres"], ["pgdiode", "pgdiode"]]
+    .map(([name, key]) => [name, [...new Set([...versions[`plant_${key}`], ...versions[key]])]])
+    .filter(([, found]) => found.length > 0)
+    .map(([name, found]) => `${name} ${found.join(", ")}`);
 }
 
 function note(historian, now) {
-  const { problems, work } = historian;
+  const { nodes, problems, work } = historian;
   const [address] = at(historian, "readers.addresses") || [];
-  if (problems.length + work.length === 0) return address && html("code", { class: "faint" }, address);
+  const progressLine = work.length > 0 && html("div", {}, progress(work[0]));
+  if (problems.length === 0) return progressLine || (address && html("code", { class: "faint" }, address));
   // The name is the news about a dead node. What all nodes say needs no names.
-  const mostNames = problems.length > 0 && problems[0].nodes.length < historian.nodes.length ? 2 : 0;
+  const [first] = problems;
+  const mostNames = first.nodes.length < nodes.length ? 2 : 0;
+  const alsoDown = nodes.filter(({ state }) => mostNames > 0 && state === "unreachable")
+    .map(({ name }) => name).filter((name) => !first.nodes.slice(0, mostNames).includes(name));
+  const tone = { class: "toned", "data-state": "unreachable" };
+  const down = alsoDown.length > 0 && [html("bdi", tone, `${alsoDown.join(", ")} unreachable`), " · "];
   const more = problems.length > 1 && html("b", { class: "more" }, `+${problems.length - 1}`);
   return [
-    problems.length > 0 && html("div", {}, since(historian, now), " · ", served(historian)),
-    problems.length > 0 &&
-      html("div", { class: "reason", title: problems[0].text }, more, problem(problems[0], mostNames)),
-    work.length > 0 && html("div", {}, progress(work[0])),
+    html("div", {}, down, since(historian, now), " · ", served(historian)),
+    html("div", { class: "reason", title: first.text }, more, problem(first, mostNames)),
+    progressLine,
   ];
 }
 
@@ -61,7 +69,7 @@ const COLUMNS = [
   ["Link", "rate", (h) => rate(at(h, "link.bytes_per_second"))],
   ["Holes", "holes", holes],
   ["Plant", "plant", (h) => plantState(h.plant)],
-  ["Plant runs", "versions", plantVersions],
+  ["Versions", "versions", (h) => versionLines(h).map((line) => html("div", {}, line))],
   ["What is wrong, or the address to query", "note", note],
 ];
 
@@ -105,13 +113,14 @@ export function hubList(hubs) {
   return hubs.length > 0 ? [html("ul", { class: "hubs" }, hubs.map(hub))] : [];
 }
 
-// Whether anything that the overview can show of the historian or hub has these words.
+// Whether the overview's words about the historian or hub include these. Its measurements do not count.
 export function matches(historian, filter) {
-  const { name, state, nodes = [], problems, versions = {} } = historian;
+  const { name, state, nodes = [], problems, plant } = historian;
   const states = [state, ...nodes.map((node) => node.state).filter((each) => each !== "live")];
   const texts = [
-    name, ...nodes.map((node) => node.name), ...problems.map((each) => each.text),
-    ...Object.values(versions).flat(),
+    name, ...nodes.filter(({ role }) => role === "mirror").map((node) => node.name),
+    ...problems.flatMap((each) => [each.text, ...each.nodes]), ...versionLines(historian),
+    plant ? words(plant.state) : "", ...at(historian, "readers.addresses") || [historian.listen || ""],
   ];
   return STATES.map(words).includes(words(filter))
     ? states.map(words).includes(words(filter)) || name.toLowerCase().includes(filter)
