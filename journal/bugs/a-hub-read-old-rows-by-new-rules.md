@@ -11,7 +11,9 @@ A sum was null, 15 or 1, though it was 10 before and after that commit.
 
 **Cost.** Such a statement fails with 40001, also after a `GRANT` on such a table, or a change to an unrelated function.
 
-**Still open.** A new policy changes no row that the snapshot shows, and no built-in function lists a table's present policies. It needs a look from outside the transaction, or from the mirror's extension.
-The coarse look, for a plant that hides `pg_depend`, sees no policy or function.
+**A new policy** changes no row that the snapshot shows, and no built-in function lists a table's present policies. So in a hub's transaction, the mirror's extension compares a table's rows of `pg_policy` in the snapshot with the present ones.
+That costs two index scans for each table with row security. A mirror of 0.5.0 does not do it.
+
+**Still open.** The coarse look, for a plant that hides `pg_depend`, sees no replaced function.
 
 **Test.** `tests/e2e/hub/test_old_rows_by_new_rules.py`.

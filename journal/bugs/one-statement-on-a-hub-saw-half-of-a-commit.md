@@ -50,8 +50,8 @@ While a plant archived and dropped a partition several times a second, 5,218 sta
 
 A check in the mirror's extension could be cheaper, but a hub must also work with mirrors of 0.5.0.
 
-**Still open.** Nothing starts a cancelled statement again, so one that takes over 200 ms can fail on a live mirror, as it would if sent there directly.
-Under constant updates on a loaded machine, 10 of 200 statements with 200 rescans each failed so. `tests/e2e/hub/test_cancelled_between_scans.py` shows it.
-Two functions among the arguments of one `CALL` or `EXECUTE` count as two statements.
+Replay also [cancelled statements between their scans](replay-cancelled-a-hubs-statement-between-scans.md).
+
+**Still open.** Two functions among the arguments of one `CALL` or `EXECUTE` count as two statements.
 
 **Test.** `tests/e2e/hub/test_one_moment.py`.

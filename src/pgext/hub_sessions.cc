@@ -6,6 +6,11 @@
 #include "pgext/reader_log.h"
 #include "pgext/shared/shim.h"
 
+extern "C" {
+#include <catalog/pg_policy.h>
+#include <utils/rls.h>
+}
+
 namespace pgdiode {
 namespace {
 
@@ -95,6 +100,22 @@ bool IsKeptApart(const PGPROC* other) {
   return SessionOf(other) != SessionOf(MyProc) && (WorksForHub(MyProc) || WorksForHub(other));
 }
 
+// The place of each of the table's rows in pg_policy. A null snapshot stands for the present.
+List* PolicyRows(Oid table, Snapshot snapshot) {
+  ScanKeyData key;
+  ScanKeyInit(&key, Anum_pg_policy_polrelid, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(table));
+  Relation catalog = table_open(PolicyRelationId, AccessShareLock);
+  SysScanDesc scan = systable_beginscan(catalog, PolicyPolrelidPolnameIndexId, true, snapshot, 1, &key);
+  List* places = NIL;
+  while (HeapTuple row = systable_getnext(scan)) {
+    places = lappend_oid(places, ItemPointerGetBlockNumber(&row->t_self));
+    places = lappend_oid(places, ItemPointerGetOffsetNumber(&row->t_self));
+  }
+  systable_endscan(scan);
+  table_close(catalog, AccessShareLock);
+  return places;
+}
+
 }  // namespace
 
 std::optional<uint32_t> AuthenticateHub(Port& port) {
@@ -117,6 +138,21 @@ std::optional<uint32_t> AuthenticateHub(Port& port) {
 }
 
 bool IsHubKeyInForce(uint32_t id) { return FindHubKey(id).has_value(); }
+
+void RefuseNewerPolicies(List* range_table) {
+  if (!IsolationUsesXactSnapshot() || !ActiveSnapshotSet() || BulletinOfMirror() == nullptr ||
+      !WorksForHub(MyProc))
+    return;
+  for (int index = 0; index < list_length(range_table); ++index) {
+    const Oid table = list_nth_node(RangeTblEntry, range_table, index)->relid;
+    if (check_enable_rls(table, InvalidOid, /*noError=*/true) == RLS_NONE ||
+        equal(PolicyRows(table, nullptr), PolicyRows(table, GetActiveSnapshot())))
+      continue;
+    ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+            errmsg_internal("the plant has changed the policies of %s during this statement",
+                            get_rel_name(table)));
+  }
+}
 
 Datum HideOthersQueries(FunctionCallInfo call, PGFunction stock) {
   if (!SharesMirrorWithHubs() ||

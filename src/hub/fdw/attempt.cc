@@ -77,6 +77,7 @@ void Attempt::Start(const Question& question, const MirrorAddress& mirror, uint6
 void Attempt::ContinueTransaction(const Answer& earlier) {
   answer_ = earlier;
   answer_.rows = 0;
+  answer_.digest = 0;
   connection_ = std::exchange(question_->reading->connection, nullptr);
   if (connection_ == nullptr)
     return Fail(Outcome::kInterrupted, "this statement's transaction there has ended");
@@ -337,6 +338,8 @@ void Attempt::TakeColumns(const PGresult* result) {
 }
 
 void Attempt::TakeRows(const PGresult* result) {
+  if (question_->keeps_snapshot) answer_.digest += DigestOfRows(result);
+  if (!question_->stores_rows) return;
   const auto name_historian = [](void* historian) {
     errcontext("reading a row from historian \"%s\"", As<Historian>(historian)->name);
   };

@@ -90,17 +90,20 @@ class Inquiry {
   void Continue(const Answer& earlier) {
     if (!earlier.HasRows()) return End(earlier);
     const Historian& historian = *question_->historian;
+    const auto lost = [&](const char* reason) {
+      return Answer{.historian = &historian,
+                    .outcome = Outcome::kInterrupted,
+                    .reason = reason,
+                    .mirror = earlier.mirror};
+    };
     for (const MirrorAddress* mirror :
          Each<MirrorAddress>(list_concat_copy(historian.mirrors, historian.audit_mirrors))) {
       if (strcmp(mirror->label, earlier.mirror) != 0) continue;
       candidates_ = NewArray<Candidate>(1);
-      candidates_[0].mirror = mirror;
+      candidates_[0] = {.mirror = mirror, .failure = lost("this statement's transaction there has ended")};
       return Proceed();
     }
-    End({.historian = &historian,
-         .outcome = Outcome::kInterrupted,
-         .reason = "the hub no longer lists it",
-         .mirror = earlier.mirror});
+    End(lost("the hub no longer lists it"));
   }
 
   void Proceed() {
@@ -117,8 +120,8 @@ class Inquiry {
 
   void NoteEndOfAttempt() {
     const Answer& answer = attempt_.answer();
-    if (answer.HasRows() || answer.outcome >= Outcome::kChanged || question_->EarlierAnswer() != nullptr)
-      return End(answer);
+    if (question_->EarlierAnswer() != nullptr) return NoteEndOfLaterScan(answer);
+    if (answer.HasRows() || answer.outcome >= Outcome::kChanged) return End(answer);
     asked_->failure = answer;
     asked_->worth_asking = MayPass(answer);
     if (answer.outcome == Outcome::kBehind && asked_->attempts > 1) {
@@ -126,6 +129,32 @@ class Inquiry {
       pause_ms_ = Min(2 * pause_ms_, kLongestPauseMs);
     }
     asked_ = nullptr;
+  }
+
+  // If the statement's transaction is lost, its earlier scans are repeated in a new one. See scan_log.h.
+  void NoteEndOfLaterScan(const Answer& answer) {
+    Reading& reading = *question_->reading;
+    const Question* const repeated = reading.scans.Unconfirmed();
+    if (repeated == nullptr) asked_->failure = answer;
+    if (MayPass(answer) && reading.scans.Rewind()) {
+      asked_ = nullptr;
+    } else if (repeated == nullptr) {
+      End(answer);
+    } else if (answer.HasRows() && reading.scans.Confirm(answer.digest)) {
+      reading.first->position = answer.position;
+      reading.first->data_from = answer.data_from;
+      StartLaterScan();
+    } else {
+      reading.EndTransaction();
+      End(asked_->failure);
+    }
+  }
+
+  // A new transaction is no older than the one that the statement has accepted, so any state will do.
+  void StartLaterScan() {
+    const Question* const repeated = question_->reading->scans.Unconfirmed();
+    if (repeated != nullptr && repeated->begins_anew) question_->reading->EndTransaction();
+    attempt_.Start(repeated != nullptr ? *repeated : *question_, *asked_->mirror, /*stale_from=*/0, *store_);
   }
 
   // Whether the same mirror should be asked again.
@@ -166,6 +195,7 @@ class Inquiry {
     if (next == nullptr) return End(most_telling->failure);
     asked_ = next;
     ++next->attempts;
+    if (question_->EarlierAnswer() != nullptr) return StartLaterScan();
     attempt_.Start(*question_, *next->mirror, stale_from, *store_);
   }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "hub/fdw/historians.h"
+#include "hub/fdw/scan_log.h"
 #include "hub/fdw/types.h"
 
 namespace pgdiode::hub {
@@ -18,17 +19,25 @@ struct Answer;
 
 // What one statement of the hub's has read of one historian.
 struct Reading {
+  void EndTransaction() {
+    if (Connection* open = std::exchange(connection, nullptr)) {
+      open->SendCommit();
+      historian->connections.GiveBack(*open);
+    }
+  }
+
   Historian* historian = nullptr;
-  const Answer* first = nullptr;     // To the first scan that asked.
+  Answer* first = nullptr;           // To the first scan that asked.
   Connection* connection = nullptr;  // Its open transaction has that answer's snapshot.
   List* checked_tables = NIL;        // An OID for each scan that has looked for redefinitions.
   bool owes_check = false;           // The last scan has not looked.
+  ScanLog scans;
 };
 
 // Any of the statements may be null. They run in one transaction, so the table cannot change between them.
 struct Question {
   // The historian's answer to an earlier scan of the same statement, or null.
-  const Answer* EarlierAnswer() const { return reading == nullptr ? nullptr : reading->first; }
+  const Answer* EarlierAnswer() const { return reading == nullptr || begins_anew ? nullptr : reading->first; }
   // Whether it is the hub's own, by which it follows the plants' tables.
   bool IsSurvey() const { return reads_catalog && rows_sql != nullptr; }
 
@@ -48,6 +57,8 @@ struct Question {
   bool keeps_snapshot = false;      // The transaction is left open in `reading`, for later scans.
   bool outlasts_error = false;      // It is left open even if the statements fail, as by a division by zero.
   bool checks_definitions = false;  // See redefinitions.h.
+  bool begins_anew = false;         // Its transaction replaces one that `reading` has lost.
+  bool stores_rows = true;
 };
 
 // From the best to the worst.
@@ -68,9 +79,7 @@ struct Answer {
   // With its strings in the current memory context.
   Answer Copy() const {
     Answer copy = *this;
-    for (const char** words : {&copy.reason, &copy.mirror, &copy.state, &copy.lacks}) {
-      if (*words != nullptr) *words = pstrdup(*words);
-    }
+    CopyStrings({&copy.reason, &copy.mirror, &copy.state, &copy.lacks});
     return copy;
   }
 
@@ -83,6 +92,7 @@ struct Answer {
   NullableDatum data_from{0, true};
   uint64 position = 0;
   int64 rows = 0;
+  uint64 digest = 0;  // Of the rows, if the question keeps its snapshot.
   int attempts = 0;
   const char* lacks = nullptr;  // As in the question.
   bool required = false;        // The statement has used the historian's rows, so it cannot leave it out.

@@ -136,13 +136,6 @@ void NoteOwnerRelease(ResourceReleasePhase /*phase*/, bool /*commit*/, bool /*to
   ForgetQueriesIf([](const OpenQuery& open) { return open.owner == CurrentResourceOwner; });
 }
 
-void EndTransaction(Reading& reading) {
-  if (Connection* connection = std::exchange(reading.connection, nullptr)) {
-    connection->SendCommit();
-    reading.historian->connections.GiveBack(*connection);
-  }
-}
-
 }  // namespace
 
 bool MightAskMirrors(Node* node, void* /*context*/) {
@@ -210,7 +203,7 @@ void Readings::Attach(std::span<Question> questions, const ForeignScanState& sca
       reading = New<Reading>(Reading{question.historian});
       readings_ = lappend(readings_, reading);
     } else if (reading->first == nullptr) {
-      EndTransaction(*reading);  // No scan has used its answer.
+      reading->EndTransaction();  // No scan has used its answer.
     }
     int checks = 0;
     for (int i = 0; i < list_length(reading->checked_tables); ++i)
@@ -227,10 +220,15 @@ void Readings::Attach(std::span<Question> questions, const ForeignScanState& sca
 }
 
 // An error that a function catches says nothing of later scans, so it is never kept as the first answer.
-void Readings::Record(const List* answers, Tolerance tolerance) {
+void Readings::Record(std::span<const Question> questions, const List* answers, Tolerance tolerance) {
   MemoryContext caller = MemoryContextSwitchTo(memory_);
+  auto question = questions.begin();
   for (const Answer* answer : Each<Answer>(answers)) {
-    Reading* const reading = Find(answer->historian);
+    while (question->historian != answer->historian) ++question;
+    Reading* const reading = question->reading;
+    if (answer->HasRows() && question->keeps_snapshot) reading->scans.Add(*question, answer->digest);
+    // A function may go by the error, which another moment need not give.
+    if (answer->but_for_error != nullptr) reading->scans.GiveUp();
     const Answer& lasting = answer->but_for_error == nullptr ? *answer : *answer->but_for_error;
     if (reading->first == nullptr && tolerance.Allows(lasting)) reading->first = New<Answer>(lasting.Copy());
     any_recorded_ = true;
@@ -261,7 +259,7 @@ void Readings::MakeOwedChecks() {
 }
 
 void Readings::EndTransactions() {
-  for (Reading* reading : Each<Reading>(readings_)) EndTransaction(*reading);
+  for (Reading* reading : Each<Reading>(readings_)) reading->EndTransaction();
 }
 
 void Readings::Destroy() {

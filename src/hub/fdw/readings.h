@@ -30,8 +30,8 @@ class Readings {
   // Sets each question's `reading`, and what it does in that transaction. `may_repeat` says that the scan may
   // ask again after an error.
   void Attach(std::span<Question> questions, const ForeignScanState& scan, Oid table, bool may_repeat);
-  // Notes the answers that a scan goes by. A list of Answer.
-  void Record(const List* answers, Tolerance tolerance);
+  // Notes the answers that a scan goes by. They are as AskAll() returns them.
+  void Record(std::span<const Question> questions, const List* answers, Tolerance tolerance);
   // Raises an error if the scans that have not looked for redefinitions may have met one.
   void MakeOwedChecks();
   // Ends the transactions on the mirrors. It neither waits nor raises an error.

@@ -162,7 +162,7 @@ class FleetScan {
       rows->Clear();
       answers = ask(ZoneYears::kAllTo10000);
     }
-    readings.Record(answers, tolerance);
+    readings.Record(questions, answers, tolerance);
     if (const Answer* lacking = LackOfOffsets(answers)) {
       ereport(ERROR, errcode(ERRCODE_DATETIME_VALUE_OUT_OF_RANGE),
               errmsg("historian \"%s\" cannot work out summer time after the year 10000",

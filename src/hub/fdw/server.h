@@ -68,6 +68,13 @@ T* New(Arguments... arguments) {
   return new (palloc(sizeof(T))) T(arguments...);
 }
 
+// Replaces each that is not null by a copy in the current memory context.
+inline void CopyStrings(std::initializer_list<const char**> strings) {
+  for (const char** each : strings) {
+    if (*each != nullptr) *each = pstrdup(*each);
+  }
+}
+
 // Runs `cleanup` after `work`, even if that raises an error.
 template <typename Work, typename Cleanup>
 void Finally(const Work& work, const Cleanup& cleanup) {

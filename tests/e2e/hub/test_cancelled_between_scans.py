@@ -1,22 +1,55 @@
-"""A hub answers a statement although the plant removes old rows between two of its scans."""
+"""Replay on a live mirror cancels a statement's transaction between two of its scans."""
 
-from hub_tools import HUB_SERVERS, change, hub_over, needs_hub, rows
-from psycopg.errors import SerializationFailure
-from verdict import open_bug, promise
+import pytest
+from hub_tools import HUB_SERVERS, change, fails, hub_over, needs_hub, outcome, rows
+from verdict import promise
+
+from lab import wait_for
 
 pytestmark = needs_hub
 
+_RESCANS = "SELECT (SELECT sum(n) FROM tags WHERE id = g) FROM generate_series(1, 9) g"
+_HOLDERS = "SELECT pid FROM pg_locks WHERE relation = 'tags'::regclass"
 
-@open_bug("replay cancels the statement's transaction, and nothing starts it again")
-def test_rescans_outlast_the_removal_of_rows_that_they_do_not_read(create_plant):
+
+@pytest.fixture(scope="module")
+def site(create_plant):
     lab = create_plant()
-    lab.historian.primary.sql("CREATE TABLE tags AS SELECT 1 AS n; CREATE TABLE latest AS TABLE tags")
-    rescans = "SELECT (SELECT count(*) FROM tags WHERE n <= g) FROM generate_series(1, 2) g"
-    with hub_over({"north": lab}, HUB_SERVERS[0], allow_stale=True) as hub, hub.session() as alice:
-        alice.execute(f"BEGIN; DECLARE counts CURSOR FOR {rescans}; FETCH counts")
-        change(lab, "UPDATE latest SET n = 2")
+    lab.historian.primary.sql("CREATE TABLE tags AS SELECT id, 1 AS n FROM generate_series(1, 9) id")
+    lab.historian.primary.sql("CREATE TABLE latest AS SELECT 1 AS n")
+    with hub_over({"north": lab}, HUB_SERVERS[0], allow_stale=True) as hub:
+        yield lab, hub
+
+
+@pytest.fixture
+def alice(site):
+    lab, hub = site
+    change(lab, "UPDATE tags SET n = 1")
+    with hub.session() as session:
+        session.execute(f"BEGIN; DECLARE sums CURSOR FOR {_RESCANS}")
+        assert rows(session, "FETCH 6 sums") == [(1,)] * 6
+        yield session
+
+
+def cancel_by_replay(lab):
+    def cancelled():
+        change(lab, "UPDATE latest SET n = n + 1")
         change(lab, "VACUUM latest")
-        try:
-            assert rows(alice, "FETCH counts") == [(1,)]
-        except SerializationFailure as error:
-            promise(False, str(error))
+        return not lab.historian.mirrors[0].sql(_HOLDERS)
+
+    wait_for(cancelled, "replay to cancel the statement's transaction", 120)
+
+
+def test_rescans_outlast_the_removal_of_rows_that_they_do_not_read(site, alice):
+    for _ in range(3):
+        cancel_by_replay(site[0])
+        got = outcome(alice, "FETCH sums")
+        promise(got == [(1,)], got)
+
+
+@pytest.mark.parametrize("scan", [1, 3, 6])
+def test_a_statement_fails_if_an_earlier_scan_would_now_give_other_rows(site, alice, scan):
+    change(site[0], f"UPDATE tags SET n = 2 WHERE id IN ({scan}, 7)")
+    cancel_by_replay(site[0])
+    with fails("40001", 'historian "north" could not finish'):
+        alice.execute("FETCH sums")

@@ -2,7 +2,7 @@
 
 import pytest
 from hub_tools import HUB_SERVERS, change, hub_over, is_refusal, needs_hub, waiting_query
-from verdict import open_bug, promise
+from verdict import promise
 
 pytestmark = needs_hub
 
@@ -63,16 +63,7 @@ def sums_around(hub, lab, table, commit):
     return got
 
 
-@pytest.mark.parametrize(
-    "table",
-    [
-        "plain",
-        "closing",
-        "opening",
-        pytest.param("widening", marks=open_bug("a new policy leaves no trace in the snapshot")),
-        "scaled",
-    ],
-)
+@pytest.mark.parametrize("table", _COMMITS)
 def test_two_sums_that_every_commit_leaves_equal_are_equal(hub, lab, table):
     got = sums_around(hub, lab, table, _COMMITS[table])
     promise(got == _RIGHT or is_refusal(got), f"{got} for {_RIGHT}")
