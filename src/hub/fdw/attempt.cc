@@ -157,13 +157,13 @@ void Attempt::Send() {
       question_->reads_catalog ? psprintf("%s, %s", kStateSql, kCatalogSettingsSql) : kStateSql;
   // The state is flushed by itself, so that no time is spent on a long query whose answer would be rejected.
   // A snapshot that is kept comes in a later transaction, so that it is no older than the state's position.
-  const bool sent = SendIfIncluded(Step::kState, state_sql) &&
-                    (Includes(Step::kStateSync) ? PQpipelineSync(to) : PQsendFlushRequest(to)) == 1 &&
-                    SendIfIncluded(Step::kBegin, "BEGIN ISOLATION LEVEL REPEATABLE READ") &&
-                    SendIfIncluded(Step::kSavepoint, "SAVEPOINT scan") &&
-                    SendDescribe(to, question_->columns_sql) &&
-                    SendStatement(to, question_->rows_sql, question_->parameters) &&
-                    SendStatement(to, question_->absence_sql) && SendEnding();
+  const bool sent =
+      SendIfIncluded(Step::kState, state_sql) &&
+      (Includes(Step::kStateSync) ? PQpipelineSync(to) : PQsendFlushRequest(to)) == 1 &&
+      SendIfIncluded(Step::kBegin, "BEGIN ISOLATION LEVEL REPEATABLE READ") &&
+      SendIfIncluded(Step::kSavepoint, "SAVEPOINT scan") && SendDescribe(to, question_->columns_sql) &&
+      SendStatement(to, question_->rows_sql, question_->parameters) &&
+      SendStatement(to, question_->labels_sql) && SendStatement(to, question_->absence_sql) && SendEnding();
   NextStep();
   sent ? Flush() : FailAsLost();
 }
@@ -227,6 +227,8 @@ bool Attempt::Includes(Step step) const {
       return question_->columns_sql != nullptr;
     case Step::kRows:
       return question_->rows_sql != nullptr;
+    case Step::kLabels:
+      return question_->labels_sql != nullptr;
     case Step::kAbsence:
       return question_->absence_sql != nullptr;
     case Step::kSavepoint:
@@ -265,6 +267,8 @@ void Attempt::Take(const PGresult* result) {
       return TakeColumns(result);
     case Step::kRows:
       return TakeRows(result);
+    case Step::kLabels:
+      return TakeLabels(result);
     case Step::kAbsence:
       if (PQntuples(result) > 0) FailAsChanged(psprintf("\"%s\" is new there", PQgetvalue(result, 0, 0)));
       return;
@@ -350,6 +354,19 @@ void Attempt::TakeRows(const PGresult* result) {
   answer_.rows += PQntuples(result);
 }
 
+void Attempt::TakeLabels(const PGresult* result) {
+  if (PQntuples(result) != 1 || PQnfields(result) != list_length(question_->enums)) return FailAsLost();
+  Decoder decoder;
+  decoder.Prepare(TEXTARRAYOID);
+  for (int i = 0; i < PQnfields(result); ++i) {
+    const auto& expected = *As<ExpectedEnum>(list_nth(question_->enums, i));
+    if (expected.Fits(TextList(decoder.Decode(PQgetvalue(result, 0, i), PQgetlength(result, 0, i)))))
+      continue;
+    return FailAsChanged(psprintf("the enum of column \"%s\" no longer has the same labels",
+                                  get_attname(expected.table, expected.column, false)));
+  }
+}
+
 void Attempt::TakeError(const PGresult* result) {
   const char* const code = PQresultErrorField(result, PG_DIAG_SQLSTATE);
   const char* message = PQresultErrorField(result, PG_DIAG_MESSAGE_PRIMARY);
@@ -364,6 +381,8 @@ void Attempt::TakeError(const PGresult* result) {
   // No such table, column or schema, or a column that is no longer composite or an array.
   if (step_ == Step::kParse && IsOneOf(code, {"42P01", "42703", "3F000", "42809", "42804"}))
     return FailScan(Outcome::kChanged, psprintf("%s: %s", question_->table, message));
+  if (step_ == Step::kLabels && answer_.sqlstate == ERRCODE_UNDEFINED_FUNCTION)
+    return FailAsChanged("a column is no longer an enum");
   // The classes that are the mirror's trouble: the connection, a conflict with replay, a lack of resources, a
   // cancellation or shutdown, an I/O error, and damage. So are the limits on a transaction's time.
   if (IsOneOf(pnstrdup(code, 2), {"08", "40", "53", "57", "58", "XX"}) || IsOneOf(code, {"25P03", "25P04"}))

@@ -40,6 +40,7 @@ class Attempt {
     kParse,
     kColumns,
     kRows,
+    kLabels,
     kAbsence,
     kSkipped,  // All that was sent after a statement which has failed.
     kRollback,
@@ -67,6 +68,7 @@ class Attempt {
   void TakeState(const PGresult* result);
   void TakeColumns(const PGresult* result);
   void TakeRows(const PGresult* result);
+  void TakeLabels(const PGresult* result);
   void TakeError(const PGresult* result);
   void Complete();
   void Fail(Outcome outcome, const char* reason);

@@ -33,14 +33,36 @@ CREATE FUNCTION pgdiode.widest_labels(enums jsonb) RETURNS text[] LANGUAGE sql I
     WHERE other.labels <> ARRAY(SELECT l FROM unnest(wide.labels) l WHERE l = ANY (other.labels)))
   LIMIT 1);
 
+-- The plants' enums are one family if they have the same name, or stand in the same column. A family is one type, whose
+-- name does not change with its labels. Only if its labels conflict does each column get a type for its own.
 CREATE VIEW pgdiode.wanted_enums AS
-  SELECT *, 'enum_' || left(encode(sha256(convert_to(labels::text, 'UTF8')), 'hex'), 32) AS enum_name
-  FROM (SELECT schema_name, table_name, plant_name, pgdiode.widest_labels(jsonb_agg(labels)) AS labels
-        FROM pgdiode.plant_columns GROUP BY 1, 2, 3 HAVING every(labels IS NOT NULL)) e
+  WITH RECURSIVE columns AS (
+    SELECT schema_name, table_name, plant_name, array_agg(DISTINCT type_name COLLATE "C") AS type_names,
+           jsonb_agg(DISTINCT labels) AS enums
+    FROM pgdiode.plant_columns GROUP BY 1, 2, 3 HAVING every(labels IS NOT NULL)
+  ), links AS (
+    SELECT DISTINCT type_name, other FROM columns, unnest(type_names) type_name, unnest(type_names) other
+  ), kin AS (
+    TABLE links UNION SELECT kin.type_name, links.other FROM kin JOIN links ON links.type_name = kin.other
+  ), members AS (
+    SELECT columns.*, family
+    FROM columns JOIN (SELECT type_name, min(other) AS family FROM kin GROUP BY 1) f ON type_name = type_names[1]
+  ), families AS (
+    SELECT family, pgdiode.widest_labels(jsonb_agg(DISTINCT one)) AS shared
+    FROM members, jsonb_array_elements(enums) one GROUP BY 1
+  )
+  SELECT schema_name, table_name, plant_name, labels,
+         ARRAY(SELECT l FROM unnest(labels) l
+               WHERE (SELECT every(one ? l) FROM jsonb_array_elements(enums) one)) AS common_labels,
+         'enum_' || left(encode(sha256(convert_to(CASE WHEN shared IS NULL THEN labels::text ELSE family END, 'UTF8')),
+                                'hex'), 32) AS enum_name
+  FROM members JOIN families USING (family), coalesce(shared, pgdiode.widest_labels(enums)) labels
   WHERE labels IS NOT NULL;
 
 CREATE VIEW pgdiode.present_enums AS
-  SELECT oid AS enum_type, typname::text AS enum_name FROM pg_type
+  SELECT oid AS enum_type, typname::text AS enum_name,
+         ARRAY(SELECT enumlabel::text COLLATE "default" FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder) AS present_labels
+  FROM pg_type t
   WHERE typnamespace = 'pgdiode'::regnamespace AND typtype = 'e';
 
 -- Each field of the plants' composite columns. Its definition is null if they differ, or the hub has no such type.
@@ -78,7 +100,7 @@ CREATE VIEW pgdiode.present_composites AS
 
 -- A column is left out if its type or its column_name is null.
 CREATE VIEW pgdiode.wanted_columns AS
-  SELECT schema_name, table_name, plant_name, place, typmod, labels, absent_at, collated, is_composite,
+  SELECT schema_name, table_name, plant_name, place, typmod, labels, common_labels, absent_at, collated, is_composite,
          CASE WHEN NOT is_composite THEN coalesce(enum_type, type) WHEN is_array THEN array_type
               ELSE composite_type END AS type,
          CASE WHEN plant_name <> 'historian' THEN plant_name
@@ -138,7 +160,8 @@ CREATE VIEW pgdiode.wanted_definitions AS
     SELECT schema_name, table_name, max(order_fault || letters_fault) AS column_fault,
            array_agg((pgdiode.hidden_name(column_name), type, typmod, collation_oid,
                       ARRAY['column_name=' || plant_name, 'absent_at=' || absent_at::text,
-                            'order_fault=' || order_fault, 'letters_fault=' || letters_fault]
+                            'order_fault=' || order_fault, 'letters_fault=' || letters_fault,
+                            'common_labels=' || coalesce(common_labels, '{}')::text]
                      )::pgdiode.column_definition ORDER BY place, plant_name) AS columns
     FROM pgdiode.wanted_columns WHERE type IS NOT NULL AND column_name IS NOT NULL GROUP BY 1, 2
   ) c USING (schema_name, table_name);

@@ -73,6 +73,7 @@ FleetTable::Column FleetTable::ColumnOf(Oid table, AttrNumber number) {
   const char* const collate = IsPortable(type) ? "" : R"( COLLATE pg_catalog."default")";
   column.conversion_sql = psprintf("::%s%s AS %s", TypeSql(HubType(type)), collate, Quoted(hub_name));
   expect({name, type, typmod});
+  if (type_is_enum(type)) column.expected_enum = New<ExpectedEnum>(ExpectedEnum{table, number});
   return column;
 }
 
@@ -90,6 +91,7 @@ Question FleetTable::QuestionFor(Historian* historian, const char* select_list, 
   SqlList present;
   SqlList absent;
   SqlList converted;
+  SqlList labels;
   for (const Column& column : columns_) {
     const bool lacking = listed_in(column.absent_at);
     if (lacking) {
@@ -97,6 +99,10 @@ Question FleetTable::QuestionFor(Historian* historian, const char* select_list, 
     } else {
       present.Add(column.described_sql);
       question.columns = list_concat(question.columns, column.expected);
+      if (column.expected_enum != nullptr) {
+        labels.Add(LabelsSql(name_sql_, Quoted(column.plant_name)));
+        question.enums = lappend(question.enums, column.expected_enum);
+      }
     }
     converted.Add(psprintf("%s%s", lacking ? "NULL" : column.value_sql, column.conversion_sql));
   }
@@ -104,6 +110,7 @@ Question FleetTable::QuestionFor(Historian* historian, const char* select_list, 
     question.absence_sql = AbsenceSql(absent.sql());
     question.lacks = psprintf("%s of %s", absent.sql(), name_sql_);
   }
+  if (!labels.empty()) question.labels_sql = psprintf("SELECT %s", labels.sql());
   question.encodings = encodings_.names();
   // Without an alias, the name of a dropped column could be taken for the table's whole row.
   question.columns_sql = psprintf("SELECT %s FROM %s AS \"pgdiode table\"", present.sql(), name_sql_);

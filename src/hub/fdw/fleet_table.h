@@ -28,6 +28,7 @@ class FleetTable {
     List* expected;              // An ExpectedColumn for each of those.
     const char* conversion_sql;  // Follows the value, and gives it the hub's type and name.
     const List* absent_at;
+    ExpectedEnum* expected_enum;  // Null for any other type.
   };
 
   static Column ColumnOf(Oid table, AttrNumber number);

@@ -45,7 +45,7 @@ bool IsAllowed(const char* name, Oid catalog) {
       return IsOneOf(name, {"schema_name", "table_name", "absent_at", "encodings", "order_fault",
                             "letters_fault", "has_text_faults"});
     case AttributeRelationId:
-      return IsOneOf(name, {"absent_at", "column_name", "order_fault", "letters_fault"});
+      return IsOneOf(name, {"absent_at", "column_name", "common_labels", "order_fault", "letters_fault"});
     default:
       return false;
   }
@@ -88,7 +88,7 @@ void ValidateOptions(const List* options, Oid catalog) {
     if (!IsAllowed(name, catalog))
       ereport(ERROR, errcode(ERRCODE_FDW_INVALID_OPTION_NAME), errmsg("invalid option \"%s\"", name));
     if (ListsMirrors(name)) MirrorsOption(options, name);
-    if (IsOneOf(name, {"absent_at", "encodings"})) ListOption(options, name);
+    if (IsOneOf(name, {"absent_at", "encodings", "common_labels"})) ListOption(options, name);
   }
   const char* const user = TextOption(options, "user");
   if (catalog == UserMappingRelationId && user != nullptr &&

@@ -1,6 +1,7 @@
 // What the hub asks of one historian, and how that ended.
 #pragma once
 
+#include "hub/fdw/enums.h"
 #include "hub/fdw/historians.h"
 #include "hub/fdw/scan_log.h"
 #include "hub/fdw/types.h"
@@ -53,6 +54,9 @@ struct Question {
   bool reads_catalog = false;   // The search path is then pg_catalog, and not the plant's.
   const char* rows_sql = nullptr;
   Parameters parameters;
+  // Returns one row, with the labels for each of `enums`, a list of ExpectedEnum.
+  const char* labels_sql = nullptr;
+  List* enums = NIL;
   Reading* reading = nullptr;
   bool keeps_snapshot = false;      // The transaction is left open in `reading`, for later scans.
   bool outlasts_error = false;      // It is left open even if the statements fail, as by a division by zero.

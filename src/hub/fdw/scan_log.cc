@@ -19,7 +19,11 @@ struct LoggedScan {
 
 Question DeepCopy(const Question& question) {
   Question copy = question;
-  CopyStrings({&copy.table, &copy.absence_sql, &copy.lacks, &copy.columns_sql, &copy.rows_sql});
+  CopyStrings(
+      {&copy.table, &copy.absence_sql, &copy.lacks, &copy.columns_sql, &copy.rows_sql, &copy.labels_sql});
+  copy.enums = NIL;
+  for (const ExpectedEnum* each : Each<ExpectedEnum>(question.enums))
+    copy.enums = lappend(copy.enums, New<ExpectedEnum>(*each));
   copy.columns = NIL;
   for (const ExpectedColumn* column : Each<ExpectedColumn>(question.columns)) {
     auto* const own = New<ExpectedColumn>(*column);

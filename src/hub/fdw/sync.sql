@@ -1,5 +1,30 @@
 -- Gives the foreign tables the definitions that definitions.sql derives.
 
+-- Adds new labels in place, so that prepared statements go on, and returns the commands that it has run for that.
+-- After any other change, the enum makes way for a new one.
+CREATE FUNCTION pgdiode.alter_enums() RETURNS SETOF text LANGUAGE plpgsql AS $$
+DECLARE
+  e record;
+  command text;
+BEGIN
+  FOR e IN SELECT DISTINCT enum_type, enum_name, labels, present_labels
+           FROM pgdiode.wanted_enums JOIN pgdiode.present_enums USING (enum_name) WHERE labels <> present_labels LOOP
+    IF pgdiode.widest_labels(jsonb_build_array(e.labels, e.present_labels)) IS DISTINCT FROM e.labels
+       OR e.labels <> e.labels::name[]::text[] THEN
+      EXECUTE format('ALTER TYPE pgdiode.%I RENAME TO %I', e.enum_name, 'former_enum_' || e.enum_type);
+      CONTINUE;
+    END IF;
+    FOR i IN REVERSE cardinality(e.labels)..1 LOOP
+      CONTINUE WHEN e.labels[i] = ANY (e.present_labels);
+      command := format('ALTER TYPE pgdiode.%I ADD VALUE %L %s', e.enum_name, e.labels[i],
+                        'BEFORE ' || quote_literal(e.labels[i + 1]));
+      EXECUTE command;
+      RETURN NEXT command;
+    END LOOP;
+  END LOOP;
+END
+$$;
+
 CREATE PROCEDURE pgdiode.create_types() LANGUAGE plpgsql AS $$
 DECLARE
   e record;
@@ -129,6 +154,7 @@ BEGIN
   DELETE FROM pgdiode.found_drift;
   CALL pgdiode.derive_settings();
   CALL pgdiode.create_collations();
+  RETURN QUERY SELECT command, 'labelled', NULL FROM pgdiode.alter_enums() command;
   CALL pgdiode.create_types();
   FOR t IN
     SELECT schema_name, table_name, w AS wanted, p.columns AS present
@@ -172,4 +198,4 @@ BEGIN
 END
 $$;
 
-REVOKE ALL ON FUNCTION pgdiode.survey, pgdiode.sync_table, pgdiode.sync_tables, pgdiode.widest_type FROM PUBLIC;
+REVOKE ALL ON FUNCTION pgdiode.survey, pgdiode.alter_enums, pgdiode.sync_table, pgdiode.sync_tables, pgdiode.widest_type FROM PUBLIC;

@@ -50,9 +50,11 @@ Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlF
   if (!std::exchange(recalled_, true)) warn_of(RecallTables());
   const bool surveys = !unread.empty() || declared.servers != applied_.declared.servers;
 
-  Applied next = applied_;
-  TRY(Query("BEGIN"));
-  Result<> outcome = Change(declared, files, unread, retry, next);
+  Applied next;
+  Result<> outcome = BeginChange("BEGIN", [&] {
+    next = applied_;
+    return Change(declared, files, unread, retry, next);
+  });
   if (outcome && on_failing_file == OnFailingFile::kRefuse) outcome = RefuseNewFailures(next);
   if (outcome) outcome = EndDependentSessions();
   if (!outcome) {
@@ -91,14 +93,28 @@ Result<> HubCatalog::CheckFiles(const Declarations& declared, const std::vector<
 Result<HubCatalog::Applied> HubCatalog::DryRun(const Declarations& declared,
                                                const std::vector<SqlFile>& files,
                                                const HistorianLooks& looks) {
-  Applied next = applied_;
-  next.files_due = true;
-  const Result<Rows> begun = Query("BEGIN; CALL pgdiode_supervisor.begin_dry_run()");
-  const Result<> outcome =
-      begun ? Change(declared, files, WithChangedTables(looks), /*retry=*/false, next) : Fail(begun.error());
+  Applied next;
+  const Result<> outcome = BeginChange("BEGIN; CALL pgdiode_supervisor.begin_dry_run()", [&] {
+    next = applied_;
+    next.files_due = true;
+    return Change(declared, files, WithChangedTables(looks), /*retry=*/false, next);
+  });
   RollBack();
   if (!outcome) return Fail(outcome.error());
   return next;
+}
+
+// No SQL file could use an enum's label in the transaction that adds it. So new labels are committed by
+// themselves, which harms no query, and the change begins again.
+Result<> HubCatalog::BeginChange(const std::string& begin, const std::function<Result<>()>& change) {
+  new_labels_sql_.clear();
+  TRY(Query(begin));
+  if (Result<> outcome = change(); new_labels_sql_.empty()) return outcome;
+  RollBack();
+  TRY(Query(new_labels_sql_));
+  applied_.files_due = true;
+  TRY(Query(begin));
+  return change();
 }
 
 void HubCatalog::RollBack() {
@@ -191,6 +207,7 @@ Result<> HubCatalog::SyncTables(const std::set<std::string>& historians, Applied
       next.failed_tables[subject] = row[2];
       next.files_due |= !failed_before.contains(subject);
     } else {
+      if (outcome == "labelled") new_labels_sql_ += subject + ';';
       next.files_due = true;
     }
   }

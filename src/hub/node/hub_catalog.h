@@ -79,6 +79,7 @@ class HubCatalog {
   // What the database would hold after those changes.
   Result<Applied> DryRun(const Declarations& declared, const std::vector<SqlFile>& files,
                          const HistorianLooks& looks);
+  Result<> BeginChange(const std::string& begin, const std::function<Result<>()>& change);
   void RollBack();
   Result<> ChangeRoles(const Declarations& declared, Applied& next);
   Result<> SyncTables(const std::set<std::string>& historians, Applied& next);
@@ -99,6 +100,7 @@ class HubCatalog {
   std::optional<Connection> second_session_;
   Applied applied_;
   std::optional<Instant> blocked_since_;
+  std::string new_labels_sql_;  // What the open transaction has run to add labels to enums.
   bool forcing_ = false;
 };
 

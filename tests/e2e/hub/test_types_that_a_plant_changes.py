@@ -8,7 +8,7 @@ from lab import Options
 from lab.hub import major_of
 
 TABLES = """
-DROP TABLE IF EXISTS alarms, actions, readings; DROP TYPE IF EXISTS severity;
+DROP TABLE IF EXISTS alarms, actions, readings; DROP TYPE IF EXISTS severity, gravity CASCADE;
 CREATE TYPE severity AS ENUM ('info', 'trip', 'warning');
 CREATE TABLE alarms AS SELECT unnest('{info,warning,warning,trip}'::severity[]) AS level;
 CREATE TABLE readings AS SELECT 99.9::real AS value FROM generate_series(1, 500)
@@ -19,7 +19,9 @@ ALTER TABLE alarms ALTER level TYPE severity USING level::text::severity; DROP T
 """
 RENAME = "ALTER TYPE severity RENAME VALUE 'trip' TO 'tripped'"
 ADD = "ALTER TYPE severity ADD VALUE 'fire'"
-NEW_TYPE = open_bug("a hub names an enum by its labels, so a new label makes another type")
+REMOVE = "DELETE FROM alarms WHERE level = 'trip';" + REORDER.replace(", 'trip'", "")
+RETYPE = "CREATE EXTENSION IF NOT EXISTS citext; ALTER TABLE alarms ALTER level TYPE citext"
+REPORT = "SELECT pg_sleep(600) FROM (SELECT count(*) FROM alarms) c"
 
 
 @pytest.fixture(scope="module")
@@ -42,19 +44,47 @@ def session(labs, hub):
         yield session
 
 
-@open_bug("a query does not check an enum's labels, or their order, on the mirror")
 @pytest.mark.parametrize(
-    "command, condition", [(REORDER, "level >= 'warning'"), (RENAME, "level = 'trip'")], ids=["order", "name"]
+    "command, condition",
+    [
+        (REORDER, "level >= 'warning'"),
+        (RENAME, "level = 'trip'"),
+        (REMOVE, "level = 'trip'"),
+        (RETYPE, "level >= 'trip'"),
+    ],
+    ids=["order", "name", "removal", "type"],
 )
-def test_a_query_of_a_changed_enum_is_right_or_fails(labs, hub, session, command, condition):
+def test_a_query_of_a_changed_enum_fails(labs, hub, session, command, condition):
     """Somebody's report keeps the hub from following the change."""
     query = f"SELECT count(*) FROM alarms WHERE {condition}"
-    with waiting_query(hub, "SELECT pg_sleep(600) FROM (SELECT count(*) FROM alarms) c"):
+    with waiting_query(hub, REPORT):
         change(labs["north"], command)
         got = outcome(session, f"{query} AND historian = 'north'")
-    with labs["north"].historian.primary.connect() as plant:
-        expected = outcome(plant, query)
-    promise(got == expected or is_refusal(got), f"{got} for the plant's {expected}")
+        assert rows(session, f"{query} AND historian = 'south'") == labs["south"].historian.primary.sql(query)
+    promise(is_refusal(got) and got.sqlstate == "HV021", got)
+
+
+def test_a_new_label_waits_for_no_report_and_a_file_can_use_it_at_once(labs, hub, session):
+    with waiting_query(hub, REPORT):
+        change(labs["north"], f"{ADD} BEFORE 'trip'; ALTER TYPE severity ADD VALUE 'a''; --'")
+        change(labs["north"], "INSERT INTO alarms VALUES ('fire')")
+        assert rows(session, "SELECT count(*) FROM alarms WHERE level = 'trip'") == [(2,)]
+        (hub.sql_dir / "fires.sql").write_text(
+            "CREATE VIEW fires AS SELECT * FROM alarms WHERE level = 'fire'"
+        )
+        hub.reload()
+        assert rows(session, "TABLE fires") == [("north", "fire")]
+        assert rows(session, "SELECT max(level) FROM alarms WHERE level < 'trip'") == [("fire",)]
+
+
+def test_an_enum_may_have_another_name_on_each_plant_and_stand_behind_a_domain(labs, hub, session):
+    change(
+        labs["north"],
+        "CREATE DOMAIN grade AS severity; CREATE TABLE actions AS SELECT 'trip'::grade AS level",
+    )
+    change(labs["south"], "ALTER TYPE severity RENAME TO gravity")
+    hub.reload()
+    assert rows(session, "SELECT count(*) FROM alarms JOIN actions USING (level)") == [(2,)]
 
 
 @open_bug("a hub widens every plant's column before it applies a condition")
@@ -67,7 +97,6 @@ def test_a_wider_column_on_one_plant_changes_no_answer_about_another(labs, hub, 
     promise(got == expected or is_refusal(got), f"{got} for the plant's {expected}")
 
 
-@NEW_TYPE
 def test_a_join_on_an_enum_goes_on_after_another_plant_adds_a_label(labs, hub, session):
     change(labs["north"], "CREATE TABLE actions AS SELECT 'warning'::severity AS level")
     change(labs["south"], ADD)
@@ -77,7 +106,6 @@ def test_a_join_on_an_enum_goes_on_after_another_plant_adds_a_label(labs, hub, s
     promise(got == [(2,)], got)
 
 
-@NEW_TYPE
 def test_prepared_statements_go_on_after_an_enum_gains_a_label(labs, hub, session):
     """By default, psycopg prepares a query once it has run five times."""
     session.execute("PREPARE takes AS SELECT count(*) FROM alarms WHERE level = $1")
