@@ -43,6 +43,30 @@ Result<> SendProbes(const Options& options) {
   return {};
 }
 
+// The kernel counts a wrong UDP checksum as a drop at the socket, though the link is to blame. So a drop is
+// an overflow only if the buffer has been crowded since the datagram before it arrived.
+class OverflowCounter {
+ public:
+  explicit OverflowCounter(const UdpInlet& inlet) : inlet_(inlet), crowd_bytes_(inlet.buffer_bytes() / 4) {}
+
+  // Call it as each datagram is handed over.
+  uint32_t Before(Instant arrived) {
+    const bool dropped = std::exchange(drops_, inlet_.overflows_before()) != inlet_.overflows_before();
+    if (dropped && crowded_at_ >= last_arrived_) ++overflows_;
+    last_arrived_ = arrived;
+    if (inlet_.queued_bytes() > crowd_bytes_) crowded_at_ = Now();
+    return overflows_;
+  }
+
+ private:
+  const UdpInlet& inlet_;
+  const size_t crowd_bytes_;
+  uint32_t drops_ = 0;
+  uint32_t overflows_ = 0;
+  Instant last_arrived_;
+  Instant crowded_at_ = Instant::min();
+};
+
 Result<> ReceiveProbes(const Options& options) {
   const Endpoint listen = TRY(Endpoint::Parse(options.address));
   const sigset_t ending = BlockEndingSignals();
@@ -50,6 +74,7 @@ Result<> ReceiveProbes(const Options& options) {
   fmt::print(stderr, "Listening on {}, with a socket buffer of {}. Start the sending end.\n", listen.Text(),
              FormatBytes(static_cast<double>(inlet.buffer_bytes())));
   LinkSurvey survey;
+  OverflowCounter overflows(inlet);
   const Instant give_up = Now() + FromSeconds(options.wait_seconds);
   Instant speak_at;
   bool over = false;
@@ -57,7 +82,7 @@ Result<> ReceiveProbes(const Options& options) {
     inlet.Wait(100ms);
     const Instant now = Now();
     const bool drained = inlet.Read([&](ByteView datagram, Instant arrived) {
-      survey.Take(datagram, arrived, inlet.overflows_before());
+      survey.Take(datagram, arrived, overflows.Before(arrived));
     });
     over = drained && now > survey.ends_at().value_or(give_up);
     if (const auto left = survey.left(); left && !over && now >= speak_at) {

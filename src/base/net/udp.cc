@@ -184,22 +184,33 @@ Result<UdpInlet> UdpInlet::Open(const Endpoint& listen, bool may_be_absent) {
   SetOption(fd, SOL_UDP, UDP_GRO, 1);  // Without it datagrams come singly, which is only slower.
   if (!SetOption(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1)) return FailErrno("cannot turn on packet timestamps");
   SetOption(fd, SOL_SOCKET, SO_RXQ_OVFL, 1);
-  if (IsMulticast(address)) {
-    SetOption(fd, SOL_SOCKET, SO_REUSEADDR, 1);
-    const int level = address.storage.ss_family == AF_INET6 ? IPPROTO_IPV6 : IPPROTO_IP;
-    if (!SetOption(fd, level, MCAST_JOIN_GROUP, group_req{0, address.storage})) {
-      return FailErrno("cannot join multicast group " + listen.host,
-                       "add a route for the group to the fibre's interface");
-    }
-  }
+  if (IsMulticast(address)) SetOption(fd, SOL_SOCKET, SO_REUSEADDR, 1);
   if (may_be_absent) SetOption(fd, IPPROTO_IP, IP_FREEBIND, 1);  // It holds for IPv6 too.
   TRY(Bind(fd, address, listen));
-  return UdpInlet(std::move(fd));
+  UdpInlet inlet(std::move(fd));
+  if (IsMulticast(address)) inlet.group_ = address;
+  if (inlet.group_ && !inlet.FollowGroup() && !may_be_absent) {
+    return FailErrno("cannot join multicast group " + listen.host,
+                     "add a route for the group to the fibre's interface");
+  }
+  return inlet;
 }
 
-void UdpInlet::Wait(std::chrono::milliseconds patience) const {
+// A membership belongs to one interface, and does not follow the route to another.
+bool UdpInlet::FollowGroup() {
+  const auto routed = static_cast<uint32_t>(InterfaceFor(*group_));
+  if (routed != 0 && routed == joined_on_) return true;
+  const int level = group_->storage.ss_family == AF_INET6 ? IPPROTO_IPV6 : IPPROTO_IP;
+  if (joined_on_ != 0)
+    SetOption(socket_, level, MCAST_LEAVE_GROUP, group_req{std::exchange(joined_on_, 0), group_->storage});
+  if (!SetOption(socket_, level, MCAST_JOIN_GROUP, group_req{routed, group_->storage})) return false;
+  joined_on_ = routed;
+  return true;
+}
+
+void UdpInlet::Wait(std::chrono::milliseconds patience) {
   pollfd watched{.fd = socket_.get(), .events = POLLIN};
-  poll(&watched, 1, static_cast<int>(patience.count()));
+  if (poll(&watched, 1, static_cast<int>(patience.count())) == 0 && group_) FollowGroup();
 }
 
 bool UdpInlet::Read(const Handler& handle) {
@@ -232,6 +243,7 @@ bool UdpInlet::Read(const Handler& handle) {
 }
 
 size_t UdpInlet::buffer_bytes() const { return MemoryInfo(socket_, SK_MEMINFO_RCVBUF); }
+size_t UdpInlet::queued_bytes() const { return MemoryInfo(socket_, SK_MEMINFO_RMEM_ALLOC); }
 uint64_t UdpInlet::overflows() const { return MemoryInfo(socket_, SK_MEMINFO_DROPS); }
 
 }  // namespace pgdiode

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/clock.h"
@@ -50,12 +51,14 @@ class UdpInlet {
   // address that this machine lacks is listened on from when it appears.
   static Result<UdpInlet> Open(const Endpoint& listen, bool may_be_absent = false);
 
-  void Wait(std::chrono::milliseconds patience) const;
+  // If nothing comes, it joins its group again on the port to which the group's route now leads.
+  void Wait(std::chrono::milliseconds patience);
   // Hands over some of the waiting datagrams, one by one, and returns whether that was all of them.
   bool Read(const Handler& handle);
 
   uint16_t port() const { return Address::Of(socket_).port(); }
   size_t buffer_bytes() const;
+  size_t queued_bytes() const;  // Of that buffer.
   // Drops for lack of buffer. The kernel counts datagrams that it had joined together as one, and adds those
   // with a wrong UDP checksum.
   uint64_t overflows() const;
@@ -64,8 +67,11 @@ class UdpInlet {
 
  private:
   explicit UdpInlet(Fd socket) : socket_(std::move(socket)) {}
+  bool FollowGroup();
 
   Fd socket_;
+  std::optional<Address> group_;
+  uint32_t joined_on_ = 0;  // An interface's index.
   uint32_t overflows_before_ = 0;
   Bytes buffer_ = Bytes(65536);
 };

@@ -1,10 +1,10 @@
-"""A receiver joins its multicast group once, on whichever port has a route to it at that moment."""
+"""A receiver hears its multicast group on whichever port has the route to it now."""
 
 import pytest
 from small_labs import FOR_PLANT
 from steps import brief, serving, within
 from test_one_way_port import Machine
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -21,7 +21,6 @@ def plug_in(plant, corporate):
         machine.run(f"ip route add {GROUP} dev eth1")
 
 
-@open_bug("the group is never joined again")
 @pytest.mark.parametrize("fault", ["start_while_down", "new_port"])
 def test_the_log_flows_again_once_the_port_is_back(after_labs, new_lab, fault):
     """A port is new after its driver has been loaded again."""

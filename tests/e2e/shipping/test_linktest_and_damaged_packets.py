@@ -10,7 +10,7 @@ import tomllib
 import pytest
 from steps import missed, repeating
 from test_linktest import running
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab.build import program
 
@@ -49,10 +49,7 @@ def diode(damages):
             yield
 
 
-DAMAGED = pytest.param(True, marks=open_bug("a wrong UDP checksum counts as the socket's drop", race=True))
-
-
-@pytest.mark.parametrize("damages", [False, DAMAGED])
+@pytest.mark.parametrize("damages", [False, True])
 def test_the_settings_cover_a_link_that_loses_a_tenth(own_network, damages):
     command = [program("pgdiode"), "linktest"]
     receive = [*command, "receive", "--listen", f"{HOST}:{FAR}"]

@@ -1,0 +1,13 @@
+# A multicast group was joined only once
+
+**Found by** a model-run test of the link under faults.
+
+**How it showed.** A receiver that started while the fibre's port was down, or whose port was made anew, heard nothing until it was restarted.
+
+**Cause.** The kernel ties a membership to the interface that had the route at that moment. With the fibre's port down, that was the office network's.
+
+**Fix.** Whenever nothing arrives, the receiver looks where the group's route leads, and moves its membership there if that has changed.
+
+**Cost.** Up to ten route lookups a second while a multicast link is silent.
+
+**Test.** `tests/e2e/shipping/test_multicast_port_comes_late.py`.
