@@ -172,6 +172,7 @@ Result<> Lifecycle::Advance() {
   lock.unlock();
   if (current && !notes.order && !notes.replaceable()) {
     seeder_.Cancel();
+    troubles_.Set("reseed", "");
     if (open) seeder_.AcceptLast();
   }
   if (open) repairs_ = 0;

@@ -1,6 +1,7 @@
 #include "pagestore/custody.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "base/thread.h"
 #include "base/units.h"
@@ -10,6 +11,8 @@
 
 namespace pgdiode {
 namespace {
+
+bool IsForbidden(const Path& file) { return eaccess(file.c_str(), R_OK) != 0 && errno == EACCES; }
 
 // A crash costs a check of the files that were written since the last review.
 constexpr Duration kLeastBetweenReviews = 2s;
@@ -512,6 +515,9 @@ Result<> Custody::Review(const std::stop_token& stop) {
   within_copy_ = control.within_copy;
   databases_ = {manifest_->position(), manifest_->DatabasesMade()};
 
+  if (std::erase_if(forbidden_,
+                    [&](const std::string& path) { return !IsForbidden(options_.pgdata / path); }) > 0)
+    scrub_.Hurry();
   std::erase_if(wrong_maps_, [&](const std::string& path) { return !files.contains(path); });
   std::erase_if(notes_.stamps, [&](const auto& known) { return !files.contains(known.first); });
   // The manifest has no pages of maps. So each start has them all checked, and the shared page map keeps what
@@ -614,9 +620,17 @@ Result<FileChecker::Checked> Custody::CheckRunning(const std::string& path, uint
   return checked;
 }
 
+// Only an operator can end that, so it must not hold up the checks of other files.
+bool Custody::SetAsideIfForbidden(const std::string& path) {
+  if (!IsForbidden(options_.pgdata / path)) return false;
+  forbidden_.insert(path);
+  return true;
+}
+
 Result<> Custody::DoJob(const std::stop_token& stop) {
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
+  if (SetAsideIfForbidden(job.path)) return {};
   const FileChecker::Checked checked =
       TRY(CheckRunning(job.path, job.first_page, FileChecker::Mode::kChanged, job.touched, stop));
   next_job_ = Now() + FromSeconds(static_cast<double>(checked.bytes) / kJobBytesPerSecond);
@@ -629,6 +643,11 @@ Result<> Custody::DoJob(const std::stop_token& stop) {
 }
 
 Result<> Custody::Scrub(const std::string& path, const std::stop_token& stop) {
+  if (SetAsideIfForbidden(path)) {
+    scrub_page_ = 0;
+    scrub_.FinishFile(WallNow());
+    return {};
+  }
   const FileChecker::Checked checked =
       TRY(CheckRunning(path, scrub_page_, FileChecker::Mode::kScrub, /*touched=*/false, stop));
   scrub_.Spend(Now(), checked.bytes, backlog_);
@@ -720,7 +739,8 @@ Custody::Summary Custody::summary() const {
           deferred_.has_value(),
           // Lost WAL is traced only as the standby is given it again, so replay cannot wait for that.
           publisher_ && !publisher_->has_published() && !within_copy_ && wal_.Given() >= reach_at_start_,
-          scrub_.late()};
+          scrub_.late(),
+          {forbidden_.begin(), forbidden_.end()}};
 }
 
 }  // namespace pgdiode

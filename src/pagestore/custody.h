@@ -50,6 +50,7 @@ class Custody {
     bool check_deferred = false;                   // The standby has started before its files were checked.
     bool awaits_tags = false;                      // Replay's reads are not verified yet.
     bool scrub_late = false;                       // As in ScrubPlan.
+    std::vector<std::string> forbidden;            // Files that this user may not read.
   };
   using OnProgress = std::function<void(std::string)>;
 
@@ -121,6 +122,7 @@ class Custody {
   std::optional<PageLedger::Refusal> TakeRefusal();
   void NeedRestart(RestartCause::Urgency urgency, std::string reason);
   Result<> AnswerRefusal(const std::stop_token& stop);
+  bool SetAsideIfForbidden(const std::string& path);
   Result<> DoJob(const std::stop_token& stop);
   Result<> Scrub(const std::string& path, const std::stop_token& stop);
   FileStamps& StampsFor(const std::string& path) { return owed_.contains(path) ? owed_ : notes_.stamps; }
@@ -179,6 +181,7 @@ class Custody {
   ScrubPlan scrub_{options_.scrub_within, notes_};
   bool backlog_ = false;
   uint32_t scrub_page_ = 0;
+  std::set<std::string> forbidden_;
 };
 
 }  // namespace pgdiode

@@ -255,8 +255,8 @@ void FileVerifier::Describe(StandbyStatus& status) const {
   shared_.With([&](const Shared& shared) {
     const Custody::Summary& summary = shared.summary;
     status.damage = shared.damage;
-    status.checked =
-        shared.cleared && !shared.damage && !shared.trouble && !summary.unproven && !summary.check_deferred;
+    status.checked = shared.cleared && !shared.damage && !shared.trouble && !summary.unproven &&
+                     !summary.check_deferred && summary.forbidden.empty();
     status.unproven = summary.unproven;
     status.checking = shared.checking;
     status.scrubbed_at = summary.scrubbed_at;
@@ -265,6 +265,11 @@ void FileVerifier::Describe(StandbyStatus& status) const {
     if (shared.damage) status.open = false;
     if (shared.trouble)
       status.warnings.push_back("its files are not being checked: " + shared.trouble->Text());
+    if (!summary.forbidden.empty()) {
+      status.warnings.push_back(
+          fmt::format("it may not read {} of its files, such as {}. Hint: check who owns them",
+                      summary.forbidden.size(), summary.forbidden.front()));
+    }
     if (shared.has_worked && shared.consistent && !summary.checks_reads) {
       status.awaiting = "its pages cannot be checked yet: " +
                         (shared.trouble ? shared.trouble->Text()

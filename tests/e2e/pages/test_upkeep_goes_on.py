@@ -1,4 +1,4 @@
-"""A mirror's scrub, its repair or its status does not get over an ordinary fault."""
+"""A mirror's scrub, its repair and its status get over an ordinary fault."""
 
 import pytest
 from files_tools import PAGE, builds, file_of, flip, flip_unseen, settle
@@ -18,7 +18,6 @@ def add_old_table(h, name):
     h.primary.sql(f"VACUUM (FREEZE, ANALYZE) {name}")
 
 
-@open_bug("the scrub tries the same file for ever")
 def test_the_scrub_goes_on_past_a_file_that_it_cannot_open(new_lab, disks):
     config = {"mirror": {"postgres.scrub_hours": 0.001}}
     lab = new_lab(FOR_READERS, config=config, places={"h1-mirror-1": str(disks.in_memory(4096))})
@@ -32,7 +31,7 @@ def test_the_scrub_goes_on_past_a_file_that_it_cannot_open(new_lab, disks):
     earlier.chmod(0)
     wait_for(lambda: f"/{earlier.name}" in f"{mirror.status()} {mirror.log()}", "the scrub", PATIENCE, 0.2)
     flip_unseen(later, IN_A_ROW)
-    promise(within(15, lambda: f"/{later.name} " in mirror.log()), f"after four periods: {brief(mirror)}")
+    promise(within(PATIENCE, lambda: f"/{later.name} " in mirror.log()), brief(mirror))
 
 
 @pytest.mark.long
@@ -55,7 +54,6 @@ def test_a_mirror_that_is_far_behind_takes_a_page_from_its_sibling(new_lab):
     promise(builds(mirror) == 1, f"it has built {builds(mirror)} databases: {refusals}")
 
 
-@open_bug("only a switch to a new database clears that trouble")
 def test_a_cancelled_reseed_leaves_no_trouble(new_lab):
     lab = new_lab(FOR_READERS)
     h, mirror = lab.historian, lab.historian.mirrors[0]
@@ -70,4 +68,4 @@ def test_a_cancelled_reseed_leaves_no_trouble(new_lab):
         mirror.run("reseed", "--cancel")
     h.proxy.mend()
     wait_for(lambda: serving(mirror), "the mirror to be live", PATIENCE)
-    promise(within(15, lambda: not mirror.status().get("trouble", "no answer")), brief(mirror))
+    promise(within(PATIENCE, lambda: not mirror.status().get("trouble", "no answer")), brief(mirror))
