@@ -3,6 +3,7 @@
 #include "pgext/refusals.h"
 
 #include <algorithm>
+#include <csignal>
 #include <initializer_list>
 #include <string_view>
 #include <utility>
@@ -32,8 +33,10 @@ namespace {
 struct {
   MemoryContext memory = nullptr;  // It keeps a reserve, since the error may be a lack of memory.
   bool expected = false;
-  int read_only_from = 0;  // The level of nesting at which the reader asked for that, or 0.
-  bool chained = false;    // The next transaction inherits it.
+  int read_only_from = 0;        // The level of nesting at which the reader asked for that, or 0.
+  bool chained = false;          // The next transaction inherits its mode.
+  bool began_read_only = false;  // By default_transaction_read_only.
+  volatile sig_atomic_t cancelled_by_mirror = 0;
   bool for_hub = false;
   bool awaits_flush = false;  // Some error is being thrown.
   bool thrown = false;        // That error is a refusal, or has yet to be judged.
@@ -50,6 +53,11 @@ bool IsAmong(T value, std::initializer_list<std::type_identity_t<T>> values) {
 // A parallel worker adds this line of context, since its leader gets no domain and no message_id.
 constexpr const char* kWorkersVerdict = "an error that the plant would not have raised";
 
+// A reload can have changed the default since the last transaction ended.
+bool ReaderChoseReadOnly() {
+  return refusal.read_only_from != 0 || (refusal.began_read_only && DefaultXactReadOnly);
+}
+
 bool IsRefusal(const ErrorData& error) {
   const int code = error.sqlerrcode;
   if (error.message_id == nullptr && TextOf(error.context).find(kWorkersVerdict) != std::string_view::npos)
@@ -64,6 +72,7 @@ bool IsRefusal(const ErrorData& error) {
       IsAmong(code, {ERRCODE_STATEMENT_TOO_COMPLEX, ERRCODE_DATA_CORRUPTED, ERRCODE_INDEX_CORRUPTED,
                      ERRCODE_SQLCLIENT_UNABLE_TO_ESTABLISH_SQLCONNECTION}))
     return true;
+  if (code == ERRCODE_QUERY_CANCELED) return refusal.cancelled_by_mirror != 0;
   // The message as it is in the source, so in no other language and with none of a reader's text.
   const auto says = [&](const char* words) {
     return TextOf(error.message_id).find(words) != std::string_view::npos;
@@ -72,9 +81,8 @@ bool IsRefusal(const ErrorData& error) {
   if (says("%m") || IsAmong(TextOf(error.funcname), {"SlruReportIOError", "internal_load_library"}))
     return true;
   // What no standby can do, such as to write, or to read an unlogged table.
-  return RecoveryInProgress() &&
-         (says("during recovery") || says("recovery is in progress") ||
-          (code == ERRCODE_READ_ONLY_SQL_TRANSACTION && !DefaultXactReadOnly && refusal.read_only_from == 0));
+  return RecoveryInProgress() && (says("during recovery") || says("recovery is in progress") ||
+                                  (code == ERRCODE_READ_ONLY_SQL_TRANSACTION && !ReaderChoseReadOnly()));
 }
 
 // A hub takes these classes for the mirror's trouble. A right that the extension denies keeps its SQLSTATE
@@ -143,6 +151,33 @@ void WatchErrors() {
   *link = &watch;
 }
 
+// A transaction's memory is freed after its settings have been kept or undone.
+void NoteDefaultModeAtEnd() {
+  static bool registered = false;
+  static MemoryContextCallback note{.func = [](void*) {
+    registered = false;
+    refusal.began_read_only = DefaultXactReadOnly;
+  }};
+  if (TopTransactionContext != nullptr && !std::exchange(registered, true))
+    MemoryContextRegisterResetCallback(TopTransactionContext, &note);
+}
+
+// The mirror cancels with sigqueue(), and PostgreSQL with kill().
+void WatchCancels() {
+  static struct sigaction servers {};
+  if (servers.sa_handler != SIG_DFL || !WorksForReader()) return;
+  sigaction(SIGINT, nullptr, &servers);
+  if (servers.sa_handler == SIG_DFL || servers.sa_handler == SIG_IGN) return;
+  struct sigaction ours = servers;
+  ours.sa_flags |= SA_SIGINFO;
+  ours.sa_sigaction = [](int signal, siginfo_t* info, void* context) {
+    if (info->si_code == SI_QUEUE) refusal.cancelled_by_mirror = 1;
+    if ((servers.sa_flags & SA_SIGINFO) != 0) return servers.sa_sigaction(signal, info, context);
+    servers.sa_handler(signal);
+  };
+  sigaction(SIGINT, &ours, nullptr);
+}
+
 }  // namespace
 
 void GuardRefusals() {
@@ -154,8 +189,14 @@ void GuardRefusals() {
   RegisterXactCallback(
       [](XactEvent event, void*) {
         refusal.expected = false;
-        if (IsAmong(event, {XACT_EVENT_COMMIT, XACT_EVENT_ABORT}) && !std::exchange(refusal.chained, false))
-          refusal.read_only_from = 0;
+        if (IsAmong(event, {XACT_EVENT_COMMIT, XACT_EVENT_ABORT})) {
+          if (!std::exchange(refusal.chained, false)) {
+            refusal.read_only_from = 0;
+            NoteDefaultModeAtEnd();
+          }
+          if (QueryCancelPending == 0) refusal.cancelled_by_mirror = 0;
+        }
+        WatchCancels();
         WatchErrors();
       },
       nullptr);
@@ -181,7 +222,8 @@ void NoteTransactionMode(const Node* statement) {
   if (IsA(statement, TransactionStmt)) {
     const auto& command = *reinterpret_cast<const TransactionStmt*>(statement);
     options = command.options;
-    refusal.chained = command.chain && refusal.read_only_from != 0;
+    // A transaction that has failed has had its last event.
+    refusal.chained = command.chain && (IsTransactionState() || IsSubTransaction());
   } else if (IsA(statement, VariableSetStmt)) {
     const auto& set = *reinterpret_cast<const VariableSetStmt*>(statement);
     if (set.kind == VAR_SET_MULTI && TextOf(set.name) == "TRANSACTION") options = set.args;

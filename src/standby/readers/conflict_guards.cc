@@ -43,7 +43,9 @@ void ConflictGuards::Act(const Observation& seen, const WalServer::Progress& pro
       sight.activity == kWaitingForWal && progress.awaited.empty() && !audits_.busy() && !rebuilds_.busy();
   stranded_lock_.Decide(seen, {.starved = starved, .behind_audit = audits_.wants_loan()});
   if (cpu_set_t cores; !audit_ && engaged_ && sched_getaffinity(0, sizeof cores, &cores) == 0) {
-    for (const pid_t pid : shedder_.Decide(seen, progress.record_end, CPU_COUNT(&cores))) kill(pid, SIGINT);
+    // By a queued signal, the extension tells this cancel from the reader's own.
+    for (const pid_t pid : shedder_.Decide(seen, progress.record_end, CPU_COUNT(&cores)))
+      sigqueue(pid, SIGINT, {});
   }
   if (audit_ && sight.activity == kWaitingForReader) ResumeStoppedReaders(seen);
 }

@@ -5,17 +5,18 @@ from contextlib import closing
 import pytest
 from handlers import HANDLER, handled, outcome_in
 from small_labs import FOR_READERS, bring_up
-from verdict import open_bug, promise
+from verdict import promise
 
 _SET = "SET default_transaction_read_only = on"
-_BUG = open_bug("the default for later transactions is taken for the mode of this one")
 
 
 @pytest.mark.parametrize(
     "start",
     [
         pytest.param(f"BEGIN; {_SET}; COMMIT; BEGIN", id="before"),
-        pytest.param(f"BEGIN; {_SET}", id="within", marks=_BUG),
+        pytest.param(f"BEGIN; {_SET}", id="within"),
+        pytest.param(f"BEGIN; {_SET}; ROLLBACK; BEGIN", id="undone"),
+        pytest.param(f"BEGIN; {_SET}; COMMIT AND CHAIN", id="chained"),
     ],
 )
 def test_a_default_counts_from_the_next_transaction(new_lab, start):

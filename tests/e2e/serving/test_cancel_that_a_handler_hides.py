@@ -1,4 +1,4 @@
-"""An overloaded live mirror cancels a query, and a handler that names query_canceled hides that."""
+"""An overloaded live mirror cancels a query, and no handler can hide that."""
 
 import os
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +8,7 @@ import psutil
 from handlers import outcome_in
 from small_labs import FOR_READERS, bring_up
 from story import LOSSLESS, commit
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 from lab.plant import PATIENCE
@@ -29,7 +29,6 @@ def leave_one_processor(mirror):
             os.sched_setaffinity(thread.id, [max(os.sched_getaffinity(0))])
 
 
-@open_bug("that cancel looks like the reader's own")
 def test_a_function_does_not_give_its_fallback(new_lab, cleanup):
     """Four readers are busy while replay is late, on a mirror that has one processor."""
     lab = new_lab(FOR_READERS, diode_args=LOSSLESS)
@@ -56,3 +55,19 @@ def test_a_function_does_not_give_its_fallback(new_lab, cleanup):
             replay.resume()
     totals = [answer.result() for answer in answers]
     promise("0" not in totals, totals)
+
+
+def test_a_readers_own_cancel_can_be_caught_as_on_the_plant(new_lab, cleanup):
+    lab = new_lab(FOR_READERS, diode_args=LOSSLESS)
+    lab.historian.primary.sql(TOTAL)
+    cleanup.enter_context(closing(lab.historian.primary.connect())).execute(
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT"
+    )
+    bring_up(lab)
+    holder, reader = (cleanup.enter_context(closing(lab.historian.mirrors[0].connect())) for _ in range(2))
+    holder.execute("SELECT pg_advisory_lock(1)")
+    with ThreadPoolExecutor() as pool, closing(holder):
+        answer = pool.submit(outcome_in, reader, "SELECT total()")
+        wait_for(lambda: holder.execute(RUNNING).fetchone() == (1,), "it to be in the block", PATIENCE)
+        reader.cancel()
+        assert answer.result(PATIENCE) == "0"
