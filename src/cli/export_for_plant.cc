@@ -14,6 +14,8 @@
 namespace pgdiode {
 namespace {
 
+void Warn(const std::string& message) { fmt::print(stderr, "Warning: {}\n", message); }
+
 // Finds the nodes that one node's file names, and what that node has on its own disk.
 class Survey {
  public:
@@ -52,18 +54,21 @@ class Survey {
     };
   }
 
-  Result<> Silent(const std::string& node, const Error& error) const {
+  Result<> Silent(const std::string& node, const Error& error, const std::string& cure = "start it") const {
     const std::string message =
         fmt::format("{} may hold later WAL, and does not give it: {}", node, error.message);
-    if (!partial_) return Fail(message, "start it, or add --partial to go on without it");
-    fmt::print(stderr, "Warning: {}\n", message);
+    if (!partial_) return Fail(message, cure + ", or add --partial to go on without it");
+    Warn(message);
     return {};
   }
 
   Result<> AddReceiver(const Endpoint& address) {
-    Result<Catalog> catalog = ReceiverClient(address, *keys_.channel, {}).Describe({});
+    ReceiverClient client(address, *keys_.channel, {});
+    Result<Catalog> catalog = client.Describe({});
     if (!catalog) return Silent("receiver " + address.Text(), catalog.error());
     holders_.receivers.push_back({std::move(*catalog), FetcherOf(address)});
+    // Without this, less WAL is proven to be abandoned. A receiver of 0.5.0 does not tell it.
+    if (const Result<Bytes> heard = client.History()) holders_.order.Add(TRY(ParseRunIds(*heard)));
     return {};
   }
 
@@ -72,7 +77,20 @@ class Survey {
     if (const auto answered = fetch({}); !answered)
       return Silent("mirror " + address.Text(), answered.error());
     holders_.mirrors.push_back(fetch);
+    const std::optional<Branch> branch =
+        Branch::Parse(ReceiverClient(address, *keys_.channel, {}).History().value_or(Bytes()));
+    if (!branch) {
+      return Silent("mirror " + address.Text(), {"it does not say how far it has got"}, "upgrade it");
+    }
+    NoteBranch(*branch);
     return {};
+  }
+
+  void NoteBranch(const Branch& branch) {
+    std::vector<RunId> runs(branch.legs.size());
+    std::ranges::transform(branch.legs, runs.begin(), &Branch::Leg::run);
+    holders_.order.Add(runs);
+    if (branch.tip.point.timeline != 0) holders_.known.push_back(KnownWal::Of(branch));
   }
 
   Result<> AddOwnWal(const Path& data_dir) {
@@ -81,6 +99,7 @@ class Survey {
     for (const auto& [number, directory] : TRY(ListDatabases(disk, data_dir))) {
       const std::optional<Branch> branch = TRY(BranchRecord(disk, directory).Load());
       if (!branch) continue;
+      NoteBranch(*branch);
       const std::shared_ptr<Spool> spool = TRY(Spool::Open(disk, directory / "spool", keys_.verifier));
       holders_.mirrors.emplace_back([branch,
                                      spool](const FetchRequest& request) -> Result<std::vector<Frame>> {
@@ -92,29 +111,72 @@ class Survey {
     return {};
   }
 
+  // Of its periods, the last that has WAL says how far the plant had got.
   Result<> AddVault(const Path& directory) {
-    const vault::Store store{&RealDisk(), directory, {keys_.verifier, keys_.exports}};
-    if (const Result<> added = AddSignedCopy(store); !added)
-      fmt::print(stderr, "Warning: {}\n", added.error().message);
-    const Result<> added = AddLastPeriod(store);
-    return added ? added : Silent("the vault", added.error());
+    if (!RealDisk().Exists(directory)) {
+      Warn(directory.string() + " holds no vault");
+      return {};
+    }
+    auto periods = vault::Period::List({&RealDisk(), directory, {keys_.verifier, keys_.exports}});
+    if (!periods) return Silent("the vault", periods.error());
+    std::ranges::reverse(*periods);
+    std::vector<RunId> runs;
+    for (const vault::Period& period : *periods) {
+      if (const Result<> added = AddCopies(period); !added) Warn(added.error().message);
+      const Result<> added = AddWal(period, runs);
+      if (added) continue;
+      if (holders_.periods.empty()) {
+        TRY(Silent("the vault", added.error()));
+      } else {
+        Warn(added.error().message);
+      }
+    }
+    holders_.order.Add(runs);
+    return {};
   }
 
-  Result<> AddSignedCopy(const vault::Store& store) {
-    const vault::SignedHistory history = TRY(vault::SignedHistory::Open(store));
-    const Result<> read = history.ForEachFrame([&](const Frame& first) -> Result<> {
-      holders_.vault = {first.header(), std::bind_front(&vault::SignedHistory::ForEachFrame, history)};
+  Result<> AddCopies(const vault::Period& period) {
+    for (const SnapshotId& id : TRY(period.Snapshots())) {
+      if (!id.signed_copy) continue;
+      if (const Result<> added = AddCopy(period, id); !added) Warn(added.error().message);
+    }
+    return {};
+  }
+
+  Result<> AddCopy(const vault::Period& period, const SnapshotId& id) {
+    const vault::PinnedCopy copy = TRY(vault::PinnedCopy::Open(period, id));
+    const size_t before = holders_.vault_copies.size();
+    const Result<> read = copy.ForEachFrame([&](const Frame& first) -> Result<> {
+      holders_.vault_copies.push_back({first, std::bind_front(&vault::PinnedCopy::ForEachFrame, copy)});
       return Fail("one frame is enough");
     });
-    return holders_.vault ? Result<>() : read;
+    return holders_.vault_copies.size() > before ? Result<>() : read;
   }
 
-  Result<> AddLastPeriod(const vault::Store& store) {
-    if (!RealDisk().Exists(store.directory)) return {};
-    const std::vector<vault::Period> periods = TRY(vault::Period::List(store));
-    if (periods.empty()) return {};
-    if (const auto wal = TRY(vault::PeriodWal::Open(periods.back())); wal->total())
-      holders_.last_period = {wal->held(), TRY(wal->FrameHolding(wal->total()->end - 1))->header()};
+  // Puts the period's runs in front of `runs`.
+  Result<> AddWal(const vault::Period& period, std::vector<RunId>& runs) {
+    const std::shared_ptr<vault::PeriodWal> wal = TRY(vault::PeriodWal::Open(period));
+    if (!wal->total()) return {};
+    // Other nodes may have the WAL that is damaged here.
+    holders_.periods.emplace_back([wal, said = std::string()](const FetchRequest& request) mutable {
+      std::vector<Frame> frames;
+      if (!Holds(wal->held(), request.from)) return frames;
+      if (Result<Frame> frame = vault::SignedFrameHolding(*wal, request.from)) {
+        frames.push_back(std::move(*frame));
+      } else if (std::exchange(said, frame.error().message) != frame.error().message) {
+        Warn(said);
+      }
+      return frames;
+    });
+    std::vector<Branch::Leg> legs;
+    for (const vault::ContextId& context : TRY(period.Contexts())) {
+      runs.insert(runs.begin() + std::ssize(legs), context.run);
+      legs.push_back({context.run, context.from});
+    }
+    if (holders_.periods.size() > 1) return {};
+    const FrameHeader last = TRY(wal->FrameHolding(wal->total()->end - 1))->header();
+    legs.push_back({last.place.segment.run, last.start});
+    holders_.known.push_back({legs, last.point(), last.time, wal->held()});
     return {};
   }
 

@@ -501,6 +501,11 @@ DescribeRequest Receiver::AskPeer(Instant now) const {
   return {.mirrors = mirrors_.Own(now)};
 }
 
+std::vector<RunId> Receiver::HeardRuns() const {
+  const std::lock_guard lock(mutex_);
+  return beacons_.HeardRuns();
+}
+
 std::vector<MirrorPlace> Receiver::Mirrors(Instant now) const {
   const std::lock_guard lock(mutex_);
   return mirrors_.All(now);

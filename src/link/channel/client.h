@@ -15,6 +15,7 @@ class ReceiverClient {
   Result<Catalog> Describe(const DescribeRequest& request) { return Catalog::Parse(TRY(Ask(request))); }
   Result<std::vector<Frame>> Fetch(const FetchRequest& request) { return ParseFrames(TRY(Ask(request))); }
   Result<Bytes> Digest(const DigestRequest& request) { return Ask(request); }
+  Result<Bytes> History() { return Ask(HistoryRequest{}); }
 
  private:
   Result<Bytes> Ask(const Request& request) {

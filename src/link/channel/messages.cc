@@ -17,7 +17,8 @@ enum RequestType : uint8_t {
   kMoveOn = 7,
   kImport = 8,
   kSeed = 9,
-  kPresence = 10
+  kPresence = 10,
+  kHistory = 11
 };
 
 void WriteTestimony(ByteWriter& out, const std::optional<Testimony>& testimony) {
@@ -118,6 +119,8 @@ Bytes EncodeRequest(const Request& request) {
     out.U8(kMoveOn);
   } else if (std::holds_alternative<PresenceRequest>(request)) {
     out.U8(kPresence);
+  } else if (std::holds_alternative<HistoryRequest>(request)) {
+    out.U8(kHistory);
   } else {
     out.U8(std::holds_alternative<SeedRequest>(request) ? kSeed : kUpkeep);
   }
@@ -160,6 +163,9 @@ Result<Request> ParseRequest(ByteView bytes) {
       break;
     case kPresence:
       request = PresenceRequest{};
+      break;
+    case kHistory:
+      request = HistoryRequest{};
       break;
     case kMoveOn:
       request = MoveOnRequest{};
@@ -258,6 +264,19 @@ Result<Catalog> Catalog::Parse(ByteView bytes) {
   catalog.runs = ReadRuns(in);
   if (!in.ok()) return Fail("a catalog is cut short");
   return catalog;
+}
+
+Bytes EncodeRunIds(const std::vector<RunId>& runs) {
+  Bytes bytes;
+  for (const RunId run : runs) ByteWriter(bytes).U64(run);
+  return bytes;
+}
+
+Result<std::vector<RunId>> ParseRunIds(ByteView bytes) {
+  if (bytes.size() % sizeof(RunId) != 0) return Fail("a list of runs is malformed");
+  std::vector<RunId> runs;
+  for (ByteReader in(bytes); !in.rest().empty();) runs.push_back(in.U64());
+  return runs;
 }
 
 Bytes EncodeFrames(const std::vector<Frame>& frames) {

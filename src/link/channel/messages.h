@@ -99,8 +99,11 @@ struct PresenceRequest {};
 // An operator's order to reseed, for a mirror that is halted at a gap. The reply says whether it is (1).
 struct MoveOnRequest {};
 
+// Asks a mirror for its Branch, or a receiver for the runs that it has heard, the last heard last.
+struct HistoryRequest {};
+
 using Request = std::variant<DescribeRequest, FetchRequest, ImportRequest, SeedRequest, DigestRequest,
-                             UpkeepRequest, PresenceRequest, MoveOnRequest>;
+                             UpkeepRequest, PresenceRequest, MoveOnRequest, HistoryRequest>;
 
 Bytes EncodeRequest(const Request& request);
 Result<Request> ParseRequest(ByteView bytes);
@@ -140,6 +143,9 @@ struct Upkeep {
   Bytes Encode() const;
   static Result<Upkeep> Parse(ByteView bytes);
 };
+
+Bytes EncodeRunIds(const std::vector<RunId>& runs);
+Result<std::vector<RunId>> ParseRunIds(ByteView bytes);
 
 // Frames one after another. Parsing checks their checksums, but not their signatures.
 Bytes EncodeFrames(const std::vector<Frame>& frames);

@@ -110,6 +110,12 @@ std::vector<HeardBeacon> BeaconTracker::Others(Instant now) const {
   return others;
 }
 
+std::vector<RunId> BeaconTracker::HeardRuns() const {
+  std::vector<RunId> runs(seen_.size());
+  std::ranges::transform(seen_, runs.begin(), &Seen::run);
+  return runs;
+}
+
 bool BeaconTracker::Learn(const ClockOffset& offset) {
   if (!offset_.Merge(offset)) return false;
   if (!offset_.accepted) return true;

@@ -52,6 +52,8 @@ class BeaconTracker {
   const std::optional<HeardBeacon>& latest() const { return latest_; }
   // The latest beacon of each other run that is being heard.
   std::vector<HeardBeacon> Others(Instant now) const;
+  // In the order in which each was last heard, also before a restart.
+  std::vector<RunId> HeardRuns() const;
   // Whether an operator has named another plant than the one that sent this.
   bool Barred(const Beacon& beacon) const;
   const Rivalry& rivalry() const { return rivalry_; }

@@ -122,6 +122,10 @@ class MirrorNode final : public Node {
       return channel.Send(
           EncodeFrames(TRY(database.replica.follower().Frames(fetch->from, fetch->until, cursor))));
     }
+    if (std::holds_alternative<HistoryRequest>(request)) {
+      const Replica::Loan database = TRY(lifecycle_->Lend());
+      return channel.Send(database.replica.follower().branch().Encode());
+    }
     if (std::holds_alternative<UpkeepRequest>(request))
       return channel.Send(machine_.siblings().upkeep().Encode());
     if (std::holds_alternative<PresenceRequest>(request)) return channel.Send(OwnPresence().Encode());

@@ -5,128 +5,49 @@
 namespace pgdiode {
 namespace {
 
-class Gatherer {
- public:
-  Gatherer(const FrameHolders& holders, const std::vector<RunSummary>& runs, const Verifier& verifier,
-           const OnFrame& emit)
-      : holders_(holders), runs_(runs), emit_(emit), chain_(verifier) {}
-
-  Result<> TakeCopy(const RunSummary& copy) {
-    std::vector<EarlierPass> passes = EarlierPasses(copy, runs_);
-    std::ranges::reverse(passes);
-    passes.push_back({copy.run, copy.facts.copy_size});
-    for (const EarlierPass& pass : passes) {
-      for (uint64_t at = 0; at < pass.bytes;) {
-        const std::vector<Frame> frames = TRY(FromReceivers({pass.run, at, pass.bytes}));
-        if (frames.empty()) return Fail("the receivers have lost a part of base copy " + FormatRun(pass.run));
-        for (const Frame& frame : frames) TRY(Take(frame));
-        at = frames.back().header().end;
-      }
-    }
-    return {};
+Result<std::vector<Frame>> FromReceivers(const FrameHolders& holders, const FetchRequest& request) {
+  for (const FrameHolders::Receiver& receiver : holders.receivers) {
+    const RunSummary* run = receiver.catalog.Find(request.run);
+    if (run == nullptr || !Holds(run->held, request.from)) continue;
+    if (std::vector<Frame> frames = TRY(receiver.fetch(request)); !frames.empty()) return frames;
   }
-
-  // Other nodes may have the WAL that is damaged in the vault.
-  Result<> TakeVault() {
-    Result<> taken = holders_.vault->for_each_frame(std::bind_front(&Gatherer::Take, this));
-    if (taken || !chain_.copy()) return taken;
-    spdlog::warn("{}", taken.error().Text());
-    return {};
-  }
-
-  // At a fork it stays in its run, or else goes the way that mirrors went. `wal_runs` come last.
-  Result<> TakeWal(const std::vector<RunSummary>& wal_runs) {
-    for (bool advanced = true; advanced;) {
-      const Lsn at = chain_.end();
-      advanced = TRY(Extend(TRY(FromReceivers({chain_.branch().legs.back().run, at}))));
-      for (const FrameReader& mirror : holders_.mirrors)
-        advanced = advanced || TRY(Extend(TRY(mirror({.from = at}))));
-      for (const RunSummary& run : wal_runs)
-        advanced = advanced || TRY(Extend(TRY(FromReceivers({run.run, at}))));
-    }
-    if (chain_.consistent()) return {};
-    return Fail(fmt::format("no node has the WAL at {}, which the base copy needs", FormatLsn(chain_.end())));
-  }
-
-  Result<Intervals> LeftBehind(const std::vector<RunSummary>& wal_runs) const {
-    Intervals left;
-    const WallTime taken_until = chain_.branch().tip.time;
-    if (holders_.last_period && holders_.last_period->last.time > taken_until)
-      left += NotTaken(*holders_.last_period);
-    for (const RunSummary& run : wal_runs) {
-      if (run.facts.time <= taken_until || run.held.empty()) continue;
-      const std::vector<Frame> last = TRY(FromReceivers({run.run, run.held.rbegin()->upper() - 1}));
-      left += last.empty() ? run.held : NotTaken({run.held, last.front().header()});
-    }
-    return left;
-  }
-
-  const SignedChain& chain() const { return chain_; }
-
- private:
-  Result<> Take(const Frame& frame) {
-    TRY(chain_.Add(frame));
-    return Emit(frame);
-  }
-
-  Result<> Emit(const Frame& frame) {
-    if (frame.header().kind == FrameKind::kLog) segments_.insert(frame.header().digest.previous);
-    return emit_(frame);
-  }
-
-  // A plant that was restored from a backup writes other WAL at positions that the chain has passed.
-  Intervals NotTaken(const FrameHolders::Wal& wal) const {
-    const Intervals beyond = wal.held - Interval(0, chain_.end());
-    return !beyond.empty() || segments_.contains(wal.last.digest.previous) ? beyond : wal.held;
-  }
-
-  Result<std::vector<Frame>> FromReceivers(const FetchRequest& request) const {
-    for (const FrameHolders::Receiver& receiver : holders_.receivers) {
-      const RunSummary* run = receiver.catalog.Find(request.run);
-      if (run == nullptr || !Holds(run->held, request.from)) continue;
-      if (std::vector<Frame> frames = TRY(receiver.fetch(request)); !frames.empty()) return frames;
-    }
-    return std::vector<Frame>();
-  }
-
-  // Takes them for as long as they continue the chain. Returns whether any did.
-  Result<bool> Extend(const std::vector<Frame>& frames) {
-    const Lsn before = chain_.end();
-    for (const Frame& frame : frames) {
-      if (!chain_.Add(frame)) break;
-      TRY(Emit(frame));
-    }
-    return chain_.end() > before;
-  }
-
-  const FrameHolders& holders_;
-  const std::vector<RunSummary>& runs_;
-  const OnFrame& emit_;
-  SignedChain chain_;
-  std::set<LogDigest::Hash> segments_;  // Of the chain's WAL.
-};
-
-// The newest first. Null stands for the vault's.
-std::vector<const RunSummary*> WholeCopies(const FrameHolders& holders, const std::vector<RunSummary>& runs,
-                                           const Roll& roll) {
-  std::vector<const RunSummary*> copies;
-  for (const RunSummary& run : runs) {
-    if (run.facts.is_copy && !run.facts.is_patch() && roll.Vouched(run.run) && HasAllPasses(run, runs))
-      copies.push_back(&run);
-  }
-  if (!holders.vault) return copies;
-  // Positions say nothing of age across a fork.
-  const auto is_older = [&](const RunSummary* copy) {
-    return copy->facts.time <= holders.vault->copy.time || copy->run == holders.vault->copy.place.segment.run;
-  };
-  copies.insert(std::ranges::find_if(copies, is_older), nullptr);
-  return copies;
+  return std::vector<Frame>();
 }
 
-}  // namespace
+Result<> ForEachCopyFrame(const FrameHolders& holders, const std::vector<EarlierPass>& passes,
+                          const OnFrame& visit) {
+  for (const EarlierPass& pass : passes) {
+    for (uint64_t at = 0; at < pass.bytes;) {
+      const std::vector<Frame> frames = TRY(FromReceivers(holders, {pass.run, at, pass.bytes}));
+      if (frames.empty()) return Fail("the receivers have lost a part of base copy " + FormatRun(pass.run));
+      for (const Frame& frame : frames) TRY(visit(frame));
+      at = frames.back().header().end;
+    }
+  }
+  return {};
+}
 
-Result<Gathered> Gather(const FrameHolders& holders, const Verifier& verifier,
-                        const std::function<Result<>(uint64_t copy_bytes)>& begin, const OnFrame& emit) {
+struct Copy {
+  KnownWal start;      // Where the plant was when the copy began.
+  uint64_t bytes = 0;  // Zero if unknown.
+  std::function<Result<>(const OnFrame&)> for_each_frame;
+};
+
+Result<KnownWal> StartOfCopy(const Frame& first) {
+  const FrameHeader& header = first.header();
+  const RunId run = TRY(first.Notes()).log_run;
+  return KnownWal{{{run, header.mark}}, {.lsn = header.mark}, header.time};
+}
+
+// What all the holders have between them.
+struct Stock {
+  std::vector<Copy> copies;
+  std::vector<RunId> wal_runs;  // Of the receivers.
+  std::vector<KnownWal> known;
+};
+
+// Times decide only what is tried first.
+Result<Stock> TakeStock(const FrameHolders& holders) {
   Roll roll;
   std::vector<RunSummary> runs;
   for (const FrameHolders::Receiver& receiver : holders.receivers) {
@@ -136,26 +57,246 @@ Result<Gathered> Gather(const FrameHolders& holders, const Verifier& verifier,
   if (roll.contested())
     return Fail("the receivers have heard two plants", "name the real one first, with `pgdiode name-plant`");
   std::ranges::sort(runs, std::greater(), [](const RunSummary& run) { return run.facts.time; });
-  std::vector<RunSummary> wal_runs = runs;
-  std::erase_if(wal_runs, [&](const RunSummary& run) { return run.facts.is_copy || !roll.Vouched(run.run); });
 
-  Result<> written;
-  const OnFrame write = [&](const Frame& frame) { return written = written ? emit(frame) : written; };
-  std::optional<Error> first_failure;
-  for (const RunSummary* copy : WholeCopies(holders, runs, roll)) {
-    TRY(begin(copy != nullptr ? copy->facts.copy_size : 0));
-    Gatherer gatherer(holders, runs, verifier, write);
-    Result<> taken = copy != nullptr ? gatherer.TakeCopy(*copy) : gatherer.TakeVault();
-    if (taken) taken = gatherer.TakeWal(wal_runs);
-    if (!written) return Fail(written.error());
-    if (!taken) {
-      first_failure = first_failure.value_or(taken.error());
-      continue;
+  Stock stock{.known = holders.known};
+  for (const FrameHolders::VaultCopy& copy : holders.vault_copies)
+    stock.copies.push_back({TRY(StartOfCopy(copy.first)), 0, copy.for_each_frame});
+  for (const RunSummary& run : runs) {
+    if (!roll.Vouched(run.run) || run.held.empty()) continue;
+    if (!run.facts.is_copy) {
+      const Lsn end = run.held.rbegin()->upper();
+      const std::vector<Frame> last = TRY(FromReceivers(holders, {run.run, end - 1, end}));
+      stock.wal_runs.push_back(run.run);
+      stock.known.push_back({{{run.run, run.held.begin()->lower()}},
+                             last.empty() ? LogPoint{.lsn = end} : last.front().header().point(),
+                             run.facts.time,
+                             run.held});
+    } else if (!run.facts.is_patch() && HasAllPasses(run, runs)) {
+      const std::vector<Frame> first = TRY(FromReceivers(holders, {run.run, 0, 1}));
+      if (first.empty()) continue;
+      std::vector<EarlierPass> passes = EarlierPasses(run, runs);
+      std::ranges::reverse(passes);
+      passes.push_back({run.run, run.facts.copy_size});
+      stock.copies.push_back({TRY(StartOfCopy(first.front())), run.facts.copy_size,
+                              std::bind_front(ForEachCopyFrame, std::cref(holders), passes)});
     }
-    return Gathered{gatherer.chain(), TRY(gatherer.LeftBehind(wal_runs))};
   }
-  return Fail(first_failure.value_or(Error{"no receiver that answers holds a whole base copy",
-                                           "give the file of a mirror that keeps a vault"}));
+  std::ranges::stable_sort(stock.copies, std::greater(), [](const Copy& copy) { return copy.start.time; });
+  return stock;
+}
+
+// Runs to change to as soon as the chain reaches the position at which each begins.
+using Turns = std::set<std::pair<Lsn, RunId>>;
+
+// Builds one chain.
+class Gatherer {
+ public:
+  Gatherer(const FrameHolders& holders, const Stock& stock, const Verifier& verifier, const OnFrame& emit)
+      : holders_(holders), stock_(stock), emit_(emit), chain_(verifier) {
+    for (const KnownWal& wal : stock.known) digests_[wal.end.lsn];
+  }
+
+  Result<> Take(const Copy& copy, Turns turns) {
+    turns_ = std::move(turns);
+    TRY(copy.for_each_frame([&](const Frame& frame) -> Result<> {
+      TRY(chain_.Add(frame));
+      return emit_(frame);
+    }));
+    if (!chain_.copy()) return Fail("the end of the base copy is missing");
+    for (bool advanced = true; advanced;) advanced = TRY(Advance());
+    if (chain_.consistent()) return {};
+    return Fail(fmt::format("no node has the WAL at {}, which the base copy needs", FormatLsn(chain_.end())));
+  }
+
+  bool Lacks(const KnownWal& wal) const {
+    const auto digest = digests_.find(wal.end.lsn);
+    if (digest != digests_.end() && digest->second == wal.end.digest) return false;
+    return !Covers(chain_.branch(), wal, holders_.order);
+  }
+
+  // A plant that was restored from a backup writes other WAL at positions that the chain has passed.
+  Intervals LeftBehind() const {
+    Intervals left;
+    for (const KnownWal& wal : stock_.known) {
+      const Intervals beyond = wal.positions - Interval(0, chain_.end());
+      if (Lacks(wal)) left += beyond.empty() ? wal.positions : beyond;
+    }
+    return left;
+  }
+
+  // Where the WAL that is left behind may have parted from the chain.
+  Turns MissedTurns() const {
+    Turns turns;
+    const std::vector<Branch::Leg>& taken = chain_.branch().legs;
+    for (const KnownWal& wal : stock_.known) {
+      if (!Lacks(wal)) continue;
+      for (const auto& [run, from] : wal.legs) {
+        if (from < chain_.end() && std::ranges::count(taken, run, &Branch::Leg::run) == 0 &&
+            !holders_.order.Precedes(run, taken.front().run))
+          turns.emplace(from, run);
+      }
+    }
+    return turns;
+  }
+
+  bool EndsBefore(const Gatherer& other) const {
+    const Branch& ours = chain_.branch();
+    const Branch& theirs = other.chain_.branch();
+    const bool covered = Covers(theirs, KnownWal::Of(ours), holders_.order);
+    if (covered != Covers(ours, KnownWal::Of(theirs), holders_.order)) return covered;
+    if (holders_.order.Precedes(ours.legs.back().run, theirs.legs.back().run)) return true;
+    return !holders_.order.Precedes(theirs.legs.back().run, ours.legs.back().run) &&
+           chain_.end() < other.chain_.end();
+  }
+
+  const SignedChain& chain() const { return chain_; }
+
+ private:
+  bool AtTurn() const {
+    return !turns_.empty() && chain_.consistent() && turns_.begin()->first <= chain_.end();
+  }
+
+  // At a fork with no turn, it goes the vault's way, stays in its run, or else goes the way that mirrors
+  // went.
+  Result<bool> Advance() {
+    const Lsn at = chain_.end();
+    while (AtTurn()) {
+      if (TRY(TurnTo(turns_.extract(turns_.begin()).value().second))) return true;
+    }
+    for (const FrameReader& period : holders_.periods) {
+      if (TRY(Extend(TRY(period({.from = at}))))) return true;
+    }
+    if (TRY(ExtendBy(chain_.branch().legs.back().run))) return true;
+    for (const FrameReader& mirror : holders_.mirrors) {
+      if (TRY(Extend(TRY(mirror({.from = at}))))) return true;
+    }
+    for (const RunId run : stock_.wal_runs) {
+      if (TRY(ExtendBy(run))) return true;
+    }
+    return false;
+  }
+
+  Result<bool> TurnTo(RunId run) {
+    for (const FrameReader& mirror : holders_.mirrors) {
+      const std::vector<Frame> frames = TRY(mirror({.from = chain_.end()}));
+      if (frames.empty() || frames.front().header().place.segment.run != run) continue;
+      if (TRY(Extend(frames))) return true;
+    }
+    return ExtendBy(run);
+  }
+
+  Result<bool> ExtendBy(RunId run) { return Extend(TRY(FromReceivers(holders_, {run, chain_.end()}))); }
+
+  // Takes them for as long as they continue the chain, up to a turn. Returns whether any did.
+  Result<bool> Extend(const std::vector<Frame>& frames) {
+    const Lsn before = chain_.end();
+    for (const Frame& frame : frames) {
+      if (!AddWal(frame)) break;
+      TRY(emit_(frame));
+      if (AtTurn()) break;
+    }
+    return chain_.end() > before;
+  }
+
+  // Another run may have cut the same WAL elsewhere, so known WAL can end within the frame.
+  Result<> AddWal(const Frame& frame) {
+    const Lsn from = chain_.end();
+    LogHasher hasher = chain_.HasherBefore(frame.header());
+    const Bytes added = TRY(chain_.Add(frame));
+    for (auto at = digests_.upper_bound(from); at != digests_.end() && at->first <= chain_.end(); ++at) {
+      hasher.Add(ByteView(added).first(at->first - from).subspan(hasher.position() - from));
+      at->second = hasher.digest();
+    }
+    return {};
+  }
+
+  const FrameHolders& holders_;
+  const Stock& stock_;
+  const OnFrame& emit_;
+  SignedChain chain_;
+  Turns turns_;
+  std::map<Lsn, std::optional<LogDigest>> digests_;  // The chain's, wherever known WAL ends.
+};
+
+// Tries copies and turns until a chain leaves nothing behind, or none could get further.
+class Search {
+ public:
+  Search(const FrameHolders& holders, const Stock& stock, const Verifier& verifier,
+         const std::function<Result<>(uint64_t)>& begin, const OnFrame& emit)
+      : holders_(holders),
+        stock_(stock),
+        verifier_(verifier),
+        begin_(begin),
+        write_([this, &emit](const Frame& frame) { return written_ = emit(frame); }) {}
+
+  Result<Gathered> Run() {
+    for (const Copy& copy : stock_.copies) {
+      if (!MayGetFurther(copy)) continue;
+      std::set<Turns> tried;
+      for (Turns turns; tried.insert(turns).second;) turns = TRY(Try(copy, turns));
+    }
+    if (best_ && !best_is_written_) {
+      const Attempt best = *std::exchange(best_, std::nullopt);
+      TRY(Try(*best.copy, best.turns));
+    }
+    if (best_) return Gathered{best_->gatherer->chain(), best_->gatherer->LeftBehind()};
+    return Fail(failure_.value_or(Error{"no receiver that answers holds a whole base copy",
+                                        "give the file of a mirror that keeps a vault"}));
+  }
+
+ private:
+  struct Attempt {
+    const Copy* copy;
+    Turns turns;
+    std::unique_ptr<Gatherer> gatherer;
+  };
+
+  // An earlier copy is of use only for a fork that lies before every copy that has served so far.
+  bool MayGetFurther(const Copy& copy) const {
+    if (!best_) return true;
+    if (best_->gatherer->LeftBehind().empty()) return false;
+    return best_->gatherer->Lacks(copy.start) ||
+           std::ranges::any_of(best_->gatherer->MissedTurns(), [&](const auto& turn) {
+             return copy.start.end.lsn <= turn.first && turn.first < earliest_start_;
+           });
+  }
+
+  // Returns the turns that the attempt missed. Only a failure to write is an error.
+  Result<Turns> Try(const Copy& copy, const Turns& turns) {
+    if (failure_) spdlog::warn("{}", std::exchange(failure_, std::nullopt)->Text());
+    TRY(begin_(copy.bytes));
+    auto gatherer = std::make_unique<Gatherer>(holders_, stock_, verifier_, write_);
+    const Result<> taken = gatherer->Take(copy, turns);
+    if (!written_) return Fail(written_.error());
+    best_is_written_ = taken && !(best_ && gatherer->EndsBefore(*best_->gatherer));
+    if (!taken) {
+      failure_ = taken.error();
+      return Turns();
+    }
+    earliest_start_ = std::min(earliest_start_, copy.start.end.lsn);
+    Turns missed = gatherer->MissedTurns();
+    if (best_is_written_) best_ = {&copy, turns, std::move(gatherer)};
+    return missed;
+  }
+
+  const FrameHolders& holders_;
+  const Stock& stock_;
+  const Verifier& verifier_;
+  const std::function<Result<>(uint64_t)>& begin_;
+  const OnFrame write_;
+  Result<> written_;
+  std::optional<Attempt> best_;
+  bool best_is_written_ = false;
+  Lsn earliest_start_ = UINT64_MAX;
+  std::optional<Error> failure_;  // Of the last attempt.
+};
+
+}  // namespace
+
+Result<Gathered> Gather(const FrameHolders& holders, const Verifier& verifier,
+                        const std::function<Result<>(uint64_t copy_bytes)>& begin, const OnFrame& emit) {
+  const Stock stock = TRY(TakeStock(holders));
+  return Search(holders, stock, verifier, begin, emit).Run();
 }
 
 }  // namespace pgdiode

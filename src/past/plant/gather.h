@@ -1,7 +1,8 @@
-// Collects what a lost plant is rebuilt from: its newest whole base copy, and the furthest WAL of all nodes.
+// Collects what a lost plant is rebuilt from: a whole base copy, and the WAL of the plant's last history.
 #pragma once
 
 #include "link/channel/messages.h"
+#include "past/plant/known_wal.h"
 #include "past/plant/signed_chain.h"
 
 namespace pgdiode {
@@ -14,30 +15,28 @@ struct FrameHolders {
     Catalog catalog;
     FrameReader fetch;
   };
-  // A vault's signed copy, and the WAL that follows it there.
-  struct Vault {
-    FrameHeader copy;  // Of its first frame.
+  struct VaultCopy {
+    Frame first;
     std::function<Result<>(const OnFrame&)> for_each_frame;
-  };
-  // WAL of one history, which may have holes.
-  struct Wal {
-    Intervals held;
-    FrameHeader last;
   };
 
   std::vector<Receiver> receivers;
-  std::vector<FrameReader> mirrors;  // Each gives the WAL of its own history, whichever run is asked for.
-  std::optional<Vault> vault;
-  std::optional<Wal> last_period;  // Of the vault.
+  // Each mirror and period gives the WAL of its own history, whichever run is asked for.
+  std::vector<FrameReader> mirrors;
+  std::vector<FrameReader> periods;  // Of the vault, the newest first.
+  std::vector<VaultCopy> vault_copies;
+  std::vector<KnownWal> known;  // To the mirrors and the vault.
+  RunOrder order;
 };
 
 struct Gathered {
   SignedChain chain;
-  Intervals left_behind;  // Newer WAL that the receivers or the vault hold, beyond a gap or a fork.
+  Intervals
+      left_behind;  // Known WAL that the chain lacks, and that the plant is not proven to have abandoned.
 };
 
 // Gives `emit` frames that a SignedChain accepts. It calls `begin` first, with the copy's size or 0, and
-// again if it must start afresh from an older copy.
+// again whenever it starts afresh, to try another copy or the other side of a fork.
 Result<Gathered> Gather(const FrameHolders& holders, const Verifier& verifier,
                         const std::function<Result<>(uint64_t copy_bytes)>& begin, const OnFrame& emit);
 

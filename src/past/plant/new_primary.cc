@@ -28,7 +28,7 @@ class PrimaryBuilder {
     const Bytes bytes = TRY(chain_.Add(frame));
     if (header.kind == FrameKind::kLog) return wal_->Put(header.timeline, header.end - bytes.size(), bytes);
     if (header.start == 0) {
-      TRY(CheckMachine());
+      TRY(CheckPrograms());
       parser_ = {};
       listing_.reset();
     }
@@ -46,8 +46,9 @@ class PrimaryBuilder {
 
   Result<> Finish() {
     if (!chain_.consistent()) return Fail("the frames end before the base copy is consistent");
-    TRY(CheckMachine());
-    TRY(CheckTablespaces());
+    TRY(CheckPrograms());
+    TRY(CheckSystem());
+    TRY(PrepareTablespaces());
     TRY(wal_->Finish(chain_.branch().histories));
     TRY(RealDisk().ReplaceFile(pgdata_ / kControlFile, AsText(control_)));
     TRY(Recover());
@@ -59,7 +60,7 @@ class PrimaryBuilder {
   const SignedChain& chain() const { return chain_; }
 
  private:
-  Result<> CheckMachine() {
+  Result<> CheckPrograms() {
     inventory_ = TRY(ParseInventory(chain_.branch().inventory));
     inventory_.collation_users.clear();  // Every database will be written to.
     programs_ = TRY(FindPrograms(primary_.bin_dir, inventory_.version / 10000));
@@ -69,16 +70,23 @@ class PrimaryBuilder {
                               inventory_.version % 10000, programs_.string()),
                   "install that release or a later one");
     }
-    const std::optional<Error> objection = ObjectionOfSystem(inventory_, version / 10000);
+    return {};
+  }
+
+  // Replay compares no text, so only the system that the plant had last counts.
+  Result<> CheckSystem() const {
+    const std::optional<Error> objection = ObjectionOfSystem(inventory_, inventory_.version / 10000);
     return objection
                ? Fail(objection->message, "use the operating system release and locales that the plant had")
                : Result<>();
   }
 
-  // Replay would write into the lost plant's files, and leave their later pages in place.
-  Result<> CheckTablespaces() const {
+  Result<> PrepareTablespaces() const {
     const std::string ours = fmt::format("PG_{}_", inventory_.version / 10000);
-    for (const Path& place : chain_.tablespaces()) {
+    for (const auto& [oid, place, during_copy] : chain_.tablespaces()) {
+      // The copy may have a directory where replay puts the link. The WAL has all that is in it.
+      if (during_copy) TRY(RealDisk().Remove(pgdata_ / "pg_tblspc" / std::to_string(oid)));
+      // Replay would write into the lost plant's files, and leave their later pages in place.
       for (const std::string& name : RealDisk().List(place).value_or(std::vector<std::string>())) {
         if (name.starts_with(ours) && !TRY(RealDisk().List(place / name)).empty()) {
           return Fail(fmt::format("the plant had a tablespace in {}, which is not empty", place.string()),

@@ -48,7 +48,7 @@ Result<> SignedChain::AddToCopy(const FrameHeader& header, const FrameNotes& not
 Result<> SignedChain::AddToWal(const FrameHeader& header, Frame::Opened& opened) {
   if (header.kind != FrameKind::kLog || header.start > end() || header.end <= end())
     return Fail(fmt::format("the WAL at {} is missing", FormatLsn(end())));
-  LogHasher hasher = hasher_ ? *hasher_ : LogHasher(branch_.layout, end(), header.digest.previous);
+  LogHasher hasher = HasherBefore(header);
   const Kinship kinship = Continue(hasher, branch_.tip.point.timeline, header, opened);
   // One run is one history, and the copy names the run that makes it consistent.
   const bool proven = !branch_.BeginsLeg(header) || (consistent() && kinship == Kinship::kSame);
@@ -67,19 +67,22 @@ Result<> SignedChain::AddToWal(const FrameHeader& header, Frame::Opened& opened)
 
 Result<> SignedChain::Scan(ByteView wal) {
   RecordScanner records = *records_;
-  std::set<Path> tablespaces;
+  std::vector<NewTablespace> tablespaces;
   bool minimal = false;
   TRY(records.Feed(wal, [&](const WalRecord& record) {
     if (record.start < copy_->mark) return;
     minimal |= ChangesParameters(record.rmid, record.info) && LowersWalLevel(records.bytes());
-    if (CreatesTablespace(record.rmid, record.info)) tablespaces.insert(TablespacePath(records.bytes()));
+    if (CreatesTablespace(record.rmid, record.info)) {
+      tablespaces.push_back({TablespaceOid(records.bytes()), TablespacePath(records.bytes()),
+                             record.start < branch_.pinned_until});
+    }
   }));
   if (minimal) return Fail("the plant went on with wal_level = minimal, so its WAL lacks changes");
   TRY(commits_->Feed(wal, [&](const vault::CommitScanner::Record& record) {
     if (record.committed) last_commit_ = record.committed;
   }));
   records_.emplace(std::move(records));
-  tablespaces_.merge(tablespaces);
+  tablespaces_.insert(tablespaces_.end(), tablespaces.begin(), tablespaces.end());
   return {};
 }
 

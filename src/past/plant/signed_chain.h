@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "base/disk.h"
 #include "mirror/branch.h"
 #include "past/vault/plant_clock.h"
@@ -26,11 +24,20 @@ class SignedChain {
   bool consistent() const { return hasher_ && end() >= branch_.pinned_until; }
   // Once it is consistent().
   const LogHasher& hasher() const { return *hasher_; }
+  // The same at any time, given the frame of WAL that comes next.
+  LogHasher HasherBefore(const FrameHeader& next) const {
+    return hasher_ ? *hasher_ : LogHasher(branch_.layout, end(), next.digest.previous);
+  }
   // For the operator: its position, and the time of its last commit. A frame's time would be too late by the
   // sender's backlog.
   std::string DescribeEnd() const;
-  // The directories in which replay will make tablespaces.
-  const std::set<Path>& tablespaces() const { return tablespaces_; }
+  struct NewTablespace {
+    uint32_t oid = 0;
+    Path place;
+    bool during_copy = false;
+  };
+  // Those that replay will make.
+  const std::vector<NewTablespace>& tablespaces() const { return tablespaces_; }
 
  private:
   Result<> AddToCopy(const FrameHeader& header, const FrameNotes& notes);
@@ -47,7 +54,7 @@ class SignedChain {
   std::optional<RecordScanner> records_;
   std::optional<vault::CommitScanner> commits_;
   std::optional<WallTime> last_commit_;
-  std::set<Path> tablespaces_;
+  std::vector<NewTablespace> tablespaces_;
 };
 
 }  // namespace pgdiode

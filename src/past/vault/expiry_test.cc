@@ -79,7 +79,7 @@ TEST(ExpiryTest, TheNewestSignedCopyKeepsAllWalAfterIt) {
   EXPECT_EQ(Why(vault.Restore(100)), "");
 }
 
-TEST(ExpiryTest, TheSignedHistoryIsTheNewestCopyAndAllWalSince) {
+TEST(ExpiryTest, APinnedCopyStaysWithAllWalSince) {
   KeptVault vault;
   vault.Days(2);
   const SnapshotId copy = vault.plant.SendCopy(vault.period()).value();
@@ -87,20 +87,24 @@ TEST(ExpiryTest, TheSignedHistoryIsTheNewestCopyAndAllWalSince) {
   vault.Days(2);
   const WalHistory& wal = vault.plant.wal;
   ByteWriter(expected).Raw(wal.Read(wal.layout().SegmentStart(copy.start), wal.end()));
-  const SignedHistory history = SignedHistory::Open(vault.store).value();
+  const Lsn end = wal.end();
+  const PinnedCopy pinned = PinnedCopy::Open(vault.period(), copy).value();
+  const auto stored = PeriodWal::Open(vault.period()).value();
   vault.Days(2);
-  const SnapshotId next = vault.plant.SendCopy(vault.period()).value();
+  ASSERT_TRUE(vault.plant.SendCopy(vault.period()));
   ASSERT_TRUE(vault.Expire(0s));
   Bytes content;
-  ASSERT_TRUE(history.ForEachFrame([&](const Frame& frame) -> Result<> {
+  const auto add = [&](const Frame& frame) -> Result<> {
     ByteWriter(content).Raw(TRY(frame.Open()).content);
     return {};
-  }));
+  };
+  ASSERT_TRUE(pinned.ForEachFrame(add));
+  for (Lsn at = wal.layout().SegmentStart(copy.start); at < end;) {
+    const Frame frame = SignedFrameHolding(*stored, at).value();
+    ASSERT_TRUE(add(frame));
+    at = frame.header().end;
+  }
   EXPECT_TRUE(content == expected);
-
-  vault.writer = vault.plant.Begin(vault.store, wal.end());
-  vault.Days(1);
-  EXPECT_EQ(SignedHistory::Open(vault.store).value().copy(), next);
 }
 
 TEST(ExpiryTest, OneSignedCopyAWeekIsKept) {

@@ -1,28 +1,28 @@
-// What of a vault the plant has signed, and so may go back to the plant: a base copy, and all WAL since.
+// What of a period the plant has signed, and so may go back to the plant: base copies, and WAL.
 #pragma once
 
 #include "past/vault/period_wal.h"
 
 namespace pgdiode::vault {
 
-// It pins its files.
-class SignedHistory {
+// A signed copy. It pins its files, and with them all WAL since.
+class PinnedCopy {
  public:
-  // That of the newest signed copy, which need not be in the last period.
-  static Result<SignedHistory> Open(const Store& store);
+  static Result<PinnedCopy> Open(const Period& period, const SnapshotId& id);
 
-  const SnapshotId& copy() const { return copy_; }
-  // From the first byte of the segment in which the copy starts, to the end of the period.
-  const Interval& wal() const { return range_; }
-
-  // The copy's frames, and then the WAL's, in order. Fails at a frame that no key vouches for.
+  // In order. Fails at a frame that no key vouches for.
   Result<> ForEachFrame(const std::function<Result<>(const Frame&)>& visit) const;
 
  private:
+  PinnedCopy(Period period, const SnapshotId& id, std::shared_ptr<File> pin)
+      : period_(std::move(period)), id_(id), pin_(std::move(pin)) {}
+
+  Period period_;
+  SnapshotId id_;
   std::shared_ptr<File> pin_;
-  std::shared_ptr<PeriodWal> wal_;
-  SnapshotId copy_;
-  Interval range_;
 };
+
+// The frame that holds the byte at `lsn`. Fails if no key vouches for it.
+Result<Frame> SignedFrameHolding(PeriodWal& wal, Lsn lsn);
 
 }  // namespace pgdiode::vault

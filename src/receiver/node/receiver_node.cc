@@ -209,6 +209,8 @@ class ReceiverNode final : public Node {
       TRY(RunImport(*offer, channel, stop));
       return channel.Send({});
     }
+    if (std::holds_alternative<HistoryRequest>(request))
+      return channel.Send(EncodeRunIds(receiver_->HeardRuns()));
     const auto* fetch = std::get_if<FetchRequest>(&request);
     if (!fetch) return Fail("this is a receiver, not a mirror", "list it under channel.receivers");
     for (const Instant deadline = Now() + std::min(fetch->wait, kLongestWait);;) {

@@ -129,6 +129,13 @@ std::string TablespacePath(ByteView record) {
   return std::string(path.substr(0, path.find('\0')));
 }
 
+uint32_t TablespaceOid(ByteView record) {
+  pg::XlTblspcCreateRec created{};
+  if (const ByteView data = MainData(record); data.size() >= sizeof created)
+    std::memcpy(&created, data.data(), sizeof created);
+  return created.ts_id;
+}
+
 bool MakeTablespaceInPlace(MutableBytes record) {
   const size_t size = MainData(record).size();
   constexpr size_t kPathOffset = sizeof(pg::XlTblspcCreateRec);

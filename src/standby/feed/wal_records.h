@@ -81,6 +81,7 @@ Lsn WhereItBegan(ByteView record);
 
 bool CreatesTablespace(uint8_t rmid, uint8_t info);
 std::string TablespacePath(ByteView record);
+uint32_t TablespaceOid(ByteView record);  // Zero if the record is malformed.
 // Empties the record's path, which asks for a plain directory in pg_tblspc, and corrects its CRC. The result
 // depends on neither the old CRC nor the path's first byte. Returns false if the record is malformed.
 bool MakeTablespaceInPlace(MutableBytes record);

@@ -4,7 +4,6 @@ import shutil
 import time
 
 import pytest
-from burnt_plant import Fire
 from files_tools import PAGE, file_of, flip
 from forged_pages import forge_first_page
 from restore_tools import KEEPS_PAST, now, past_answer, wait_until_kept
@@ -17,7 +16,6 @@ from test_vault import fork_and_reseed, store_wal_after_a_backup, take_snapshot,
 from verdict import open_bug, promise
 
 from lab import wait_for
-from lab.disk import used_bytes
 from lab.plant import PATIENCE
 
 COUNT = "SELECT count(*) FROM public.notes"
@@ -70,33 +68,6 @@ def test_a_moment_after_a_repair_lacks_the_wrong_page(new_lab):
     wait_for(lambda: ask(mirror, amps)[0] == 1000 and not mirror.status()["warnings"], "a repair", PATIENCE)
     got = past_answer(h, wait_until_kept(h), amps)
     promise(got in (1000, "refused"), f"a sum of {got} for 1000")
-
-
-@pytest.mark.long
-@open_bug("only receivers and the vault are asked how far the plant had got")
-def test_an_export_for_the_plant_has_all_that_a_sibling_has_or_fails(new_lab):
-    lab, h, mirror = start(new_lab, mirrors=2, spool_mb=512)
-    sibling = h.mirrors[1]
-    mirror.stop()
-    for _ in range(10):
-        noise(h, 20)
-        commit(h)
-        h.primary.sql("CHECKPOINT")
-        sibling.wait_for_lsn(h.primary.lsn(), PATIENCE)
-    restart_cleanly(sibling)  # It drops its older WAL, as it would within minutes.
-    rows = commit(h)
-    sibling.wait_for_lsn(h.primary.lsn(), PATIENCE)
-    wait_for(lambda: sum(map(used_bytes, sibling.data_dir.glob("*/spool"))) < 100e6, "less WAL", PATIENCE)
-    fire = Fire(lab)
-    lose_disk(h.receivers[0])
-    h.receivers[0].wait_for_state()
-    done = fire.export(check=False)
-    if done.returncode:
-        assert "--partial" in done.stderr
-        return
-    fire.restore()
-    fire.start_primary()
-    promise(h.primary.value(COUNT) == rows, f"{h.primary.value(COUNT)} of {rows} commits: {done.stderr}")
 
 
 @pytest.mark.long

@@ -4,7 +4,7 @@ import pytest
 from burnt_plant import Fire, fingerprints
 from restore_tools import KEEPS_PAST, wait_until_kept
 from steps import add_readings, add_standby, insist, noise, pgdiode
-from story import wait_for_cause, wait_for_copy
+from story import send_a_copy, wait_for_cause, wait_for_copy
 
 from lab import compare, copies, plant
 from lab.disk import Snapshot
@@ -131,7 +131,13 @@ def test_the_history_that_a_plant_abandoned_is_not_exported_from_a_halted_mirror
     sibling.run("reseed")
     sibling.wait_for_state("live", timeout=120)
     keeper.stop()
-    Fire(lab).rebuild()
+    fire = Fire(lab)
+    fire.export()
+    (receiver,) = h.receivers
+    receiver.stop()  # It remembers which history it heard last.
+    receiver.start()
+    receiver.wait_until(lambda status: "spool" in status, "answer")
+    fire.rebuild()
     assert h.primary.value("SELECT count(*) FROM readings") == 3
 
 
@@ -177,6 +183,37 @@ def test_wal_that_is_damaged_in_the_vault_comes_from_the_mirror(start_lab):
     fire.restore()
     fire.start_primary()
     assert h.primary.value("SELECT count(*) FROM readings") == 3
+
+
+def test_a_plant_is_rebuilt_despite_rot_in_the_newer_of_the_vaults_two_copies(start_lab):
+    lab = start_lab(add_readings, receivers=1, config=KEEPS_PAST, initdb_args=["--wal-segsize=1"])
+    h = lab.historian
+    (mirror,), (receiver,) = h.mirrors, h.receivers
+    wait_until_kept(h)
+    stored = mirror.wait_until(lambda status: status["past"]["signed_copy_lsn"], "store a copy")
+    first = stored["past"]["signed_copy_lsn"]
+    data = set((mirror.data_dir / "vault").rglob("*.data"))
+    copies.add_history(h, 2)
+    send_a_copy(h)
+    mirror.wait_until(lambda status: status["past"]["signed_copy_lsn"] != first, "store another", 120)
+    newer = set((mirror.data_dir / "vault").rglob("*.data")) - data
+    wait_until_kept(h)
+    fire = Fire(lab)
+    mirror.stop()
+    # In time a receiver evicts its copies.
+    receiver.stop()
+    receiver.wipe()
+    receiver.start()
+    receiver.wait_until(lambda status: "spool" in status, "answer")
+    file = max(newer, key=lambda file: file.stat().st_size)
+    content = bytearray(file.read_bytes())
+    content[len(content) // 2] ^= 1
+    file.write_bytes(content)
+
+    assert file.name in fire.export().stderr
+    fire.restore()
+    fire.start_primary()
+    assert h.primary.value("SELECT count(*) FROM history") == 22000
 
 
 def test_a_plant_without_template1_is_rebuilt(start_lab):

@@ -3,12 +3,15 @@
 import re
 from datetime import datetime
 
+import pytest
 from burnt_plant import Fire
-from steps import noise
+from restore_tools import wait_until_kept
+from steps import noise, restart_cleanly
 from story import LOSSLESS, assert_mirrored, commit, position, wait_for_cause, wait_until_sent
 from verdict import promise
 
-from lab import plant
+from lab import plant, wait_for
+from lab.disk import used_bytes
 
 
 def holds_the_end(h):
@@ -78,3 +81,34 @@ def test_no_rebuild_goes_through_a_spell_of_minimal_wal(start_lab):
     made = h.primary.value("SELECT to_regclass('loaded')")
     rows = made and h.primary.value("SELECT count(*) FROM loaded")
     promise(rows == (200000 if done.returncode == 0 else None), f"{rows} rows. {done.stderr}")
+
+
+@pytest.mark.long
+def test_commits_that_only_a_sibling_knows_of_are_left_out_only_on_the_operators_word(create_lab):
+    config = {"h1-mirror-1": {"past.keep_days": 1}}
+    lab = create_lab(receivers=1, mirrors=2, config=config, initdb_args=["--wal-segsize=1"])
+    h = lab.historian
+    (keeper, sibling), (receiver,) = h.mirrors, h.receivers
+    lab.start()
+    lab.wait_until_ready()
+    keeper.wait_until(lambda status: status["past"]["signed_copy_lsn"], "store the copy", plant.PATIENCE)
+    wait_until_kept(h)
+    keeper.stop()
+    for _ in range(10):
+        noise(h, 20)
+        commit(h)
+        h.primary.sql("CHECKPOINT")
+        sibling.wait_for_lsn(h.primary.lsn(), plant.PATIENCE)
+    restart_cleanly(sibling)  # It drops its older WAL, as it would within minutes.
+    commit(h)
+    sibling.wait_for_lsn(h.primary.lsn(), plant.PATIENCE)
+    spools = [*sibling.data_dir.glob("*/spool")]
+    wait_for(lambda: sum(map(used_bytes, spools)) < 100e6, "less WAL", plant.PATIENCE)
+    fire = Fire(lab)
+    receiver.kill()
+    receiver.wipe()
+    receiver.start()
+    receiver.wait_until(lambda status: "spool" in status, "answer")
+    done = fire.export(check=False)
+    promise(done.returncode == 1 and "does not lead on to the newer WAL" in done.stderr, done.stderr)
+    fire.export("--partial")

@@ -1,17 +1,16 @@
-"""`export --for-plant` tells the newer WAL from the older by the sender's clock alone."""
+"""`export --for-plant` tells the newer WAL from the older whatever the sender's clock said."""
 
 import pytest
 from burnt_plant import Fire
 from small_labs import FOR_PLANT, bring_up
 from steps import add_readings, follows
 from story import wait_for_cause
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import copies, plant
 from lab.clock import WrongClock
 
 
-@open_bug("later WAL and copies that bear an earlier time are left out in silence")
 @pytest.mark.parametrize("cure", ["patch", "new_sender"])
 def test_a_rebuilt_plant_has_what_the_mirror_showed_or_the_export_fails(new_lab, after_labs, cure):
     """The sender comes back from an outage with a wrong clock, which the operator accepts."""

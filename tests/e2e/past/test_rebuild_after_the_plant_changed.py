@@ -8,11 +8,9 @@ from pathlib import Path
 
 import pytest
 from burnt_plant import Fire
-from restore_tools import KEEPS_PAST, wait_until_kept
-from steps import add_readings
-from story import assert_mirrored, send_a_copy, wait_for_copy
+from story import assert_mirrored, wait_for_copy
 from test_carried_wal import said
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import copies, plant, wait_for
 
@@ -29,7 +27,6 @@ def older_glibc(lab):
     return directory
 
 
-@open_bug("the machine must match both the copy's glibc and the last")
 def test_after_an_update_of_the_plants_system(create_lab, monkeypatch):
     lab = create_lab(receivers=1)
     h = lab.historian
@@ -54,41 +51,7 @@ def test_after_an_update_of_the_plants_system(create_lab, monkeypatch):
     promise(done.returncode == 0, said(done))
 
 
-@open_bug("only the vault's newest copy is tried")
-def test_with_rot_in_the_newer_of_the_vaults_two_copies(start_lab):
-    lab = start_lab(add_readings, receivers=1, config=KEEPS_PAST, initdb_args=["--wal-segsize=1"])
-    h = lab.historian
-    (mirror,), (receiver,) = h.mirrors, h.receivers
-    wait_until_kept(h)
-    stored = mirror.wait_until(lambda status: status["past"]["signed_copy_lsn"], "store a copy")
-    first = stored["past"]["signed_copy_lsn"]
-    data = set((mirror.data_dir / "vault").rglob("*.data"))
-    copies.add_history(h, 2)
-    send_a_copy(h)
-    mirror.wait_until(lambda status: status["past"]["signed_copy_lsn"] != first, "store another", 120)
-    newer = set((mirror.data_dir / "vault").rglob("*.data")) - data
-    wait_until_kept(h)
-    fire = Fire(lab)
-    mirror.stop()
-    # In time a receiver evicts its copies.
-    receiver.stop()
-    receiver.wipe()
-    receiver.start()
-    receiver.wait_until(lambda status: "spool" in status, "answer")
-    file = max(newer, key=lambda file: file.stat().st_size)
-    content = bytearray(file.read_bytes())
-    content[len(content) // 2] ^= 1
-    file.write_bytes(content)
-
-    done = fire.export("--partial", check=False)
-    promise(done.returncode == 0, said(done))
-    fire.restore()
-    fire.start_primary()
-    assert h.primary.value("SELECT count(*) FROM history") == 22000
-
-
 @pytest.mark.long
-@open_bug("replay finds the copy's directory where it makes the link")
 def test_with_a_tablespace_made_as_the_copy_began(start_lab):
     """A busy plant's copy begins with a spread checkpoint, which takes minutes by default."""
     settings = {
@@ -119,3 +82,5 @@ def test_with_a_tablespace_made_as_the_copy_began(start_lab):
     fire.export()
     done = fire.restore(check=False)
     promise(done.returncode == 0, said(done))
+    fire.start_primary()
+    assert primary.sql("TABLE more") == [(1,)]

@@ -5,13 +5,12 @@ from restore_tools import KEEPS_PAST, wait_until_kept
 from steps import add_readings, filler
 from story import assert_mirrored, commit, during, position, wait_for_cause, wait_for_row, wait_until_sent
 from test_carried_wal import said
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import plant
 from lab.disk import Snapshot
 
 
-@open_bug("histories are compared only by the segment before")
 def test_a_fork_within_one_segment_is_noticed(start_lab):
     """A bad DELETE is undone by a snapshot of the plant's machine, which has the sender too."""
     lab = start_lab(add_readings, receivers=1, config=KEEPS_PAST)
@@ -42,14 +41,13 @@ def test_a_fork_within_one_segment_is_noticed(start_lab):
     done = fire.export(check=False)
     if done.returncode != 0:
         assert "does not lead on to the newer WAL" in done.stderr
-        return
+        fire.export("--partial")
     fire.restore()
     fire.start_primary()
     rows = h.primary.value("SELECT count(*) FROM readings")
     promise(rows == 100, f"the rebuilt plant has {rows} of the lost one's 100 rows, after {said(done)}")
 
 
-@open_bug("the export follows the old run to its dead end")
 def test_a_plant_that_was_rebuilt_from_a_partial_export_can_be_rebuilt_again(start_lab):
     """The receiver that was down at the first rebuild comes back, with a commit that was left out."""
     lab = start_lab(add_readings, receivers=2, mirrors=1, initdb_args=["--wal-segsize=1"])
@@ -79,9 +77,7 @@ def test_a_plant_that_was_rebuilt_from_a_partial_export_can_be_rebuilt_again(sta
     assert near.status()["spool"]["can_seed"]
 
     fire = Fire(lab)
-    done = fire.export(check=False)
-    if done.returncode != 0:
-        fire.export("--partial")
+    done = fire.export()
     fire.restore()
     fire.start_primary()
     rows = h.primary.value("SELECT count(*) FROM readings")
