@@ -70,7 +70,7 @@ bool HasAllShown(const Replica::Report& staged, const Replica::Report& current, 
 
 Result<std::unique_ptr<Lifecycle>> Lifecycle::Open(const MirrorSettings& settings, Machine& machine,
                                                    std::unique_ptr<BootMemory> memory) {
-  const MirrorNotes notes = TRY(MirrorNotes::Load(machine.disk(), settings.data_dir));
+  const MirrorNotes notes = TRY(MirrorNotes::Load(machine.disk(), settings.data_dir, settings.skips_gaps));
   std::unique_ptr<Lifecycle> lifecycle(new Lifecycle(settings, machine, std::move(memory), notes));
   lifecycle->sources_.Recall(TRY(lifecycle->roll_file_.With(std::mem_fn(&RollFile::Load))));
   return lifecycle;

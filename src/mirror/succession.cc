@@ -34,7 +34,7 @@ Result<std::map<uint64_t, Path>> ListDatabases(Disk& disk, const Path& data_dir)
   return numbered;
 }
 
-Result<MirrorNotes> MirrorNotes::Load(Disk& disk, const Path& data_dir) {
+Result<MirrorNotes> MirrorNotes::Load(Disk& disk, const Path& data_dir, bool skips_gaps) {
   const auto saved = TRY(LoadState(disk, data_dir / kNotesName));
   if (!saved) return MirrorNotes{};
   ByteReader in(*saved);
@@ -42,7 +42,7 @@ Result<MirrorNotes> MirrorNotes::Load(Disk& disk, const Path& data_dir) {
   MirrorNotes notes{.service = std::min(static_cast<Service>(in.U8()), kDamaged), .reseeded_at = in.Time()};
   const bool only_for_gap = in.U8() != 0;
   const Lsn gap_end = in.U64();
-  const bool unasked = in.U8() != 0;
+  const bool unasked = in.rest().empty() ? only_for_gap && skips_gaps : in.U8() != 0;
   notes.descent = {in.U64(), in.U8() != 0};
   if (scope == 0) return notes;
   using enum ReseedOrder::Scope;

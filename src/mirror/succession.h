@@ -56,8 +56,9 @@ struct MirrorNotes {
   WallTime reseeded_at;
   Descent descent;  // Of the current database.
 
-  // Blank ones if the file is missing or damaged.
-  static Result<MirrorNotes> Load(Disk& disk, const Path& data_dir);
+  // Blank ones if the file is missing or damaged. Up to 0.5.0 they did not say who had ordered a reseed, so
+  // with `skips_gaps`, such an order for a gap counts as that setting's.
+  static Result<MirrorNotes> Load(Disk& disk, const Path& data_dir, bool skips_gaps = false);
   Result<> Save(Disk& disk, const Path& data_dir) const;
 
   bool replaceable() const { return service != kInService; }

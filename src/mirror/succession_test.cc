@@ -36,6 +36,17 @@ TEST(SuccessionTest, EachScopeOfAnOrderIsStoredAsEarlierReleasesStoredIt) {
   }
 }
 
+TEST(SuccessionTest, AnOrderOfUnknownSourceIsTheSettingsIfThatSkipsGaps) {
+  MemoryDisk disk;
+  ASSERT_TRUE(disk.MakeDirectories("/mirror"));
+  MirrorNotes notes{ReseedOrder{ReseedOrder::kOnlyForGap, 0x1000}};
+  ASSERT_TRUE(notes.Save(disk, "/mirror"));
+  EXPECT_TRUE(MirrorNotes::Load(disk, "/mirror", /*skips_gaps=*/true).value().order.value().unasked);
+  notes.descent.life = 1;
+  ASSERT_TRUE(notes.Save(disk, "/mirror"));
+  EXPECT_EQ(MirrorNotes::Load(disk, "/mirror", /*skips_gaps=*/true).value(), notes);
+}
+
 TEST(SuccessionTest, TheDescentIsStoredAfterAllThatEarlierReleasesRead) {
   MemoryDisk disk;
   ASSERT_TRUE(disk.MakeDirectories("/mirror"));
