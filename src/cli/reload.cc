@@ -9,21 +9,36 @@ namespace pgdiode {
 namespace {
 
 // Any node of a process takes the command for all of them.
-Result<> Reload(const std::vector<Path>& files) {
-  Result<> unreached = Fail("no node of that configuration is running", "start it, and run this as its user");
+Result<Path> RunningDataDir(const std::vector<Path>& files) {
+  Result<Path> unreached =
+      Fail("no node of that configuration is running", "start it, and run this as its user");
   for (const Path& path : files) {
     Result<TomlFile> file = TomlFile::Load(path);
     if (!file) {
       unreached = Fail(file.error());
       continue;
     }
-    const Path data_dir = file->FilePath("data_dir");
-    if (!file->FirstProblem() || !DataDirInUse(data_dir)) continue;
-    TRY(SendCommand(data_dir, kReloadCommand, kReloadPatience));
-    fmt::print("The process has taken up its configuration.\n");
-    return {};
+    Path data_dir = file->FilePath("data_dir");
+    if (file->FirstProblem() && DataDirInUse(data_dir)) return data_dir;
   }
   return unreached;
+}
+
+// A reload passes over files that have not changed, and reads no keys for them.
+Result<> Confirm(const std::vector<Path>& files) {
+  const Result<Path> data_dir = RunningDataDir(files);
+  Result<> confirmed = data_dir ? SendCommand(*data_dir, kConfirmCommand, kReloadPatience) : Result<>();
+  // A mirror whose turn to restart has come does not answer. It has read its keys for that.
+  if (confirmed || confirmed.error().code == SentCommand::kUnanswered || !DataDirInUse(*data_dir)) return {};
+  confirmed.error().message += ". All else has been taken up";
+  return confirmed;
+}
+
+Result<> Reload(const std::vector<Path>& files) {
+  TRY(SendCommand(TRY(RunningDataDir(files)), kReloadCommand, kReloadPatience));
+  TRY(Confirm(files));
+  fmt::print("The process has taken up its configuration.\n");
+  return {};
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 import psutil
 from small_labs import FOR_COMMANDS, bring_up
 from story import commit, wait_for_row
+from verdict import promise
 
 from lab import wait_for
 
@@ -90,3 +91,29 @@ def test_a_mirror_exits_to_take_up_a_change_but_not_a_mistake(new_lab):
     mirror.configure({"postgres.max_connections": 40})
     mirror.run("reload")
     wait_for(lambda: not mirror.running, "the mirror to exit")
+
+
+def test_a_reload_fails_while_a_file_is_wrong(new_lab):
+    lab = new_lab(FOR_COMMANDS, historians=2, shared_link=True)
+    bring_up(lab)
+    sender, other = (h.sender for h in lab.historians)
+    other.configure({"spool.qouta_mb": 100})
+    sender.stop()
+    sender.start()
+    wait_for(lambda: "Trying again" in sender.log(), "the second historian to fail", 120)
+    sender.wait_for_state("live")
+    done = sender.run("reload", check=False)
+    promise(done.returncode == 1, done.stdout + done.stderr)
+
+
+def test_a_reload_fails_if_the_keys_cannot_be_read(new_lab):
+    lab = new_lab(FOR_COMMANDS)
+    bring_up(lab)
+    codes = {}
+    for role in ("sender", "receiver", "mirror"):
+        (node,) = getattr(lab.historian, role + "s")
+        node.run("reload")
+        lab.historian.key_file(role).chmod(0)
+        codes[role] = node.run("reload", check=False).returncode
+        lab.historian.key_file(role).chmod(0o600)
+    promise(set(codes.values()) == {1}, f"exit codes: {codes}")
