@@ -87,6 +87,16 @@ Json FileGroups(const std::vector<PlantFile>& files, bool crossing, bool every_f
   return list;
 }
 
+// An application's or an extension's setting may be a secret.
+Inventory WithoutCustomValues(Inventory inventory) {
+  for (SettingValues* settings : {&inventory.settings, &inventory.restricted_settings}) {
+    for (auto& [name, value] : *settings) {
+      if (name.find('.') != std::string::npos) value = "(crosses, but is not shown here)";
+    }
+  }
+  return inventory;
+}
+
 Result<Json> Report(const SenderConfig& config, const Path& pgdata, bool every_file) {
   const Disclosure plant = TRY(SurveyDisclosure(
       config.primary.conninfo, Ledger::Load(RealDisk(), config.data_dir).value_or(Ledger{}).shipped()));
@@ -107,7 +117,7 @@ Result<Json> Report(const SenderConfig& config, const Path& pgdata, bool every_f
     json["files"] = {{"cross", FileGroups(files, true, every_file)},
                      {"stay", FileGroups(files, false, every_file)}};
   }
-  json["inventory"] = Json::parse(EncodeInventory(plant.inventory));
+  json["inventory"] = Json::parse(EncodeInventory(WithoutCustomValues(plant.inventory)));
   json["grants"] = {{"needed", SettingsGrants("ROLE")}, {"why", kWhyGrants}};
   json.update(Facts());
   return json;

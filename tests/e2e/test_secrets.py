@@ -5,7 +5,9 @@ import ssl
 
 import psycopg
 import pytest
+from small_labs import FOR_READERS
 from story import commit, newest_row, wait_for_row, wait_until_held
+from verdict import promise
 
 from lab import wait_for
 
@@ -61,3 +63,10 @@ def test_a_mirrors_own_certificate_lasts_and_its_status_gives_the_fingerprint(st
     mirror.start()
     wait_for(lambda: newest_row(mirror), "the mirror to open")
     assert mirror.status()["tls_fingerprint"] != fingerprint
+
+
+def test_disclose_prints_no_secret_of_a_custom_setting(new_lab):
+    lab = new_lab(FOR_READERS, primary_settings={"app.jwt_secret": "open sesame"})
+    printed = "".join(lab.historian.sender.run("disclose", *form).stdout for form in ([], ["--json"]))
+    promise("open sesame" not in printed, f"it is printed {printed.count('open sesame')} times")
+    assert printed.count("app.jwt_secret") >= 2

@@ -1,4 +1,4 @@
-"""The readers' log lacks logins or a statement's text, and `disclose` prints too much."""
+"""The readers' log lacks logins or a statement's text."""
 
 import contextlib
 
@@ -46,10 +46,3 @@ def test_the_log_has_the_text_of_a_statement_that_the_protocol_prepared_and_sql_
         session.execute("SELECT 'the end'")
     wait_for(lambda: "the end" in str(records(mirror)), "the session's records", PATIENCE)
     promise("readings" in str(records(mirror)), records(mirror)[-4:])
-
-
-@open_bug("it prints custom settings with their values")
-def test_disclose_prints_no_secret_of_a_custom_setting(new_lab):
-    lab = new_lab(FOR_READERS, primary_settings={"app.jwt_secret": "open sesame"})
-    printed = "".join(lab.historian.sender.run("disclose", *form).stdout for form in ([], ["--json"]))
-    promise("open sesame" not in printed, f"it is printed {printed.count('open sesame')} times")

@@ -281,9 +281,12 @@ def test_an_extensions_secrets_cross_only_if_needed_and_reach_no_reader(start_la
         assert mirror.value("SELECT current_setting(%s, true)", name) is None
     disclosed = json.dumps(json.loads(h.sender.run("disclose", "--json").stdout)["inventory"])
     crossed = b"".join(path.read_bytes() for path in mirror.data_dir.glob("db-*/branch")).decode("latin1")
-    for text in (disclosed, crossed):
-        assert "vault-key" in text and "vault-hidden" in text
-        assert not any(secret in text for secret in ("backup-key", "backup-hidden", "-command"))
+    assert "vault-key" in crossed and "vault-hidden" in crossed
+    assert not any(secret in crossed for secret in ("backup-key", "backup-hidden", "-command"))
+    assert "vault.key" in disclosed and "vault.hidden" in disclosed
+    assert not any(
+        word in disclosed for word in ("backup.key", "backup.hidden", ".command", "vault-", "backup-")
+    )
 
 
 def test_a_login_trigger_runs_for_readers_as_on_the_plant(start_lab: StartLab) -> None:
