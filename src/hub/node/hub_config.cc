@@ -68,8 +68,6 @@ void CheckMappings(TomlFile& file, const HubConfig& config) {
   }
 }
 
-}  // namespace
-
 Result<std::vector<SqlFile>> ReadSqlFiles(const Path& directory) {
   std::vector<SqlFile> files;
   if (directory.empty()) return files;
@@ -85,18 +83,7 @@ Result<std::vector<SqlFile>> ReadSqlFiles(const Path& directory) {
   return files;
 }
 
-std::vector<Endpoint> HubConfig::AllMirrors() const {
-  std::vector<Endpoint> all;
-  for (const HubHistorian& historian : historians) {
-    all.insert(all.end(), historian.mirrors.begin(), historian.mirrors.end());
-    all.insert(all.end(), historian.audit_mirrors.begin(), historian.audit_mirrors.end());
-  }
-  return all;
-}
-
-bool IsHubFile(const TomlFile& file) { return file.Has("key_dir") && file.Has("postgres.listen"); }
-
-Result<HubConfig> LoadHubConfigWithoutSql(const Path& path) {
+Result<HubConfig> ReadHubConfig(const Path& path, bool with_files) {
   TomlFile file = TRY(TomlFile::Load(path));
   const ConfigValues values = ConfigValues::Read(file, HubSettingList());
   HubConfig config{.data_dir = values.File("data_dir"),
@@ -109,9 +96,9 @@ Result<HubConfig> LoadHubConfigWithoutSql(const Path& path) {
                    .shared_buffers_mb = values.Whole("postgres.shared_buffers_mb"),
                    .reader_memory_mb = values.Whole("postgres.reader_memory_mb"),
                    .name = ReadName(file, values, "name"),
-                   .tls = ReadTls(file, values),
+                   .tls = with_files ? ReadTls(file, values) : TlsFiles(),
                    .historians = ReadHistorians(file, values),
-                   .people = ReadPeople(file),
+                   .people = ReadPeople(file, with_files),
                    .sql_dir = values.File("sql_dir"),
                    .timezone = values.Text("postgres.timezone"),
                    .max_pull_mb = values.Whole("postgres.max_pull_mb"),
@@ -119,14 +106,26 @@ Result<HubConfig> LoadHubConfigWithoutSql(const Path& path) {
                    .settings = ReadServerSettings(file, values)};
   CheckMappings(file, config);
   TRY(file.Finish());
+  if (with_files) config.sql_files = TRY(ReadSqlFiles(config.sql_dir));
   return config;
 }
 
-Result<HubConfig> LoadHubConfig(const Path& path) {
-  HubConfig config = TRY(LoadHubConfigWithoutSql(path));
-  config.sql_files = TRY(ReadSqlFiles(config.sql_dir));
-  return config;
+}  // namespace
+
+std::vector<Endpoint> HubConfig::AllMirrors() const {
+  std::vector<Endpoint> all;
+  for (const HubHistorian& historian : historians) {
+    all.insert(all.end(), historian.mirrors.begin(), historian.mirrors.end());
+    all.insert(all.end(), historian.audit_mirrors.begin(), historian.audit_mirrors.end());
+  }
+  return all;
 }
+
+bool IsHubFile(const TomlFile& file) { return file.Has("key_dir") && file.Has("postgres.listen"); }
+
+Result<HubConfig> LoadHubConfig(const Path& path) { return ReadHubConfig(path, true); }
+
+Result<HubConfig> LoadHubSettings(const Path& path) { return ReadHubConfig(path, false); }
 
 Result<> CheckReloadable(const HubConfig& running, const HubConfig& next) {
   const auto fixed = [](const HubConfig& config) {

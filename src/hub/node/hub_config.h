@@ -53,9 +53,8 @@ struct HubConfig {
 
 bool IsHubFile(const TomlFile& file);
 Result<HubConfig> LoadHubConfig(const Path& path);
-// The two steps of LoadHubConfig(), for a reload, which shuts people out even if an SQL file cannot be read.
-Result<HubConfig> LoadHubConfigWithoutSql(const Path& path);
-Result<std::vector<SqlFile>> ReadSqlFiles(const Path& directory);
+// Reads none of the files that it names. That is enough to shut people out.
+Result<HubConfig> LoadHubSettings(const Path& path);
 
 // Fails if `next` differs from `running` in what changes only at a start.
 Result<> CheckReloadable(const HubConfig& running, const HubConfig& next);

@@ -72,7 +72,7 @@ class RunningHub final : public HubNode {
   }
 
   Result<> Reload(const Path& config_file) override {
-    const Result<HubConfig> config = LoadHubConfigWithoutSql(config_file);
+    const Result<HubConfig> config = LoadHubConfig(config_file);
     Result<> outcome = config ? Adopt(*config) : Fail(config.error());
     if (config && LacksCharacter(outcome)) {
       reload_needs_utf8_ = true;
@@ -81,7 +81,10 @@ class RunningHub final : public HubNode {
       if (!outcome) outcome = Adopt(*config);
       reload_needs_utf8_ = false;
     }
-    if (config && !outcome) WithdrawMappings(config->people);
+    if (!outcome) {
+      if (const Result<HubConfig> meant = config ? config : LoadHubSettings(config_file))
+        Withdraw(meant->people);
+    }
     WaitForLocale();
     if (troubles_.Note("the last reload", outcome)) spdlog::info("the configuration has been reloaded");
     return outcome;
@@ -243,16 +246,16 @@ class RunningHub final : public HubNode {
   }
 
   // For a refused reload. Nobody goes on reading as a role that it would have taken from them.
-  void WithdrawMappings(const People& next) {
+  void Withdraw(const People& next) {
     const std::lock_guard lock(mutex_);
+    ShutOut(next);
     setup_.config.people.unmapped.merge(LostMappings(setup_.config, setup_.directory, next));
     if (catalog_) std::ignore = UpdateCatalog();  // Should it fail, Follow() does it.
   }
 
-  Result<> Adopt(HubConfig config) {
+  Result<> Adopt(const HubConfig& config) {
     const std::lock_guard lock(mutex_);
     ShutOut(config.people);
-    config.sql_files = TRY(ReadSqlFiles(config.sql_dir));
     TRY(CheckReloadable(setup_.config, config));
     Setup next = TRY(Setup::Read(config, setup_.identity()));
     if (!server_) {  // The first Build() has yet to begin.

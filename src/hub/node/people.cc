@@ -33,7 +33,7 @@ std::string OneLine(TomlFile& file, const std::string& key, const std::string& t
   return text;
 }
 
-LdapConfig ReadLdap(TomlFile& file) {
+LdapConfig ReadLdap(TomlFile& file, bool with_bind_password) {
   const ConfigValues values = ConfigValues::Read(file, LdapSettingList(), "ldap.");
   const auto line = [&](const std::string& key) { return OneLine(file, "ldap." + key, values.Text(key)); };
   LdapConfig ldap{.starttls = values.Text("tls") == "starttls",
@@ -48,7 +48,7 @@ LdapConfig ReadLdap(TomlFile& file) {
     const std::string text = OneLine(file, "ldap.servers", server.Text());
     ldap.hosts.push_back(text.substr(0, text.rfind(':')));
   }
-  if (HasPair(file, "ldap.bind_dn", "ldap.bind_password_file")) {
+  if (HasPair(file, "ldap.bind_dn", "ldap.bind_password_file") && with_bind_password) {
     ldap.bind_dn = line("bind_dn");
     const Result<std::string> content = RealDisk().ReadFile(values.File("bind_password_file"));
     if (!content) file.Complain("ldap.bind_password_file", "is of no use: " + content.error().message);
@@ -63,8 +63,8 @@ class PeopleReader {
  public:
   explicit PeopleReader(TomlFile& file) : file_(file) {}
 
-  People Read() {
-    if (file_.HasTable("ldap")) people_.ldap = ReadLdap(file_);
+  People Read(bool with_bind_password) {
+    if (file_.HasTable("ldap")) people_.ldap = ReadLdap(file_, with_bind_password);
     if (file_.HasTable("kerberos")) {
       const ConfigValues values = ConfigValues::Read(file_, KerberosSettingList(), "kerberos.");
       people_.kerberos = {values.File("keytab"), OneLine(file_, "kerberos.realm", values.Text("realm"))};
@@ -197,7 +197,9 @@ void People::ShutOutAs(const People& next) {
   }
 }
 
-People ReadPeople(TomlFile& file) { return PeopleReader(file).Read(); }
+People ReadPeople(TomlFile& file, bool with_bind_password) {
+  return PeopleReader(file).Read(with_bind_password);
+}
 
 Result<> CheckSqlName(const std::string& name) {
   if (name.empty() || name.size() > 63 || Printable(name) != name)

@@ -76,7 +76,7 @@ struct People {
 };
 
 // Reads [[person]], [[group]], [[mapping]], [ldap], [kerberos] and [client_certificates].
-People ReadPeople(TomlFile& file);
+People ReadPeople(TomlFile& file, bool with_bind_password);
 
 // Fails unless PostgreSQL keeps the name whole, and it is printable.
 Result<> CheckSqlName(const std::string& name);
