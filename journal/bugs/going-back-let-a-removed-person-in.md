@@ -1,15 +1,13 @@
-# Going back let a removed person in again
+# Going back let a removed person in
 
-**Found by** a model-run trial of the fix that confirms each `site apply`. No release had it.
+**Found by** a model-run trial of an earlier fix.
 
-**It showed** after a hub had refused an apply for a wrong SQL file, but had shut out the person whom that apply removed.
-A later failed apply, or a restart after a refused one, admitted the person again.
+**How it showed.** One `site apply` removed a person and gave a receiver a port that was taken. The machine went back to the file that admitted him.
 
-**Cause.** The hub's refusal kept the older site file as the last good one. A start also cleared the trouble that tells of an older file.
+**Cause.** It went back to the whole of its last good file.
 
-**Fix.** A file from which the machine does not go back is its last good one. A start clears the trouble only if it runs the file that it finds.
+**Fix.** The service stores each file before it runs it. What it falls back on, also at a start, is the last good file with that one's people, groups and mappings.
 
-**Cost.** If the site file itself is what the hub refuses, the hub may fail at its next start, as in 0.5.0.
-An apply from which the machine goes back still undoes its own removals. Its error now says that none of the change is in force.
+**Cost.** People whom the failed change adds are let in too. A mirror's own settings still go back.
 
-**Test.** `test_a_person_whom_a_refusing_hub_has_shut_out_stays_out` in `tests/e2e/sites/test_apply_is_confirmed.py`.
+**Test.** `test_a_machine_that_goes_back_keeps_a_removal` in `tests/e2e/sites/test_apply_is_confirmed.py`.

@@ -11,14 +11,14 @@ Action DeclareEnrol(CLI::App& app) {
                         ->type_name("DIR");
   return [=]() -> Result<> {
     const KeyChange change = TRY(Enrol(Value(enrolment), Value(out)));
-    PrintKeyChange(change,
-                   fmt::format("Check the fingerprint against the plant's. Then run `pgdiode site apply`, or "
-                               "without a site file, copy these files to the nodes. "
-                               "Enrol in this directory only, since all nodes must share its channel key.{}",
-                               change.keys.plant.size() == 1
-                                   ? ""
-                                   : "\nOnce every node's status lists the new key, run `pgdiode keys "
-                                     "activate` on the plant side."));
+    PrintKeyChange(
+        change, fmt::format("Check each fingerprint against the plant's. Then run `pgdiode site apply`, or "
+                            "without a site file, copy these files to the nodes. "
+                            "Enrol in this directory only, since all nodes must share its channel key.{}",
+                            change.keys.plant.size() == 1
+                                ? ""
+                                : "\nOnce every node's status lists the new key, run `pgdiode keys "
+                                  "activate` on the plant side."));
     return {};
   };
 }

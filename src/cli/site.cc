@@ -1,6 +1,7 @@
 #include <iostream>
 
 #include "cli/commands.h"
+#include "site/acting_as.h"
 #include "site/delivery.h"
 #include "site/enrolment.h"
 #include "site/machine_plan.h"
@@ -24,14 +25,15 @@ Result<> Show(const SiteOptions& options) {
 }
 
 Result<> Apply(const SiteOptions& options) {
-  const Fd lock = TRY(LockSiteFile(options.file));
+  const Fd lock = TRY(LockDirectoryOf(options.file));
   return ApplySite(TRY(SitePlan::Load(options.file)), options);
 }
 
 Result<> Render(const SiteOptions& options, const Path& out) {
   const SitePlan plan = TRY(SitePlan::Load(options.file));
   const std::string machine = TRY(ThisMachine(plan, options.machine));
-  for (const Path& path : TRY(WriteProgramFiles(ProgramsOf(plan, machine, absolute(out)), out)))
+  for (const Path& path : TRY(WriteProgramFiles(ProgramsOf(plan, machine, absolute(out)), out,
+                                                geteuid() == 0 ? plan.key_dir : out)))
     fmt::print("{}\n", path.string());
   return {};
 }
@@ -79,6 +81,8 @@ Action DeclareSite(CLI::App& app) {
         ->type_name("DIR")
         ->capture_default_str();
   }
+  for (CLI::App* command : {apply, reload})
+    command->add_flag("--force", options->force, "Take the file even if it undoes an earlier change");
   const auto* enrolment = enrol->add_option("enrolment", "The file that was carried from the plant")
                               ->required()
                               ->type_name("FILE");

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/disk.h"
+#include "base/fd.h"
 
 namespace pgdiode {
 
@@ -34,5 +35,8 @@ class ActingAs {
 // Replaces a configuration file in one step, with one that the nodes' user can read. With `private_like`,
 // only the file's owner and that directory's group can.
 Result<> WriteConfigFile(const Path& path, std::string_view text, const Path& private_like = {});
+
+// Waits for the lock, which lasts as long as the descriptor.
+Result<Fd> LockDirectoryOf(const Path& file);
 
 }  // namespace pgdiode

@@ -17,6 +17,10 @@ constexpr Duration kStopPatience = 100s;  // A mirror's stop waits for its Postg
 
 Endpoint EndpointOf(const std::string& listen) { return Endpoint::Parse(listen).value_or(Endpoint()); }
 
+bool IsMirror(const SiteProgram& program) {
+  return program.command.size() > 1 && program.command[1] == "mirror";
+}
+
 }  // namespace
 
 // A socket that is bound like this, and does not listen, is in nobody's way.
@@ -54,6 +58,14 @@ void Children::Want(const SitePrograms& programs, Instant now) {
   FreePortsFor(programs);
 }
 
+// A mirror that waits for its turn may listen on its old port again.
+void Children::ForgetFreedPorts(Child& child) {
+  if (!child.wanted || IsMirror(*child.wanted)) return;
+  std::erase_if(child.listeners, [&](const std::string& listen) {
+    return !child.wanted->listeners.contains(listen) && !HasListener(listen);
+  });
+}
+
 // A reload would not do: two programs that trade ports would each find the other in its way.
 void Children::FreePortsFor(const SitePrograms& programs) {
   std::map<uint16_t, std::string> takers;
@@ -63,6 +75,7 @@ void Children::FreePortsFor(const SitePrograms& programs) {
     }
   }
   for (auto& [name, child] : children_) {
+    ForgetFreedPorts(child);
     for (const std::string& listen : child.listeners) {
       const auto taker = takers.find(EndpointOf(listen).port);
       const bool keeps = child.wanted && child.wanted->listeners.contains(listen);
@@ -114,14 +127,13 @@ void Children::Reap(const std::string& name, Child& child, Instant now) {
 void Children::Start(const std::string& name, Child& child, Instant now) const {
   std::vector<std::string> command = child.wanted->command;
   if (command.front() == SiteProgram::kPgdiode) command.front() = pgdiode_;
-  const bool is_mirror = command.size() > 1 && command[1] == "mirror";
   const Result<pid_t> pid = [&]() -> Result<pid_t> {
     // A program with no nodes shows that it runs by listening, so another's socket would pass for it.
     for (const std::string& listen : child.wanted->listeners) {
       if (child.data_dirs.empty() && HasListener(listen))
         return Fail(fmt::format("cannot listen on {}: another program does", listen));
     }
-    return StartProgram(std::move(command), name, child.wanted->niceness, is_mirror);
+    return StartProgram(std::move(command), name, child.wanted->niceness, IsMirror(*child.wanted));
   }();
   child.pid = pid.value_or(0);
   child.listeners = child.wanted->listeners;

@@ -49,6 +49,7 @@ class Children {
     std::optional<Instant> kill_at;
   };
 
+  static void ForgetFreedPorts(Child& child);
   void FreePortsFor(const SitePrograms& programs);
   static void Stop(Child& child, Instant now);
   static void Reap(const std::string& name, Child& child, Instant now);

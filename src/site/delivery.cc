@@ -1,8 +1,6 @@
 #include "site/delivery.h"
 
-#include <fcntl.h>
 #include <fmt/ranges.h>
-#include <sys/file.h>
 
 #include "base/text/json.h"
 #include "base/text/quote.h"
@@ -26,22 +24,12 @@ Result<> StoreSiteFile(const SitePlan& plan) {
   return WriteConfigFile(plan.path, plan.text, plan.has_people ? plan.key_dir : Path());
 }
 
-// A machine may hold the last copy of a key that its spools and vaults need.
-Result<> CheckSuccessor(const KeyFile& held, const std::string& offered_text, const Path& path) {
-  const Fd memory = TRY(MemoryFile(offered_text));
+Path UnappliedFile(const SiteOptions& options) { return options.file.string() + ".unapplied"; }
+
+Result<KeyFile> ParseKeys(const std::string& text) {
+  const Fd memory = TRY(MemoryFile(text));
   if (fchmod(memory.get(), 0600) != 0) return FailErrno("cannot protect a file in memory");
-  const std::vector<KeyState> offered = TRY(KeyFile::Read(PathOf(memory))).States();
-  for (const KeyState& key : held.States()) {
-    const auto same = std::ranges::find(offered, key.Name(), &KeyState::Name);
-    if (same != offered.end() && (key.state != KeyState::kRevoked || same->state == key.state)) continue;
-    return Fail(
-        fmt::format("the file that would replace {} is an old copy, or of another installation. It does "
-                    "not say that {}",
-                    path.string(), key.Text()),
-        "copy that machine's file to the one where you make changes. If its keys are no longer "
-        "needed, move it away instead");
-  }
-  return {};
+  return KeyFile::Read(PathOf(memory));
 }
 
 Result<> StoreKey(const Path& path, const std::string& text) {
@@ -60,7 +48,7 @@ Result<> TryDelivery(const Delivery& delivery, const SitePlan& plan, const SiteO
     const Path path = plan.key_dir / file.first;
     if (!RealDisk().Exists(path)) added.push_back(path);
     const Result<KeyFile> held = KeyFile::Read(path);
-    TRY(held ? CheckSuccessor(*held, file.second, path) : StoreKey(path, file.second));
+    TRY(held ? held->CheckSuccessor(TRY(ParseKeys(file.second)), path) : StoreKey(path, file.second));
   }
   return DataDirInUse(options.state_dir) ? TryInService(options, plan, delivery.machine)
                                          : TryServices(plan, delivery.machine, options.state_dir);
@@ -74,6 +62,47 @@ Result<> TryAndStoreKeys(const Delivery& delivery, const SitePlan& plan, const S
     return tried;
   }
   for (const auto& file : delivery.key_files) TRY(StoreKey(plan.key_dir / file.first, file.second));
+  return {};
+}
+
+// Fails if the delivery would undo what the record holds.
+Result<> AddToRecord(const Delivery& delivery, const SitePlan& plan, AppliedRecord& record) {
+  if (!delivery.force) TRY(record.Check(plan, delivery.history));
+  if (delivery.history && (delivery.force || delivery.history->size() > record.history.size()))
+    record.history = *delivery.history;
+  record.Note(plan);
+  for (const std::string& name : KeyFilesOf(plan, delivery.machine)) {
+    const auto sent = delivery.key_files.find(name);
+    const bool is_sent = sent != delivery.key_files.end();
+    const Result<KeyFile> keys = is_sent ? ParseKeys(sent->second) : KeyFile::Read(plan.key_dir / name);
+    if (!keys) continue;
+    // An old file that is here already holds up nothing. Its nodes refuse it.
+    Result<> current = record.CheckRevocations(*keys);
+    if (current || delivery.force) {
+      record.NoteRevocations(*keys);
+    } else if (is_sent) {
+      return current;
+    }
+  }
+  return {};
+}
+
+Result<> TryAndRecord(const Delivery& delivery, const SitePlan& plan, const SiteOptions& options) {
+  AppliedRecord tried = AppliedRecord::Load(options);
+  TRY(AddToRecord(delivery, plan, tried));
+  TRY(TryAndStoreKeys(delivery, plan, options));
+  if (delivery.trial) return {};
+  // Another machine's delivery may have come meanwhile.
+  return AppliedRecord::Change(options,
+                               [&](AppliedRecord& record) { return AddToRecord(delivery, plan, record); });
+}
+
+// The file is in its place, and in the record.
+Result<> PutInForce(const SitePlan& plan, const std::string& machine, SiteOptions options) {
+  options.force = false;
+  const bool running = DataDirInUse(options.state_dir);
+  TRY(running ? ReloadSite(options) : NoteApplied(options, plan.text));
+  fmt::print("{}\n", Receipt(machine, running));
   return {};
 }
 
@@ -113,18 +142,94 @@ Result<> SendDelivery(const SitePlan& plan, Delivery delivery) {
   return Fail(command[0] + " ended with status 0, but `pgdiode site accept` did not answer");
 }
 
+// One run of `site apply`.
+class Rollout {
+ public:
+  Rollout(const SitePlan& plan, const SiteOptions& options)
+      : plan_(plan), options_(options), history_(AppliedRecord::Load(options).history) {}
+
+  Result<> Try() {
+    here_ = TRY(FindThisMachine(plan_, options_.machine));
+    for (const auto& [name, machine] : plan_.machines) {
+      const Delivery trial = For(name, true);
+      Result<> tried = name == here_ ? TryAndRecord(trial, plan_, options_) : SendDelivery(plan_, trial);
+      if (!tried && tried.error().code != kUnreached) return tried;
+      tried ? reached_.push_back(name)
+            : behind_.push_back(fmt::format("{} ({})", name, tried.error().message));
+    }
+    return {};
+  }
+
+  // This machine need not be one of the site's.
+  Result<> StoreHere(const std::string& loaded) const {
+    TRY(CheckUnedited(loaded));
+    TRY(AppliedRecord::Change(
+        options_, [&](AppliedRecord& record) { return AddToRecord(For(here_, false), plan_, record); }));
+    return StoreSiteFile(plan_);
+  }
+
+  Result<> Deliver() {
+    // A person's removal waits for no other machine's programs.
+    std::stable_partition(reached_.begin(), reached_.end(), [&](const std::string& name) {
+      return std::ranges::any_of(plan_.shared, [&](const SiteService& service) {
+        return service.kind == &Kinds().hub && service.machine->name == name;
+      });
+    });
+    for (const std::string& name : reached_) {
+      if (const Result<> done = name == here_ ? DeliverHere() : SendDelivery(plan_, For(name, false)); !done)
+        behind_.push_back(fmt::format("{} ({})", name, done.error().Text()));
+    }
+    if (behind_.empty()) return {};
+    return Fail(fmt::format("the change has not reached {}", fmt::join(behind_, ", ")),
+                "mend that, and run `pgdiode site apply` here again. Any other machine has the change");
+  }
+
+ private:
+  Delivery For(const std::string& machine, bool trial) const {
+    return {machine, plan_.text, {}, trial, history_, options_.force};
+  }
+
+  Result<> CheckUnedited(const std::string& text) const {
+    if (TRY(RealDisk().ReadFile(plan_.path)) == text) return {};
+    return Fail(plan_.path.string() + " was changed while this command ran", "run it again");
+  }
+
+  Result<> DeliverHere() const {
+    TRY(CheckUnedited(plan_.text));
+    return PutInForce(plan_, here_, options_);
+  }
+
+  const SitePlan& plan_;
+  const SiteOptions& options_;
+  const SiteHistory history_;
+  std::string here_;
+  std::vector<std::string> reached_;
+  std::vector<std::string> behind_;
+};
+
+Error NothingApplied(const Error& cause) {
+  return {cause.message + ". No machine has taken up the file", cause.hint, kNothingApplied};
+}
+
 }  // namespace
 
 std::string Delivery::Encode() const {
-  return Dump({{"machine", machine}, {"site_file", site_file}, {"key_files", key_files}, {"trial", trial}});
+  Json json = {{"machine", machine}, {"site_file", site_file}, {"key_files", key_files}, {"trial", trial}};
+  if (history) json["history"] = *history;
+  if (force) json["force"] = true;
+  return Dump(json);
 }
 
 Result<Delivery> Delivery::Decode(std::string_view text) {
   try {
     const Json json = Json::parse(text);
-    return Delivery{json.at("machine").get<std::string>(), json.at("site_file").get<std::string>(),
-                    json.at("key_files").get<std::map<std::string, std::string>>(),
-                    json.at("trial").get<bool>()};
+    return Delivery{
+        json.at("machine").get<std::string>(),
+        json.at("site_file").get<std::string>(),
+        json.at("key_files").get<std::map<std::string, std::string>>(),
+        json.at("trial").get<bool>(),
+        json.contains("history") ? std::optional(json["history"].get<SiteHistory>()) : std::nullopt,
+        json.value("force", false)};
   } catch (const Json::exception&) {  // Its text could quote a key.
     return Fail("this input is not from `pgdiode site apply`");
   }
@@ -132,47 +237,36 @@ Result<Delivery> Delivery::Decode(std::string_view text) {
 
 Result<> AcceptDelivery(const Delivery& delivery, const SiteOptions& options) {
   const SitePlan plan = TRY(SitePlan::Parse(delivery.site_file, options.file));
-  TRY(TryAndStoreKeys(delivery, plan, options));
+  TRY(TryAndRecord(delivery, plan, options));
   if (delivery.trial) return {};
+  if (const auto held = RealDisk().ReadFile(plan.path); held && !AppliedRecord::Load(options).Knows(*held)) {
+    TRY(WriteConfigFile(UnappliedFile(options), *held, plan.key_dir));
+    fmt::print("{} had an edit that was never applied. It is now in {} there.\n", delivery.machine,
+               UnappliedFile(options).string());
+  }
   TRY(StoreSiteFile(plan));
-  const bool running = DataDirInUse(options.state_dir);
-  TRY(running ? ReloadSite(options) : NoteApplied(options, plan.text));
-  fmt::print("{}\n", Receipt(delivery.machine, running));
+  return PutInForce(plan, delivery.machine, options);
+}
+
+Result<> TrySite(const SitePlan& plan, const SiteOptions& options) {
+  const Result<> tried = Rollout(plan, options).Try();
+  if (!tried) return Fail(NothingApplied(tried.error()));
   return {};
 }
 
-Result<Fd> LockSiteFile(const Path& file) {
-  Fd lock(open(absolute(file).parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock || flock(lock.get(), LOCK_EX) != 0)
-    return FailErrno("cannot lock the directory of " + file.string());
-  return lock;
-}
-
-Result<> ApplySite(const SitePlan& plan, const SiteOptions& options) {
-  const std::string here = TRY(FindThisMachine(plan, options.machine));
-  const auto deliver = [&](const std::string& machine, bool trial) {
-    const Delivery delivery{machine, plan.text, {}, trial};
-    return machine == here ? AcceptDelivery(delivery, options) : SendDelivery(plan, delivery);
-  };
-  std::vector<std::string> reached;
-  std::vector<std::string> behind;
-  for (const auto& [name, machine] : plan.machines) {
-    const Result<> tried = deliver(name, true);
-    if (!tried && tried.error().code != kUnreached) {
-      if (const Result<> noted = NoteRefused(options, plan.text); !noted)
-        spdlog::warn("a start of this machine's service would take up the file: {}", noted.error().message);
-      return Fail(tried.error().message + ". No machine has taken up the file", tried.error().hint);
-    }
-    tried ? reached.push_back(name) : behind.push_back(fmt::format("{} ({})", name, tried.error().message));
+Result<> ApplySite(const SitePlan& plan, const SiteOptions& options,
+                   const std::optional<std::string>& loaded) {
+  if (RealDisk().Exists(UnappliedFile(options))) {
+    fmt::print("{} has an edit that another machine's file replaced. It is not in force.\n",
+               UnappliedFile(options).string());
   }
-  TRY(StoreSiteFile(plan));  // This machine need not be one of the site's.
-  for (const std::string& name : reached) {
-    if (const Result<> done = deliver(name, false); !done)
-      behind.push_back(fmt::format("{} ({})", name, done.error().Text()));
-  }
-  if (behind.empty()) return {};
-  return Fail(fmt::format("the change has not reached {}", fmt::join(behind, ", ")),
-              "mend that, and run `pgdiode site apply` here again. Any other machine has the change");
+  Rollout rollout(plan, options);
+  Result<> ready = rollout.Try();
+  if (ready) ready = rollout.StoreHere(loaded.value_or(plan.text));
+  if (ready) return rollout.Deliver();
+  if (const Result<> noted = NoteRefused(options, plan.text); !noted)
+    spdlog::warn("a start of this machine's service would take up the file: {}", noted.error().message);
+  return Fail(NothingApplied(ready.error()));
 }
 
 }  // namespace pgdiode

@@ -1,8 +1,7 @@
 // Takes a site file and its keys to every machine.
 #pragma once
 
-#include "site/site_plan.h"
-#include "site/site_service.h"
+#include "site/applied_record.h"
 
 namespace pgdiode {
 
@@ -16,6 +15,8 @@ struct Delivery {
   std::string site_file;
   std::map<std::string, std::string> key_files;  // Each one's name and text.
   bool trial = false;                            // Only say whether it would be accepted.
+  std::optional<SiteHistory> history;            // The sending machine's, before this file. 0.5.0 sends none.
+  bool force = false;                            // As in SiteOptions.
 
   std::string Encode() const;
   static Result<Delivery> Decode(std::string_view text);
@@ -24,11 +25,15 @@ struct Delivery {
 // Stores a delivery on this machine, and has its service reload if it is running. Prints what it has done.
 Result<> AcceptDelivery(const Delivery& delivery, const SiteOptions& options);
 
-// Hold this from loading the file until it is applied, or two operators could lose each other's historian.
-Result<Fd> LockSiteFile(const Path& file);
+inline constexpr const char* kNothingApplied = "nothing applied";  // An Error::code.
 
 // Tries the plan on every machine, and then puts it in force on each. If one refuses, none changes. One that
 // cannot be reached holds up no other, and is named in the error.
-Result<> ApplySite(const SitePlan& plan, const SiteOptions& options);
+// `loaded` is what the file held when it was read, if that is not the plan's text. An edit since is kept.
+// Hold LockDirectoryOf() the file from then on, or two operators could lose each other's historian.
+Result<> ApplySite(const SitePlan& plan, const SiteOptions& options,
+                   const std::optional<std::string>& loaded = {});
+// The trial alone.
+Result<> TrySite(const SitePlan& plan, const SiteOptions& options);
 
 }  // namespace pgdiode

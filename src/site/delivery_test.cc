@@ -60,6 +60,26 @@ TEST_F(DeliveryTest, NoKeyIsLostAndNoRevocationUndone) {
   EXPECT_EQ(HeldKey(), home.Read(kKey));
 }
 
+TEST_F(DeliveryTest, ARevocationMovesEitherWayButNeverBack) {
+  const Path receivers = home.path() / "h1.receiver.key";
+  const KeyId id = KeyFile::Read(receivers).value().plant.front().id();
+  std::vector<std::string> earlier = {first_key};
+  for (const uint64_t lsn : {200, 300, 100, 0}) {
+    ASSERT_TRUE(RevokeKey(receivers, id, {.lsn = lsn}));
+    EXPECT_EQ(Deliver(text, home.Read(kKey)), "");
+    for (const std::string& key : earlier) EXPECT_THAT(Deliver(text, key), HasSubstr("is an old copy"));
+    earlier.push_back(HeldKey());
+  }
+}
+
+TEST_F(DeliveryTest, AnOldReceiversFileIsNotReissuedOverNewerFiles) {
+  const std::string old = home.Read("h1.receiver.key");
+  ASSERT_TRUE(RotateChannelKey(home.path() / "h1.receiver.key"));
+  const std::string rotated = home.Read(kKey);
+  EXPECT_FALSE(Reissue(home.Write("h1.receiver.key", old)));
+  EXPECT_EQ(home.Read(kKey), rotated);
+}
+
 TEST_F(DeliveryTest, AKeyFileUnderAnothersNameIsSentNowhere) {
   const Path sent = machine.path() / "sent";
   std::string recorded = SampleOnThisMachine(home.path());

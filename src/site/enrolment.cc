@@ -6,15 +6,13 @@
 #include "ops/keys/key_changes.h"
 #include "site/acting_as.h"
 #include "site/delivery.h"
-#include "site/subprocess.h"
 #include "site/substation.h"
 
 namespace pgdiode {
 namespace {
 
-Result<> EnrolKeys(const Path& enrolment, const KeyFile& offered, const Path& key_dir) {
-  // The owner of the keys may be unable to read the medium.
-  const Fd copy = TRY(MemoryFile(TRY(RealDisk().ReadFile(enrolment))));
+// Returns the files that it wrote, if they are the historian's first.
+Result<std::map<Holder, Path>> StoreKeys(const KeyFile& offered, const Path& key_dir) {
   const ActingAs owner = ActingAs::OwnerOf(key_dir);
   const Result<KeyFile> held = KeyFile::Read(key_dir / offered.For(Holder::kReceiver).UsualName());
   if (held && std::ranges::find_first_of(held->plant, offered.plant, {}, &PlantKey::id, &PlantKey::id) ==
@@ -23,8 +21,9 @@ Result<> EnrolKeys(const Path& enrolment, const KeyFile& offered, const Path& ke
                 "give the new plant another name. If this is the same plant with a new sender, run `pgdiode "
                 "enrol` and `pgdiode site apply`");
   }
-  TRY(Enrol(PathOf(copy), key_dir));
-  return {};
+  KeyChange change = TRY(EnrolKeys(offered, key_dir));
+  if (held) change.written.clear();
+  return change.written;
 }
 
 // What follows `prefix` in each comment of the enrolment that begins with it.
@@ -39,17 +38,52 @@ std::vector<std::string> Comments(const Path& enrolment, const char* prefix) {
   return found;
 }
 
-// The number after the highest, since readers of a historian that was removed may still try its ports.
-Result<SitePlan> WithHistorian(SitePlan plan, const std::string& name,
+// The one that it has had, or else the number after the highest that was ever given, since readers of a
+// historian that was removed may still try its ports.
+int NumberFor(const std::string& name, const SitePlan& plan, AppliedRecord record) {
+  record.Note(plan);
+  for (const auto& [number, owner] : record.numbers) {
+    if (owner == name) return number;
+  }
+  return record.numbers.empty() ? 1 : record.numbers.rbegin()->first + 1;
+}
+
+Result<SitePlan> WithHistorian(const SitePlan& plan, const std::string& name, int number,
                                const std::vector<std::string>& databases) {
-  if (std::ranges::count(plan.historians, name, &SiteHistorian::name) > 0) return plan;
-  int number = 1;
-  for (const SiteHistorian& historian : plan.historians) number = std::max(number, historian.number + 1);
   std::string text = fmt::format("{}\n[historian.{}]\nnumber = {}\n", plan.text, name, number);
   if (!databases.empty()) text += fmt::format("database = {}\n", TomlString(databases.front()));
   Result<SitePlan> grown = SitePlan::Parse(text, plan.path);
   if (!grown) grown.error().message += fmt::format(", once [historian.{}] is added at its end", name);
   return grown;
+}
+
+Result<> CheckBeforeEnrolling(const KeyFile& offered, const SitePlan& plan, const SiteOptions& options) {
+  const auto listed = std::ranges::find(plan.historians, offered.historian, &SiteHistorian::name);
+  if (listed == plan.historians.end()) return {};
+  if (listed->retired()) {
+    return Fail(
+        fmt::format("the historian \"{}\" is retired, so nothing would run for it", offered.historian),
+        "if this is the same plant, delete its `retired = true` from the site file, and run this "
+        "again. Otherwise give it another name. Nothing was changed");
+  }
+  if (!RealDisk().Exists(plan.key_dir / offered.For(Holder::kReceiver).UsualName())) return {};
+  const Fd lock = TRY(LockDirectoryOf(options.file));
+  return TrySite(plan, options);  // Running nodes take up a new key at once, and never give it back.
+}
+
+// Returns the addresses for its readers.
+Result<std::string> ApplyWith(const std::string& name, const Path& enrolment, const SiteOptions& options) {
+  const Fd lock = TRY(LockDirectoryOf(options.file));
+  SitePlan plan = TRY(SitePlan::Load(options.file));
+  const std::string loaded = plan.text;
+  if (std::ranges::count(plan.historians, name, &SiteHistorian::name) == 0) {
+    const int number = NumberFor(name, plan, AppliedRecord::Load(options));
+    Result<SitePlan> grown = WithHistorian(plan, name, number, Comments(enrolment, kDatabasePrefix));
+    if (!grown) return Fail(Error{grown.error().message, grown.error().hint, kNothingApplied});
+    plan = std::move(*grown);
+  }
+  TRY(ApplySite(plan, options, loaded));
+  return std::ranges::find(plan.historians, name, &SiteHistorian::name)->ReaderAddresses();
 }
 
 }  // namespace
@@ -58,17 +92,18 @@ Result<> AddHistorian(const Path& enrolment, const SiteOptions& options) {
   const KeyFile offered = TRY(KeyFile::Read(enrolment));
   if (offered.holder != Holder::kEnrolment)
     return Fail(enrolment.string() + " is not an enrolment", "give it the file that `pgdiode prepare` wrote");
-  TRY(EnrolKeys(enrolment, offered, TRY(SitePlan::Load(options.file)).key_dir));
-  fmt::print("Historian \"{}\" has the fingerprint {}. Check that the plant side printed the same.\n",
-             offered.historian, offered.plant.back().Fingerprint());
+  const SitePlan plan = TRY(SitePlan::Load(options.file));
+  TRY(CheckBeforeEnrolling(offered, plan, options));
+  // The site file's directory is not locked here, since enrolling locks key_dir, which may be the same.
+  const std::map<Holder, Path> first_files = TRY(StoreKeys(offered, plan.key_dir));
+  fmt::print("{}Check that the plant side printed {}.\n", offered.Fingerprints(),
+             offered.plant.size() == 1 ? "the same" : "every one of them");
   for (const std::string& need : Comments(enrolment, kNeedsPrefix)) fmt::print("{}{}\n", kNeedsPrefix, need);
-
-  const Fd lock = TRY(LockSiteFile(options.file));
-  const SitePlan plan = TRY(WithHistorian(TRY(SitePlan::Load(options.file)), offered.historian,
-                                          Comments(enrolment, kDatabasePrefix)));
-  TRY(ApplySite(plan, options));
-  fmt::print("{}",
-             std::ranges::find(plan.historians, offered.historian, &SiteHistorian::name)->ReaderAddresses());
+  const Result<std::string> addresses = ApplyWith(offered.historian, enrolment, options);
+  if (!addresses && addresses.error().code == kNothingApplied) {
+    for (const auto& file : first_files) std::ignore = RealDisk().Remove(file.second);
+  }
+  fmt::print("{}", TRY(addresses));
   if (offered.plant.size() > 1)
     fmt::print(
         "Once every node's status lists the new key, run `pgdiode keys activate` on the plant side.\n");

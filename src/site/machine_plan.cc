@@ -44,13 +44,17 @@ void Locate(const SiteService& service, SiteProgram& program) {
   }
 }
 
+std::string WithoutPlace(const std::string& message, const Path& file) {
+  return message.starts_with(file.string()) ? message.substr(message.find(": ") + 2) : message;
+}
+
 // Turns "`file`, line N" at the start of an error into the place in the site file that gave that line.
 Error Relocated(Error error, const Path& file, const SiteService& service) {
   const std::string prefix = file.string() + ", line ";
   size_t line = 0;
   if (error.message.starts_with(prefix))
     std::from_chars(error.message.data() + prefix.size(), error.message.data() + error.message.size(), line);
-  if (error.message.starts_with(file.string())) error.message.erase(0, error.message.find(": ") + 2);
+  error.message = WithoutPlace(error.message, file);
   const std::vector<ConfigLine> lines = service.Lines();
   const std::string& where = line > 0 && line <= lines.size() ? lines[line - 1].where : service.placed_at;
   error.message = fmt::format("{}: for {}, {}", where, service.Title(), error.message);
@@ -116,6 +120,21 @@ Result<> TryService(const SiteService& service, const std::string& text) {
   return {};
 }
 
+// A hub shuts people out even if it cannot read a password, a key or an SQL file. So such a fault holds up no
+// reload, if the file in force has the very same.
+bool HubHadTheFault(const SiteService& hub, const Path& in_force, const std::string& text) {
+  const Result<Fd> memory = MemoryFile(text);
+  if (!memory) return false;
+  const Result<HubConfig> before = LoadHubSettings(in_force);
+  const Result<HubConfig> after = LoadHubSettings(PathOf(*memory));
+  if (!before || !after || !CheckReloadable(*before, *after)) return false;
+  const auto fault = [&](const Path& file) {
+    const Result<> loaded = LoadNode(hub, file);
+    return loaded ? "" : WithoutPlace(loaded.error().message, file);
+  };
+  return !fault(in_force).empty() && fault(in_force) == fault(PathOf(*memory));
+}
+
 std::string NumericHost(const sockaddr* address) {
   std::array<char, NI_MAXHOST> host{};
   if (address == nullptr || (address->sa_family != AF_INET && address->sa_family != AF_INET6)) return "";
@@ -170,25 +189,28 @@ SitePrograms ProgramsOf(const SitePlan& plan, const std::string& machine, const 
     const Path file = FileOf(service);
     if (service.kind == &Kinds().hub) {
       programs["hub"] = {pgdiode("hub", file), {{file, NodeFile(service)}}, service.values.Toml()};
+      programs["hub"].has_people = plan.has_people;
       Locate(service, programs["hub"]);
     } else if (!plan.ToFleet().members.empty()) {
       programs["fleet"] = {pgdiode("fleet", file), {{file, plan.text}}};
       programs["fleet"].command.push_back("--listen=" + service.values.Text("listen"));
       programs["fleet"].reloads = true;
+      programs["fleet"].has_people = plan.has_people;
       Locate(service, programs["fleet"]);
     }
   }
   return programs;
 }
 
-Result<std::set<Path>> WriteProgramFiles(const SitePrograms& programs, const Path& state_dir) {
+Result<std::set<Path>> WriteProgramFiles(const SitePrograms& programs, const Path& state_dir,
+                                         const Path& private_like) {
   std::set<Path> paths;
   for (const auto& program : programs) {
     for (const auto& file : program.second.files) {
       const Path path = state_dir / file.first;
       if (!paths.insert(path).second) continue;
       TRY(RealDisk().MakeDirectories(path.parent_path()));
-      TRY(WriteConfigFile(path, file.second));
+      TRY(WriteConfigFile(path, file.second, program.second.has_people ? private_like : Path()));
     }
   }
   return paths;
@@ -208,7 +230,8 @@ Result<> TryServices(const SitePlan& plan, const std::string& machine, const Pat
   for (const SiteService* service : plan.Services()) {
     if (service->machine->name != machine) continue;
     const Path file = FileOf(*service);
-    if (RealDisk().ReadFile(state_dir / file).value_or("") != files[file])
+    if (RealDisk().ReadFile(state_dir / file).value_or("") == files[file]) continue;
+    if (service->kind != &Kinds().hub || !HubHadTheFault(*service, state_dir / file, files[file]))
       TRY(TryService(*service, files[file]));
   }
   return {};

@@ -17,15 +17,18 @@ struct SiteProgram {
   bool reloads = false;               // It takes up the rest on SIGHUP.
   std::set<Path> data_dirs;           // Of its nodes, which take commands there instead.
   std::set<std::string> listeners;    // TCP.
-  int niceness = 0;  // Below 0, it gets the processor ahead of the others, if RLIMIT_NICE allows that.
+  int niceness = 0;         // Below 0, it gets the processor ahead of the others, if RLIMIT_NICE allows that.
+  bool has_people = false;  // So its files may hold hashes of passwords.
 
   bool operator==(const SiteProgram&) const = default;
 };
 using SitePrograms = std::map<std::string, SiteProgram>;  // By a name like "mirror north".
 
 SitePrograms ProgramsOf(const SitePlan& plan, const std::string& machine, const Path& state_dir);
-// Writes those that have changed, and returns the paths of all.
-Result<std::set<Path>> WriteProgramFiles(const SitePrograms& programs, const Path& state_dir);
+// Writes those that have changed, and returns the paths of all. `private_like` is as for WriteConfigFile(),
+// and is for those with people.
+Result<std::set<Path>> WriteProgramFiles(const SitePrograms& programs, const Path& state_dir,
+                                         const Path& private_like);
 // The names of the key files that it needs. It should hold no others.
 std::set<std::string> KeyFilesOf(const SitePlan& plan, const std::string& machine);
 

@@ -3,10 +3,13 @@
 #include <fmt/ranges.h>
 #include <libpq-fe.h>
 
+#include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/crypto/secret.h"
 #include "base/owned.h"
+#include "base/text/printable.h"
+#include "base/text/quote.h"
 #include "hub/node/people.h"
 #include "primary/find_primary.h"
 #include "primary/plant_checks.h"
@@ -15,6 +18,17 @@ namespace pgdiode {
 namespace {
 
 constexpr int kUsualSlotLimitGb = 50;
+
+// What libpq takes from the environment to find a server and to trust it.
+constexpr auto kServerVariables =
+    std::to_array<std::pair<const char*, const char*>>({{"service", "PGSERVICE"},
+                                                        {"host", "PGHOST"},
+                                                        {"hostaddr", "PGHOSTADDR"},
+                                                        {"port", "PGPORT"},
+                                                        {"sslmode", "PGSSLMODE"},
+                                                        {"sslrootcert", "PGSSLROOTCERT"},
+                                                        {"sslcrl", "PGSSLCRL"},
+                                                        {"channel_binding", "PGCHANNELBINDING"}});
 
 // A role that exists keeps its password, which another sender may be using.
 constexpr const char* kRoles = R"(DO $$ BEGIN
@@ -89,6 +103,23 @@ constexpr const char* kSchemaGrants = R"(  DECLARE
   END;
 )";
 
+// Says what the steps above have left closed to readers.
+constexpr const char* kClosedDatabase =
+    R"(SELECT format('Readers may not enter the database %1$I. If they should, '
+    'run: GRANT CONNECT ON DATABASE %1$I TO pgdiode_readers', current_database()) AS closed
+  WHERE NOT has_database_privilege('pgdiode_readers', current_database(), 'CONNECT');
+)";
+constexpr const char* kClosedSchema = R"(SET setup.schema_name = {};
+SELECT format('Readers may not use %s %I in the database %I, where the plant''s own grants stay. '
+    'Grant pgdiode_readers what they should have',
+    CASE WHEN usable THEN tables || ' of the tables in the schema' ELSE 'the schema' END, nspname,
+    current_database()) AS closed
+  FROM pg_namespace n, has_schema_privilege('pgdiode_readers', n.oid, 'USAGE') usable,
+    LATERAL (SELECT count(*) FROM pg_class c WHERE relnamespace = n.oid AND relkind IN ('r', 'p', 'v', 'm')
+      AND NOT has_table_privilege('pgdiode_readers', c.oid, 'SELECT')) counted (tables)
+  WHERE nspname = current_setting('setup.schema_name') AND (NOT usable OR tables > 0);
+)";
+
 // ChooseSlotLimit(), for a script. It goes before any change.
 constexpr const char* kChooseSlotLimit = R"(DO $$ BEGIN
   IF current_setting('max_slot_wal_keep_size') = '-1' AND EXISTS (SELECT FROM pg_replication_slots) THEN
@@ -106,6 +137,7 @@ constexpr const char* kSession = "SET search_path = pg_catalog, pg_temp;\nSET lo
 struct DatabaseSql {
   std::string database;
   std::vector<std::string> queries;
+  std::vector<std::string> reports;  // These come last. Each of their rows is a sentence for the operator.
 };
 
 std::string Identifier(const std::string& name) {
@@ -127,8 +159,9 @@ DatabaseSql SlotLimitSql(int gigabytes) {
 }
 
 std::string ForPsql(const DatabaseSql& step) {
-  return fmt::format("\n\\connect -reuse-previous=on {}\n{}",
-                     Identifier("dbname=" + ConninfoValue(step.database)), fmt::join(step.queries, ""));
+  return fmt::format("\n\\connect -reuse-previous=on {}\n{}{}",
+                     Identifier("dbname=" + ConninfoValue(step.database)), fmt::join(step.queries, ""),
+                     fmt::join(step.reports, ""));
 }
 
 Result<std::vector<DatabaseSql>> PlantSql(const PlantGrants& grants, std::optional<int> slot_limit_gb) {
@@ -141,14 +174,16 @@ Result<std::vector<DatabaseSql>> PlantSql(const PlantGrants& grants, std::option
   }
   for (const std::string& database : grants.databases) {
     TRY(CheckSqlName(database));
+    std::vector<std::string> reports = {kClosedDatabase};
     std::string sql = fmt::format(kOnce, kDatabaseOid, fmt::format(kDatabaseGrants, kDatabaseOid));
     for (const std::string& schema : grants.schemas) {
       TRY(CheckSqlName(schema));
       sql += fmt::format("SET setup.schema_name = {};\n", Identifier(schema));
       sql += fmt::format(kOnce, fmt::format("{} || '/' || {}", kDatabaseOid, kSchemaOid),
                          fmt::format(kSchemaGrants, kSchemaOid));
+      reports.push_back(fmt::format(kClosedSchema, Identifier(schema)));
     }
-    steps.push_back({database, {kSession, sql}});
+    steps.push_back({database, {kSession, sql}, reports});
   }
   if (slot_limit_gb) steps.push_back(SlotLimitSql(*slot_limit_gb));
   return steps;
@@ -198,6 +233,22 @@ Result<> ApplyPlantSql(const PlantGrants& grants, const std::string& conninfo) {
   for (const DatabaseSql& step : steps) {
     Connection sql = TRY(ConnectAsSuperuser(conninfo, step.database));
     for (const std::string& query : step.queries) TRY(sql.Query(query));
+    for (const std::string& report : step.reports) {
+      for (const Row& row : TRY(sql.Query(report))) fmt::print("{}.\n", Printable(row.at(0)));
+    }
+  }
+  return {};
+}
+
+Result<> CheckHubRoles(Connection& sql, const std::vector<std::string>& roles) {
+  const std::vector<Row> readers = TRY(sql.Query(
+      "SELECT encode(convert_to(rolname, 'UTF8'), 'hex') FROM pg_roles WHERE rolcanlogin AND NOT rolsuper"
+      " AND pg_has_role(oid, to_regrole('pgdiode_readers')::oid, 'MEMBER')"));
+  for (const std::string& role : roles) {
+    if (std::ranges::count(readers, Row{boost::algorithm::hex_lower(role)}) > 0) continue;
+    return Fail(fmt::format("no hub can read as the role {}, so no sender was set up", Quoted(role)),
+                "it needs LOGIN and membership of pgdiode_readers, and must be no superuser. A role that "
+                "exists is left as it is, so change it yourself, or give --hub-role a new name");
   }
   return {};
 }
@@ -208,6 +259,12 @@ Result<std::string> SenderConninfo(const std::string& conninfo, const std::strin
   std::map<std::string, std::string> keywords;
   for (const PQconninfoOption* each = options.get(); each != nullptr && each->keyword != nullptr; ++each) {
     if (each->val != nullptr) keywords[each->keyword] = each->val;
+  }
+  // The service has none of this shell's variables. A service file overrides them.
+  for (const auto& [keyword, variable] : kServerVariables) {
+    const char* value = secure_getenv(variable);
+    if (value != nullptr && *value != 0 && !keywords.contains("service"))
+      keywords.try_emplace(keyword, value);
   }
   for (const char* personal : {"password", "dbname", "sslcert", "sslkey", "sslpassword"})
     keywords.erase(personal);

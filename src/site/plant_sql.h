@@ -23,7 +23,10 @@ std::string RandomPassword();
 // As a script for psql. It holds the password's hash, and not the password.
 Result<std::string> PlantScript(const PlantGrants& grants);
 // Runs the same, as the superuser that `conninfo` names. A second run widens no right.
+// Prints what stays closed to readers.
 Result<> ApplyPlantSql(const PlantGrants& grants, const std::string& conninfo);
+// Fails unless a mirror would let a hub read as each of them.
+Result<> CheckHubRoles(Connection& sql, const std::vector<std::string>& roles);
 
 // The superuser's connection string, with the sender's role and password file in place of its credentials.
 Result<std::string> SenderConninfo(const std::string& conninfo, const std::string& passfile);

@@ -55,6 +55,28 @@ std::vector<std::string> SiteHubTables::RolesAt(const std::string& historian) co
   return {roles.begin(), roles.end()};
 }
 
+SiteAccess SiteHubTables::Access() const {
+  SiteAccess access;
+  for (const auto& [heading, key, values] : others_) {
+    if (heading == "[[group]]" && !values.Text("ldap_filter").empty()) {
+      const std::string title = "the directory's group " + Quoted(values.Text("name"));
+      access.admissions[title + values.Text("ldap_filter")] = title;
+      access.has_directory = true;
+    }
+    if (heading != "[[person]]") continue;
+    const std::string name = values.Text("name");
+    access.may_log_in[name] = values.Text("login") != "none";
+    if (!access.may_log_in[name]) continue;
+    const std::string login = "the login of " + Quoted(name);
+    access.admissions[login + values.Text("login") + values.Text("password")] = login;
+    for (const std::string& group : values.Words("groups")) {
+      const std::string membership = fmt::format("{} as a member of {}", Quoted(name), Quoted(group));
+      access.admissions[membership] = membership;
+    }
+  }
+  return access;
+}
+
 void SiteHubTables::AddTo(SiteService& hub, const std::vector<SiteHistorian>& historians) const {
   if (mappings_.empty())
     file_.ComplainOfTable("hub", "needs a [[hub.mapping]]", "name the plants' role that people read as");

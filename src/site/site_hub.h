@@ -14,6 +14,7 @@ class SiteHubTables {
   std::vector<std::string> RolesAt(const std::string& historian) const;
   // Gives a hub these tables, and each historian that has a live mirror and a role.
   void AddTo(SiteService& hub, const std::vector<SiteHistorian>& historians) const;
+  SiteAccess Access() const;
 
  private:
   struct Table {

@@ -2,6 +2,8 @@
 // docs/site-file.md describes the file.
 #pragma once
 
+#include <set>
+
 #include "ops/fleet/fleet_file.h"
 #include "site/site_settings.h"
 
@@ -51,14 +53,26 @@ struct SiteHistorian {
   std::string database;
   std::vector<SiteService> services;  // By kind, and then by the machine's name.
 
+  bool retired() const { return services.empty(); }
   std::vector<const SiteService*> Of(const ServiceKind& kind) const;
   // A line for each port of its balancers, or of its mirrors if it has no balancer.
   std::string ReaderAddresses() const;
 };
 
+// Whom a site file lets in to its hubs.
+struct SiteAccess {
+  // Each login, membership and group of the directory, and what to call it. The former may hold a hash.
+  std::map<std::string, std::string> admissions;
+  std::map<std::string, bool> may_log_in;  // For each person who is listed.
+  bool has_directory = false;              // It may admit people who are not.
+};
+
 struct SitePlan {
   // These read no other file and ask no name server, so every machine comes to the same plan.
   static Result<SitePlan> Parse(const std::string& text, const Path& path);
+  // With the people, groups, ways to log in and mappings that `access_text`, another site file, gives its
+  // hubs.
+  static Result<SitePlan> Parse(const std::string& text, const Path& path, const std::string& access_text);
   static Result<SitePlan> Load(const Path& path);
 
   std::vector<const SiteService*> Services() const;
@@ -68,6 +82,7 @@ struct SitePlan {
   std::string text;
   Path key_dir;
   bool has_people = false;  // So the file may hold hashes of passwords.
+  SiteAccess access;
   std::map<std::string, std::shared_ptr<const SiteMachine>> machines;
   std::vector<SiteHistorian> historians;  // By name, so that their order in the file changes nothing.
   std::vector<SiteService> shared;        // Those that serve all historians.

@@ -81,12 +81,14 @@ Layers ForAuditMirrors(const Layers& live) {
 
 class SiteReader {
  public:
-  SiteReader(TomlFile& file, SitePlan& plan) : file_(file), plan_(plan), hub_tables_(file) {}
+  SiteReader(TomlFile& file, TomlFile& access_file, SitePlan& plan)
+      : file_(file), plan_(plan), hub_tables_(access_file) {}
 
   void Read() {
     const ConfigValues top = ConfigValues::Read(file_, SiteSettingList());
     plan_.key_dir = top.File("key_dir");
     plan_.has_people = file_.CountTables("hub.person") > 0;
+    plan_.access = hub_tables_.Access();
     data_dir_ = top.File("data_dir");
     for (const char* key : {"key_dir", "data_dir"}) {
       if (top.Text(key).empty()) file_.Complain(key, "must not be empty");
@@ -304,15 +306,25 @@ class SiteReader {
   std::map<int, std::string> historian_by_number_;
 };
 
+Result<SitePlan> ReadPlan(SitePlan plan, TomlFile& file, TomlFile& access_file) {
+  SiteReader(file, access_file, plan).Read();
+  TRY(file.Finish());
+  TRY(CheckServices(plan));
+  return plan;
+}
+
 }  // namespace
 
 Result<SitePlan> SitePlan::Parse(const std::string& text, const Path& path) {
   TomlFile file = TRY(TomlFile::Parse(text, path));
-  SitePlan plan{path, text};
-  SiteReader(file, plan).Read();
-  TRY(file.Finish());
-  TRY(CheckServices(plan));
-  return plan;
+  return ReadPlan({path, text}, file, file);
+}
+
+Result<SitePlan> SitePlan::Parse(const std::string& text, const Path& path, const std::string& access_text) {
+  TomlFile file = TRY(TomlFile::Parse(text, path));
+  TomlFile access_file = TRY(TomlFile::Parse(access_text, path));
+  const SiteHubTables replaced(file);  // Tables that nothing reads would count as misspelt.
+  return ReadPlan({path, text}, file, access_file);
 }
 
 }  // namespace pgdiode

@@ -7,6 +7,7 @@
 #include "ops/node/data_dir.h"
 #include "ops/node/node.h"
 #include "site/acting_as.h"
+#include "site/applied_record.h"
 #include "site/children.h"
 #include "site/confirmation.h"
 
@@ -14,9 +15,12 @@ namespace pgdiode {
 namespace {
 
 constexpr const char* kLastGood = "site.toml";
+constexpr const char* kLastRun = "last-run.toml";  // A later file that has run. Its people count.
 constexpr const char* kCandidate = "candidate.toml";
 constexpr const char* kRefused = "refused.toml";  // What `site apply` was last refused here.
 constexpr const char* kTrouble = "trouble";
+constexpr const char* kOwner = "a site's service";
+constexpr const char* kForceCommand = "force-reload";
 constexpr Duration kRetry = 2s;
 constexpr Duration kServicePatience = 5 * kReloadPatience;  // A start, and then a reload, may both go back.
 constexpr std::string_view kTryCommand = "try ";            // The machine's name follows.
@@ -54,8 +58,8 @@ class MachineService {
     TRY(children_.Inherit(Now()));
     const std::optional<std::string> last_good = TextOf(options_.state_dir / kLastGood);
     const std::optional<std::string> text = TextOf(options_.file);
-    if (last_good && text && (text == last_good || text == TextOf(options_.state_dir / kRefused))) {
-      if (text == last_good) ShowWhetherBehind(false);
+    if (last_good && text && (IsInForce(*text) || text == TextOf(options_.state_dir / kRefused))) {
+      if (IsInForce(*text)) ShowWhetherBehind(false);
       return RunLastGood();
     }
     Result<> loaded = Reload();
@@ -65,10 +69,10 @@ class MachineService {
     return RunLastGood();
   }
 
-  Result<> Reload() {
+  Result<> Reload(bool force = false) {
     const Result<SitePlan> plan = SitePlan::Load(options_.file);
-    Result<> outcome = plan ? TakeUp(*plan) : Fail(plan.error());
-    const bool behind = !plan || TextOf(options_.state_dir / kLastGood) != plan->text;
+    Result<> outcome = plan ? TakeUp(*plan, force) : Fail(plan.error());
+    const bool behind = !plan || !IsInForce(plan->text);
     if (!outcome)
       spdlog::error("{}{}", outcome.error().Text(), behind ? ". The last good site file stays in force" : "");
     if (!behind) untaken_.reset();
@@ -103,8 +107,14 @@ class MachineService {
   }
 
  private:
+  bool IsInForce(const std::string& text) const {
+    return TextOf(options_.state_dir / kLastGood) == text &&
+           TextOf(options_.state_dir / kLastRun).value_or(text) == text;
+  }
+
   Result<> TryText(const std::string& text) const {
     const SitePlan plan = TRY(SitePlan::Parse(text, options_.file));
+    TRY(AppliedRecord::Load(options_).Check(plan));
     return TryPlan(plan, TRY(ThisMachine(plan, options_.machine)));
   }
 
@@ -119,12 +129,18 @@ class MachineService {
     return {};
   }
 
-  Result<> TakeUp(const SitePlan& plan) {
+  Result<> TakeUp(const SitePlan& plan, bool force) {
     TRY(TryPlan(plan, TRY(ThisMachine(plan, options_.machine))));
-    const Result<SitePlan> last_good = LastGood();
+    TRY(AppliedRecord::Change(options_, [&](AppliedRecord& record) -> Result<> {
+      if (!force) TRY(record.Check(plan));
+      record.Note(plan);
+      return {};
+    }));
+    const Result<SitePlan> last_good = LastGoodPlan(options_);
     const SitePrograms before = last_good ? Programs(*last_good).value_or(SitePrograms()) : SitePrograms();
     const SitePrograms programs = TRY(Programs(plan));
     if (!last_good) TRY(NoteApplied(options_, plan.text));  // There is none to go back to.
+    if (!IsInForce(plan.text)) TRY(WriteConfigFile(options_.state_dir / kLastRun, plan.text));
     TRY(Run(plan));
     Error error;
     bool go_back = false;
@@ -135,14 +151,15 @@ class MachineService {
       if (why == Unconfirmed::kOther || !before.contains(name) ||
           before.at(name).files == programs.at(name).files)
         continue;
-      // A hub that refuses still shuts out whom the file removes, so no older file may ever run again.
+      // A hub that refuses still shuts out whom the file removes, and holds up no other program.
       go_back |= why == Unconfirmed::kCannotStart || name != Kinds().hub.name;
     }
     if (go_back) {
-      TRY(Run(*last_good));
-      TRY(ConfirmPrograms(before, children_));
-      error.message +=
-          ". This machine has gone back to its last good file, so none of the change is in force";
+      const SitePlan fallback = TRY(LastGoodPlan(options_));
+      TRY(Run(fallback));
+      TRY(ConfirmPrograms(TRY(Programs(fallback)), children_));
+      error.message += ". This machine has gone back to its last good file";
+      if (before.contains(Kinds().hub.name)) error.message += ", with the new one's people and mappings";
     } else {
       TRY(NoteApplied(options_, plan.text));
     }
@@ -150,12 +167,8 @@ class MachineService {
     return {};
   }
 
-  Result<SitePlan> LastGood() const {
-    return SitePlan::Parse(TRY(RealDisk().ReadFile(options_.state_dir / kLastGood)), options_.file);
-  }
-
   // Its services are not tried, so that one which has lost a key or a program keeps no other from starting.
-  Result<> RunLastGood() { return Run(TRY(LastGood())); }
+  Result<> RunLastGood() { return Run(TRY(LastGoodPlan(options_))); }
 
   Result<SitePrograms> Programs(const SitePlan& plan) const {
     return ProgramsOf(plan, TRY(ThisMachine(plan, options_.machine)), options_.state_dir);
@@ -175,7 +188,7 @@ class MachineService {
   Result<> WriteFiles(const SitePrograms& programs) const {
     Disk& disk = RealDisk();
     const Path& top = options_.state_dir;
-    const std::set<Path> wanted = TRY(WriteProgramFiles(programs, top));
+    const std::set<Path> wanted = TRY(WriteProgramFiles(programs, top, {}));
     for (const ServiceKind* kind : Kinds().All()) {
       for (const std::string& name : disk.List(top / kind->name).value_or(std::vector<std::string>())) {
         if (!wanted.contains(top / kind->name / name)) TRY(disk.Remove(top / kind->name / name));
@@ -205,11 +218,28 @@ class MachineService {
 
 }  // namespace
 
+Result<> MakeStateDir(const SiteOptions& options) {
+  const Path directory = absolute(options.state_dir);
+  if (RealDisk().Exists(directory / ControlSocket::kDirectory)) return {};
+  Path nearest = directory;
+  while (nearest.has_relative_path() && !RealDisk().Exists(nearest)) nearest = nearest.parent_path();
+  const ActingAs owner = ActingAs::OwnerOf(nearest);
+  TRY(WithHint(ClaimDataDir(directory, kOwner), "run this as root, or give it a --state-dir"));
+  if (chmod(directory.c_str(), 0700) != 0) return FailErrno("cannot protect " + directory.string());
+  return {};
+}
+
+Result<SitePlan> LastGoodPlan(const SiteOptions& options) {
+  const std::string text = TRY(RealDisk().ReadFile(options.state_dir / kLastGood));
+  return SitePlan::Parse(text, options.file, TextOf(options.state_dir / kLastRun).value_or(text));
+}
+
 Result<> NoteApplied(const SiteOptions& options, const std::string& text) {
-  if (!RealDisk().Exists(options.state_dir / ControlSocket::kDirectory)) return {};
   const ActingAs owner = ActingAs::OwnerOf(options.state_dir);
   TRY(WriteConfigFile(options.state_dir / kLastGood, text));
-  return RealDisk().Remove(options.state_dir / kRefused);
+  TRY(RealDisk().Remove(options.state_dir / kLastRun));
+  TRY(RealDisk().Remove(options.state_dir / kRefused));
+  return RealDisk().SyncDirectory(options.state_dir);
 }
 
 Result<> NoteRefused(const SiteOptions& options, const std::string& text) {
@@ -219,7 +249,7 @@ Result<> NoteRefused(const SiteOptions& options, const std::string& text) {
 }
 
 Result<> ReloadSite(const SiteOptions& options) {
-  return SendCommand(options.state_dir, kReloadCommand, kServicePatience);
+  return SendCommand(options.state_dir, options.force ? kForceCommand : kReloadCommand, kServicePatience);
 }
 
 Result<> TryInService(const SiteOptions& options, const SitePlan& plan, const std::string& machine) {
@@ -248,7 +278,7 @@ Result<> RunSite(const SiteOptions& options) {
   std::error_code error;
   const Path pgdiode = std::filesystem::read_symlink("/proc/self/exe", error);
   if (error) return Fail("cannot find this program's path: " + error.message());
-  const Fd lock = TRY(ClaimDataDir(options.state_dir, "a site's service"));
+  const Fd lock = TRY(ClaimDataDir(options.state_dir, kOwner));
   ControlSocket control(options.state_dir);
   MachineService service({options.file, absolute(options.state_dir), options.machine}, pgdiode);
   // NOLINTNEXTLINE(concurrency-mt-unsafe): there is no other thread
@@ -261,8 +291,9 @@ Result<> RunSite(const SiteOptions& options) {
       restart = true;
       return {};
     }
-    if (command != kReloadCommand) return Fail("this is a site's service, and not a node");
-    return service.Reload();
+    if (command != kReloadCommand && command != kForceCommand)
+      return Fail("this is a site's service, and not a node");
+    return service.Reload(command == kForceCommand);
   };
   for (int signal = 0; signal != SIGINT && signal != SIGTERM; signal = WaitForSignal(signals, 100ms)) {
     if (signal == SIGHUP) std::ignore = act(kReloadCommand);

@@ -11,12 +11,17 @@ struct SiteOptions {
   Path state_dir =
       "/var/lib/pgdiode/site";  // The programs' files, the last good site file and the control socket.
   std::string machine;          // As for FindThisMachine().
+  bool force = false;           // Take the site file even if it undoes an earlier change.
 };
 
 // Runs this machine's programs until SIGINT or SIGTERM, and reads the site file again on SIGHUP or
 // ReloadSite(). If the file has a mistake, the last good one stays in force, also across a restart.
 Result<> RunSite(const SiteOptions& options);
-// These tell a service that has run before what its next start may run: `text` has been applied, or a machine
+// Makes the service's directory, if the service has not run yet.
+Result<> MakeStateDir(const SiteOptions& options);
+// What the service falls back on: its last good file, with the hubs' people of any later one that it has run.
+Result<SitePlan> LastGoodPlan(const SiteOptions& options);
+// These tell the service what its next start may run: `text` has been applied, or a machine
 // has refused it.
 Result<> NoteApplied(const SiteOptions& options, const std::string& text);
 Result<> NoteRefused(const SiteOptions& options, const std::string& text);

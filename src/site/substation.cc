@@ -41,6 +41,17 @@ ActingAs AsPostgres(const std::string& conninfo) {
   return user != nullptr && local ? ActingAs(user->pw_uid, user->pw_gid) : ActingAs(0, 0);
 }
 
+// So that the checks connect as the service will.
+void ForgetLibpqVariables() {
+  std::vector<std::string> names;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view text = *entry;
+    if (text.starts_with("PG") && !text.starts_with("PGDIODE"))
+      names.emplace_back(text.substr(0, text.find('=')));
+  }
+  for (const std::string& name : names) unsetenv(name.c_str());  // NOLINT(concurrency-mt-unsafe): one thread
+}
+
 std::vector<std::string> NeedsOfMirrors(const Inventory& inventory) {
   std::vector<std::string> needs = {
       fmt::format("PostgreSQL {} on {}", inventory.version / 10000, inventory.machine)};
@@ -99,6 +110,11 @@ class Preparation {
     if (substation_.sql == Substation::Sql::kApply) {
       const ActingAs postgres = AsPostgres(substation_.primary);
       TRY(ApplyPlantSql(substation_.grants, substation_.primary));
+    }
+    ForgetLibpqVariables();
+    if (!substation_.grants.hub_roles.empty()) {
+      Connection sql = TRY(ConnectAsSender());
+      TRY(CheckHubRoles(sql, substation_.grants.hub_roles));
     }
     TRY(ChooseSlot());
     TRY(WriteConfigFile(draft_, Text()));
@@ -169,9 +185,8 @@ class Preparation {
              ListServers(values->Text("primary.conninfo")).value_or(std::vector<ServerAddress>()) ==
                  ListServers(conninfo).value_or(std::vector<ServerAddress>());
     };
-    Result<Connection> sql = Connection::Open(conninfo, PlantSession({}));
-    if (!sql) return Fail("no sender was set up: " + sql.error().message, MendHint());
-    if (std::ranges::any_of(others_, names_it) || TRY(ReadSlot(*sql, slot))) {
+    Connection sql = TRY(ConnectAsSender());
+    if (std::ranges::any_of(others_, names_it) || TRY(ReadSlot(sql, slot))) {
       if (RealDisk().Exists(values_.File("key_file"))) {
         return Fail(fmt::format("nothing here shows whether the slot \"{}\" is this historian's", slot),
                     fmt::format("if it is, add --slot {}. Otherwise give --slot another name", slot));
@@ -183,6 +198,12 @@ class Preparation {
           slot, values_.Text("primary.slot"));
     }
     return {};
+  }
+
+  Result<Connection> ConnectAsSender() const {
+    Result<Connection> sql = Connection::Open(values_.Text("primary.conninfo"), PlantSession({}));
+    if (!sql) return Fail("no sender was set up: " + sql.error().message, MendHint());
+    return sql;
   }
 
   std::string MendHint() const {
@@ -257,19 +278,20 @@ class Preparation {
     TRY(RealDisk().ReplaceFile(
         path, fmt::format("{}\n# {}{}\n# {}\n", TRY(RealDisk().ReadFile(path)), kDatabasePrefix,
                           Printable(substation_.grants.databases.at(0)), fmt::join(needs_, "\n# "))));
-    fmt::print("Historian \"{}\" has the fingerprint {}.\n{}\n", enrolment_.historian,
-               enrolment_.plant.back().Fingerprint(), fmt::join(needs_, "\n"));
+    fmt::print("{}{}\n", enrolment_.Fingerprints(), fmt::join(needs_, "\n"));
     fmt::print("Wrote {}, which is secret. Carry it across, and give it to `pgdiode site add`.\n",
                path.string());
     return {};
   }
 
   // A sender that runs already takes up the new file, and its other historians go on.
-  static Result<> StartSender() {
+  Result<> StartSender() const {
     for (const char* verb : {"enable", "reload-or-restart"}) {
-      if (TRY(RunCommand({"systemctl", verb, "pgdiode-send"})) != 0)
-        return Fail("the service pgdiode-send has not taken up the historian",
-                    "`journalctl -u pgdiode-send` says why");
+      if (TRY(RunCommand({"systemctl", verb, "pgdiode-send"})) == 0) continue;
+      return Fail(DataDirInUse(values_.File("data_dir"))
+                      ? "this historian's sender runs, but the service pgdiode-send reports a fault"
+                      : "the service pgdiode-send has not taken up the historian",
+                  "`journalctl -u pgdiode-send` says why");
     }
     fmt::print("The sender is running.\n");
     return {};

@@ -26,6 +26,12 @@ Result<KeyFile> ReadAs(Holder holder, const Path& path) {
 // Writes `keys` to `path`, and then a file for each of `others` beside it. That order is safe in a crash,
 // since the other files can be made again from the one at `path`.
 Result<KeyChange> Save(const KeyFile& keys, const Path& path, std::initializer_list<Holder> others) {
+  for (const Holder holder : others) {
+    const KeyFile part = keys.For(holder);
+    const Path beside = path.parent_path() / part.UsualName();
+    const Result<KeyFile> held = KeyFile::Read(beside);
+    if (held && holder != Holder::kEnrolment) TRY(held->CheckSuccessor(part, beside));
+  }
   TRY(keys.Write(path));
   KeyChange change{keys, {{keys.holder, path}}};
   for (const Holder holder : others) {
@@ -109,7 +115,10 @@ Result<KeyChange> ActivatePlantKey(const Path& sender_file) {
 }
 
 Result<KeyChange> Enrol(const Path& enrolment, const Path& directory) {
-  const KeyFile offered = TRY(ReadAs(Holder::kEnrolment, enrolment));
+  return EnrolKeys(TRY(ReadAs(Holder::kEnrolment, enrolment)), directory);
+}
+
+Result<KeyChange> EnrolKeys(const KeyFile& offered, const Path& directory) {
   Disk& disk = RealDisk();
   TRY(disk.MakeDirectories(directory));
   const Fd lock = TRY(Lock(directory));
@@ -119,11 +128,13 @@ Result<KeyChange> Enrol(const Path& enrolment, const Path& directory) {
     keys = TRY(ReadAs(Holder::kReceiver, path));
     if (keys.historian != offered.historian)
       return Fail(fmt::format("{} is of historian \"{}\"", path.string(), keys.historian), "rename it");
-  } else if (const Path mirror = directory / keys.For(Holder::kMirror).UsualName(); disk.Exists(mirror)) {
-    return Fail(
-        fmt::format("{} is here without {}", mirror.string(), keys.UsualName()),
-        "enrol where the receivers' file is, and copy the mirrors' file from there. Nothing was changed");
   } else {
+    for (const Holder holder : kCorporate) {
+      const Path other = directory / keys.For(holder).UsualName();
+      if (!disk.Exists(other)) continue;
+      return Fail(fmt::format("{} is here without {}", other.string(), keys.UsualName()),
+                  "enrol where the receivers' file is, and copy the others from there. Nothing was changed");
+    }
     AddChannelKey(keys);
   }
   for (const PlantKey& key : offered.plant) TRY(Merge(key, keys));

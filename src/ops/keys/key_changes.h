@@ -25,6 +25,7 @@ Result<KeyChange> ActivatePlantKey(const Path& sender_file);
 // On the corporate side. These write the mirrors', auditors' and hubs' files beside the receivers'.
 // Adds the enrolment's keys to those in `directory`. A historian's first enrolment also makes a channel key.
 Result<KeyChange> Enrol(const Path& enrolment, const Path& directory);
+Result<KeyChange> EnrolKeys(const KeyFile& offered, const Path& directory);
 Result<KeyChange> RotateChannelKey(const Path& receiver_file);
 // Writes the files again, and changes no key.
 Result<KeyChange> Reissue(const Path& receiver_file);

@@ -143,6 +143,12 @@ std::string KeyState::Text() const {
                      until.empty() ? "" : ", and vouches for no WAL after " + until);
 }
 
+// Only `--everything` leaves a key with no WAL, and nothing takes that back.
+bool KeyState::Undoes(const KeyState& earlier) const {
+  return earlier.state == kRevoked &&
+         (state != kRevoked || (earlier.until == FormatLsn(0) && until != earlier.until));
+}
+
 Result<> CheckHistorianName(const std::string& name) {
   const auto plain = [](unsigned char c) { return std::isalnum(c) || c == '-' || c == '_'; };
   if (!name.empty() && name.size() <= 63 && std::ranges::all_of(name, plain)) return {};
@@ -201,6 +207,12 @@ Result<> KeyFile::Write(const Path& path) const {
   auto written = disk.ReplaceFile(draft, text);
   OPENSSL_cleanse(text.data(), text.size());
   // Root may be changing the file of a node that runs as another user.
+  // An enrolment is for no node, and removable media have no owners.
+  if (struct stat home{}; written && geteuid() == 0 && holder != Holder::kEnrolment &&
+                          stat(absolute(target).parent_path().c_str(), &home) == 0 && home.st_uid != 0 &&
+                          lchown(draft.c_str(), home.st_uid, home.st_gid) != 0) {
+    written = FailErrno("cannot give " + path.string() + " to the owner of its directory");
+  }
   if (struct stat old{};
       written && stat(target.c_str(), &old) == 0 &&
       (chown(draft.c_str(), old.st_uid, old.st_gid) != 0 || chmod(draft.c_str(), old.st_mode & 0777) != 0)) {
@@ -210,6 +222,22 @@ Result<> KeyFile::Write(const Path& path) const {
   if (written) return disk.SyncDirectory(absolute(target).parent_path());
   std::ignore = disk.Remove(draft);
   return written;
+}
+
+// A machine may hold the last copy of a key that its spools and vaults need.
+Result<> KeyFile::CheckSuccessor(const KeyFile& next, const Path& path) const {
+  const std::vector<KeyState> offered = next.States();
+  for (const KeyState& key : States()) {
+    const auto same = std::ranges::find(offered, key.Name(), &KeyState::Name);
+    if (same != offered.end() && !same->Undoes(key)) continue;
+    return Fail(
+        fmt::format("the file that would replace {} is an old copy, or of another installation. It does "
+                    "not say that {}",
+                    path.string(), key.Text()),
+        "make changes from the latest receivers' file. If the keys in this one are no longer needed, move it "
+        "away");
+  }
+  return {};
 }
 
 KeyFile KeyFile::For(Holder other) const {
@@ -256,6 +284,15 @@ std::string KeyFile::ForWrapper() const {
     if (key.secret) text.insert(0, fmt::format("{} {}\n", FormatKeyId(key.id), Hex(key.secret->bytes())));
   }
   return text;
+}
+
+std::string KeyFile::Fingerprints() const {
+  std::string lines;
+  for (const PlantKey& key : plant) {
+    lines += fmt::format("Historian \"{}\" has {}the fingerprint {}.\n", historian,
+                         &key == &plant.back() ? "" : "an earlier key with ", key.Fingerprint());
+  }
+  return lines;
 }
 
 std::vector<KeyState> KeyFile::States() const {

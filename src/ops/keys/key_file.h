@@ -50,6 +50,8 @@ struct KeyState {
   std::string Name() const { return kind + " key " + id; }
   // "plant key 1a2b3c4d is revoked, and vouches for no WAL after 0/3000000".
   std::string Text() const;
+  // Whether this takes back a revocation that the same key had `earlier`.
+  bool Undoes(const KeyState& earlier) const;
   bool operator==(const KeyState&) const = default;
 };
 
@@ -61,8 +63,10 @@ struct KeyFile {
 
   // Refuses a node's file if all users can read it.
   static Result<KeyFile> Read(const Path& path);
-  // Atomic. A file that is replaced keeps its owner and mode.
+  // Atomic. A file that is replaced keeps its owner and mode. Root gives a new one to its directory's owner.
   Result<> Write(const Path& path) const;
+  // Fails if `next`, in place of this file at `path`, would lose a key or undo a revocation.
+  Result<> CheckSuccessor(const KeyFile& next, const Path& path) const;
 
   // Without what `other` must not have.
   KeyFile For(Holder other) const;
@@ -75,6 +79,8 @@ struct KeyFile {
   KeyRing export_keys() const;
   // Of a hub's keys, the secret text that the wrapper's option key_file names.
   std::string ForWrapper() const;
+  // A line with each plant key's fingerprint, for people to compare.
+  std::string Fingerprints() const;
   std::vector<KeyState> States() const;  // The plant's keys, then the channel's.
 };
 

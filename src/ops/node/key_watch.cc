@@ -41,9 +41,7 @@ Result<> KeyWatch::Check(const std::vector<KeyState>& next, bool running) const 
   for (const KeyState& was : known_) {
     const KeyState* now = Find(next, was);
     if (was.state == KeyState::kRevoked) {
-      // Only `--everything` leaves a key with no WAL, and nothing takes that back.
-      const bool widens = now && was.until == FormatLsn(0) && now->until != was.until;
-      if (!now || (now->state == KeyState::kRevoked && !widens)) continue;
+      if (!now || !now->Undoes(was)) continue;
       return Fail(fmt::format("{} accepts {}, which has been revoked", file, was.Name()),
                   "this is an old copy of the file, so use the latest");
     }

@@ -6,7 +6,7 @@ import pytest
 from psycopg import sql
 from psycopg.conninfo import conninfo_to_dict
 from small_labs import FOR_COMMANDS
-from verdict import open_bug, promise
+from verdict import promise
 
 ODD = "It's \"$$\\ odd; --"
 
@@ -125,15 +125,32 @@ def test_grants_that_the_plant_has_chosen_stay_as_they_are(own_network, new_lab)
     promise(primary.sql(rights) == [(False, False)], primary.sql(rights))
 
 
-@open_bug("any grant in a schema counts as the plant's choice, and nothing says that it was left alone")
-def test_a_grant_that_a_table_has_brought_along_keeps_no_schema_closed(own_network, new_lab):
+def test_a_schema_that_stays_closed_is_named(own_network, new_lab):
     lab = new_lab(FOR_COMMANDS)
     primary = lab.historian.primary
     primary.sql("DROP OWNED BY pgdiode_readers")
     prepared(lab, "north")
     primary.sql("CREATE TABLE old (); CREATE SCHEMA attic; ALTER TABLE old SET SCHEMA attic")
-    prepared(lab, "north", "plant", "--schema=attic")
-    promise(primary.value("SELECT has_schema_privilege('reader', 'attic', 'USAGE')"), "the schema's USAGE")
+
+    def said():
+        return preparer(lab, "north")("--database=postgres", "--schema=public", "--schema=attic").stdout
+
+    promise("may not use the schema attic in the database postgres" in said(), said())
+    primary.sql("GRANT USAGE ON SCHEMA attic TO pgdiode_readers")
+    assert "Wrote" in said() and "may not" not in said()
+    primary.sql("CREATE TABLE attic.wages ()")
+    assert "may not use 1 of the tables in the schema attic" in said()
+
+
+def test_a_hubs_role_that_exists_must_be_a_reader(own_network, new_lab):
+    lab = new_lab(FOR_COMMANDS)
+    primary = lab.historian.primary
+    for step in ("CREATE ROLE engineering", "ALTER ROLE engineering LOGIN"):
+        primary.sql(step)
+        done = preparer(lab, "north")("--database=postgres", "--hub-role=engineering")
+        promise(done.returncode == 1 and '"engineering"' in done.stderr, done.stdout + done.stderr)
+    primary.sql("GRANT pgdiode_readers TO engineering")
+    prepared(lab, "north", "plant", "--hub-role=engineering")
 
 
 def test_a_failed_run_is_no_claim_to_the_usual_slot(own_network, new_lab):

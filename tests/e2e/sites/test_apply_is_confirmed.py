@@ -3,6 +3,8 @@
 import socket
 
 import pytest
+from certificates import issue
+from hub.corporate_servers import Directory
 from site_services import FOLLOW_FROM_THE_FILE, SiteService
 from small_labs import FOR_COMMANDS, bring_up
 from steps import ask, pgdiode, within
@@ -156,6 +158,40 @@ def test_a_person_whom_a_refusing_hub_has_shut_out_stays_out(site, how):
             taken.bind(("127.0.0.1", 0))
             change = {RECEIVER + "link.listen": "%s:%d" % taken.getsockname()}
             site.refuses(site.without_bob | change, "cannot listen")
+    promise(site.admits("alice") and not site.admits("bob"), "whom the hub admits")
+
+
+@pytest.mark.parametrize("failing", ["receiver", "hub"])
+def test_a_machine_that_goes_back_keeps_a_removal(site, failing):
+    with socket.socket(type=socket.SOCK_DGRAM) as taken:
+        taken.bind(("127.0.0.1", 0))
+        mistakes = {
+            "receiver": {RECEIVER + "link.listen": "%s:%d" % taken.getsockname()},
+            "hub": {"hub.postgres.locale": "en_UK.UTF-8"},
+        }
+        site.refuses(site.without_bob | mistakes[failing], "gone back")
+    promise(site.admits("alice") and not site.admits("bob"), "whom the hub admits")
+    site.service.stop(120)
+    site.write({})
+    site.start()
+    promise(not site.admits("bob"), "whom the hub admits after a start with the earlier file")
+    assert site.apply(site.without_bob).returncode == 0
+
+
+@pytest.mark.parametrize("lost", ["the directory's password", "the TLS key", "an SQL file"])
+def test_a_file_that_the_hub_cannot_read_holds_up_no_removal(site, cleanup, lost):
+    authority = issue(site.lab.site, "authority")
+    directory = cleanup.enter_context(Directory.running_in(site.lab.site, authority, {}))
+    identity = issue(site.lab.site, "hub", authority)
+    views = site.hub.sql_dir / "views.sql"
+    views.write_text("CREATE VIEW one AS SELECT 1;")
+    site.settings |= {f"hub.ldap.{key}": value for key, value in directory.settings.items()}
+    site.settings |= {"hub.tls.certificate": str(identity.certificate), "hub.tls.key": str(identity.key)}
+    done = site.apply({})
+    assert done.returncode == 0 and site.admits("bob"), done.stderr
+    file = {"the TLS key": identity.key, "an SQL file": views}.get(lost, directory.directory / "password")
+    file.chmod(0)
+    site.refuses(site.without_bob, file.name)
     promise(site.admits("alice") and not site.admits("bob"), "whom the hub admits")
 
 

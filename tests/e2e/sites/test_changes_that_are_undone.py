@@ -1,4 +1,4 @@
-"""Open bugs: a site's commands put older files in the place of newer ones."""
+"""A site's commands put no older file in the place of a newer one."""
 
 import re
 from concurrent.futures import ThreadPoolExecutor
@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from guided_site import SITE_FILE
 from small_site import APPLY, HUB, KEYS, MIRROR, read, wait_to_read
 from steps import within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -31,7 +31,6 @@ def apply_without_corp_b(site):
     site.a.run("ln -s corp-b /run/machines/10.1.0.12")
 
 
-@open_bug("a machine stores any site file that is delivered, even an older one")
 def test_a_machine_that_missed_a_removal_does_not_undo_it(site):
     site.edit(start_with_bob(site), "")
     apply_without_corp_b(site)
@@ -41,7 +40,6 @@ def test_a_machine_that_missed_a_removal_does_not_undo_it(site):
     promise(not named and within(60, bob_is_refused), f"corp-a's file names bob again: {named}")
 
 
-@open_bug("`site apply` stores the text that it read at its start")
 def test_an_edit_that_is_saved_during_an_apply_is_kept(site):
     bob = start_with_bob(site)
     slow = "touch /run/called; until [[ -e /run/go ]]; do sleep 0.1; done"
@@ -56,7 +54,6 @@ def test_an_edit_that_is_saved_during_an_apply_is_kept(site):
     promise(not named and (refused or within(60, bob_is_refused)), f"the file names bob again: {named}")
 
 
-@open_bug("a delivery compares a key's state, and not the position of its revocation")
 def test_a_machine_that_missed_the_revocation_of_everything_does_not_undo_it(site):
     site.start(receivers=BOTH)
     site.join()
@@ -79,7 +76,6 @@ def test_a_machine_that_missed_the_revocation_of_everything_does_not_undo_it(sit
     promise(in_file() == final, f"{final} has become {in_file()}")
 
 
-@open_bug("`site add` enrols before its trial, and overwrites key files unseen")
 def test_an_add_on_the_hubs_machine_leaves_the_hubs_key(site):
     site.start(site.hub("corp-b"))
     add = site.enrol("north")
@@ -92,3 +88,35 @@ def test_an_add_on_the_hubs_machine_leaves_the_hubs_key(site):
     site.plant.run("pgdiode keys rotate /media/usb/north/north.sender.key")
     said = site.b.attempt(add).stdout
     promise(channel_keys() == before, f"{before} has become {channel_keys()}: {said}")
+
+
+def test_an_old_copy_lets_nobody_in_again_unless_it_is_forced(site):
+    bob = start_with_bob(site)
+    site.a.run(f"cp {SITE_FILE} /root/old")
+    site.edit(bob, "")
+    site.a.run(f"{APPLY}; cp /root/old {SITE_FILE}; echo '# Edited since.' >>{SITE_FILE}")
+    for command in ("systemctl reload pgdiode-site", APPLY):
+        said = site.a.attempt(command).stdout
+        promise('bring back the login of "bob"' in said, said)
+        site.a.run("systemctl stop pgdiode-site; systemctl start pgdiode-site")
+        wait_to_read(HUB, "SELECT true")
+        assert bob_is_refused()
+    site.a.run("pgdiode site reload --force")
+    wait_to_read(HUB, "SELECT true", user="bob")
+    site.a.run(f"{APPLY} --force")
+    site.b.run(APPLY)
+
+
+def test_a_machine_that_is_behind_catches_up_and_may_then_make_changes(site):
+    site.start(receivers=BOTH)
+    site.a.run(site.enrol("north"))
+    for old, new in ((256, 300), (300, 256), (256, 400)):
+        site.edit(f"quota_mb = {old}", f"quota_mb = {new}")
+        site.a.run(APPLY) if new == 300 else apply_without_corp_b(site)
+        said = site.b.attempt(APPLY).stdout
+        promise(("has a later site file" in said) == (new != 300), said)
+    site.b.run(f"echo '# An edit.' >>{SITE_FILE}")
+    assert "never applied" in site.a.run(APPLY)
+    assert "# An edit." in site.b.read(f"{SITE_FILE}.unapplied")
+    site.b.run(f"echo '# Another.' >>{SITE_FILE}; {APPLY}")
+    assert "quota_mb = 400" in site.a.read(SITE_FILE) and "# Another." in site.a.read(SITE_FILE)

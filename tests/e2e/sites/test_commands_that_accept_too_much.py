@@ -1,31 +1,29 @@
-"""Open bugs: a site's commands succeed, though what they have made is wrong or of no use."""
+"""A site's commands do not succeed if what they have made is wrong or of no use."""
 
 import hashlib
 import re
 
 import pytest
 from guided_site import SITE_FILE, Substation
-from small_site import APPLY, HUB, KEYS, MIRROR, read, wait_to_read
+from small_site import APPLY, FLEET, HUB, KEYS, MIRROR, read, wait_to_read
 from steps import within
-from verdict import open_bug, promise
+from verdict import promise
 
-NUMBERS = open_bug("no machine remembers whose each number is")
 ENROLMENT = "/media/usb/north/north.enrolment"
 
 
-@NUMBERS
 def test_a_deleted_historians_ports_are_not_given_to_the_next(site):
     site.start()
     site.a.run(site.enrol("south"))
     site.edit(re.search(r"\[historian\.south\]\n(\w.*\n)*", site.a.read(SITE_FILE))[0], "")
-    if site.a.attempt(APPLY).returncode:
-        return
+    said = site.a.attempt(APPLY).stdout
+    promise('drop the historian "south"' in said, said)
+    site.a.run(f"{APPLY} --force")
     site.a.run(site.enrol("east"))
     number = re.search(r"\[historian\.east\]\s*number = (\d+)", site.a.read(SITE_FILE))[1]
     promise(number != "1", f"south had number 1, and east has {number}")
 
 
-@NUMBERS
 def test_two_historians_cannot_swap_their_ports(site):
     """While their mirrors run, the swap fails only because the ports are in use."""
     site.start()
@@ -35,10 +33,22 @@ def test_two_historians_cannot_swap_their_ports(site):
     site.edit("north]\nnumber = 1", "north]\nnumber = 2")
     site.edit("south]\nnumber = 2", "south]\nnumber = 1")
     applied = site.a.attempt(APPLY)
-    promise(applied.returncode, applied.stdout)
+    promise(applied.returncode and 'where readers expect "north"' in applied.stdout, applied.stdout)
 
 
-@open_bug("`site add` enrols every key of an enrolment, and prints only the last")
+def test_an_add_that_is_refused_changes_no_key(site):
+    site.start(receivers=["corp-a", "corp-b"])
+    add = site.enrol("north")
+    keys = f"find {KEYS} -type f -exec sha256sum {{}} + | sort"
+    for _ in ("the first key", "a later one"):
+        before = site.a.run(keys)
+        site.a.run("sed -i '1a exit 6' /usr/local/bin/ssh")
+        assert "No machine has taken up" in site.a.attempt(add).stdout
+        promise(site.a.run(keys) == before, site.a.run(keys))
+        site.a.run(f"sed -i 2d /usr/local/bin/ssh; {add}")
+        site.plant.run("pgdiode keys rotate /media/usb/north/north.sender.key")
+
+
 def test_every_key_that_is_enrolled_has_its_fingerprint_printed(site):
     site.start()
     add = site.enrol("north")
@@ -53,16 +63,16 @@ def test_every_key_that_is_enrolled_has_its_fingerprint_printed(site):
     promise(key_id not in held or f"fingerprint {key_id}" in said, f"{said}\n{held}")
 
 
-@open_bug("`site render` gives every new file mode 644")
 def test_rendered_files_keep_the_peoples_hashes_from_other_users(site):
-    site.start(site.hub())
+    site.start(FLEET + site.hub())
     site.a.run(site.enrol("north"))
     site.a.run(f"umask 022; pgdiode site render --config {SITE_FILE} --machine corp-a --out /tmp/rendered")
-    found = site.a.attempt("runuser -u nobody -- grep -rls 'SCRAM-SHA-256[$]' /tmp/rendered").stdout
+    found = site.a.attempt(
+        "runuser -u nobody -- grep -rls 'SCRAM-SHA-256[$]' /tmp/rendered /var/lib/pgdiode"
+    ).stdout
     promise(".toml" not in found, f"another user reads {found}")
 
 
-@open_bug("a new key file belongs to whoever ran the command")
 def test_a_key_file_that_root_reissues_can_be_read_by_the_mirror(site):
     site.start()
     site.a.run(site.enrol("north"))
@@ -73,7 +83,6 @@ def test_a_key_file_that_root_reissues_can_be_read_by_the_mirror(site):
     )
 
 
-@open_bug("`site add` takes a retired historian's table as it is")
 def test_adding_a_retired_name_runs_its_nodes_or_fails(site):
     site.start()
     site.a.run(site.enrol("north"))
@@ -87,17 +96,15 @@ def test_adding_a_retired_name_runs_its_nodes_or_fails(site):
         promise("retired = true" not in site.a.read(SITE_FILE), added.stdout)
 
 
-@open_bug("`prepare` checks with the shell's variables, which the service does not have")
 def test_a_sender_that_was_prepared_with_pgport_streams(site):
     plant = Substation(site.plant, 2)
     prepared = site.prepare(PGPORT=plant.port)
     slots = f"psql -XAt -p {plant.port} -c 'SELECT slot_name FROM pg_replication_slots' 2>/dev/null"
-    streams = prepared.returncode or within(15, lambda: site.plant.run(f"sudo -u postgres {slots}"), 1)
+    streams = not prepared.returncode and within(15, lambda: site.plant.run(f"sudo -u postgres {slots}"), 1)
     promise(streams, prepared.stdout)
 
 
 @pytest.mark.long
-@open_bug("`prepare` skips a hub's role that exists, and does not check it")
 def test_a_hub_role_that_is_a_group_already_works_or_is_named(site):
     site.start(site.hub())
     north = Substation(site.plant, 1)

@@ -3,14 +3,12 @@
 import pytest
 from small_labs import FOR_COMMANDS
 from test_apply_is_confirmed import RECEIVER, OneMachine
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import ports, wait_for
 
-_BUG = open_bug("the service remembers each port that a process ever had")
 
-
-@pytest.mark.parametrize("port", ["unused", pytest.param("given up", marks=_BUG)])
+@pytest.mark.parametrize("port", ["unused", "given up"])
 def test_a_new_fleet_page_restarts_no_receiver(new_lab, cleanup, port):
     site = OneMachine(new_lab(FOR_COMMANDS, hubs=1), cleanup)
     moved, unused = (f"127.0.0.1:{cleanup.enter_context(ports.claim())}" for _ in range(2))

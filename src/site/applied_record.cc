@@ -1,0 +1,152 @@
+#include "site/applied_record.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "base/text/json.h"
+#include "base/text/quote.h"
+#include "site/acting_as.h"
+
+namespace pgdiode {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AppliedRecord, history, numbers, addresses, historians, barred, admissions,
+                                   revocations)
+
+namespace {
+
+constexpr const char* kFile = "applied/record.json";
+
+std::string DigestOf(const std::string& text) {
+  Sha256 hash;
+  hash.Add(AsBytes(text));
+  const Sha256::Value digest = hash.value();
+  return fmt::format("{:02x}", fmt::join(std::span(digest).first(12), ""));
+}
+
+std::vector<std::string> AddressesOf(const SiteHistorian& historian) {
+  std::vector<std::string> places;
+  for (const SiteService& service : historian.services) {
+    for (const char* key : {"ordinary_listen", "strict_listen", "audit_listen", "postgres.listen"}) {
+      if (service.values.given().contains(key))
+        places.push_back(fmt::format("{} on {}", service.Reached(key).Text(), service.machine->name));
+    }
+  }
+  return places;
+}
+
+// Whether a machine with the history `theirs` has had the last file of `ours`.
+bool HasSeen(const SiteHistory& theirs, const SiteHistory& ours) {
+  return (!theirs.empty() && theirs.back() == ours.back()) ||
+         std::ranges::count(theirs, ours.back()) >= std::ranges::count(ours, ours.back());
+}
+
+std::string FullName(const KeyFile& file, const KeyState& key) { return file.historian + " " + key.Name(); }
+
+}  // namespace
+
+AppliedRecord AppliedRecord::Load(const SiteOptions& options) {
+  const ActingAs owner = ActingAs::OwnerOf(options.state_dir);
+  if (const Path path = options.state_dir / kFile; RealDisk().Exists(path)) {
+    try {
+      return nlohmann::json::parse(RealDisk().ReadFile(path).value_or("")).get<AppliedRecord>();
+    } catch (const nlohmann::json::exception&) {
+      spdlog::warn("{} cannot be read, so this machine remembers only its last good file", path.string());
+    }
+  }
+  AppliedRecord record;
+  if (const Result<SitePlan> plan = LastGoodPlan(options)) record.Note(*plan);
+  return record;
+}
+
+Result<> AppliedRecord::Change(const SiteOptions& options,
+                               const std::function<Result<>(AppliedRecord&)>& edit) {
+  TRY(MakeStateDir(options));
+  const ActingAs owner = ActingAs::OwnerOf(options.state_dir);
+  const Path path = options.state_dir / kFile;
+  TRY(RealDisk().MakeDirectories(path.parent_path()));
+  const Fd lock = TRY(LockDirectoryOf(path));
+  AppliedRecord record = Load(options);
+  TRY(edit(record));
+  return WriteConfigFile(path, nlohmann::json(record).dump());
+}
+
+Result<> AppliedRecord::Check(const SitePlan& plan, const std::optional<SiteHistory>& senders) const {
+  if (history.empty() || history.back() == DigestOf(plan.text)) return {};
+  if (senders && !HasSeen(*senders, history)) {
+    return Fail("this machine has a later site file, which the machine that sends this one has not had",
+                "run `pgdiode site apply` where the last change was made, and then make your edit again. To "
+                "undo that change, add --force");
+  }
+  std::vector<std::string> undone;
+  for (const SiteHistorian& historian : plan.historians) {
+    const auto takes = [&](const auto& owners, const auto& thing, const char* kind) {
+      const auto owner = owners.find(thing);
+      if (owner == owners.end() || owner->second == historian.name) return false;
+      undone.push_back(fmt::format(R"(give "{}" the {} {}, where readers expect "{}")", historian.name, kind,
+                                   thing, owner->second));
+      return true;
+    };
+    if (takes(numbers, historian.number, "number")) continue;
+    for (const std::string& address : AddressesOf(historian)) takes(addresses, address, "address");
+  }
+  for (const std::string& name : historians) {
+    if (std::ranges::count(plan.historians, name, &SiteHistorian::name) == 0)
+      undone.push_back(fmt::format("drop the historian \"{}\", which has not been retired", name));
+  }
+  for (const auto& [text, title] : plan.access.admissions) {
+    const auto known = admissions.find(DigestOf(text));
+    if (known != admissions.end() && !known->second) undone.push_back("bring back " + title);
+  }
+  for (const std::string& name : barred) {
+    if (plan.access.has_directory && !plan.access.may_log_in.contains(name))
+      undone.push_back("let the directory admit " + Quoted(name));
+  }
+  if (undone.empty()) return {};
+  return Fail(
+      fmt::format("{} would {}", plan.path.string(), fmt::join(undone, "; ")),
+      "if it is an old copy, use the latest. If you mean this, add --force to `pgdiode site apply` or "
+      "`pgdiode site reload`");
+}
+
+void AppliedRecord::Note(const SitePlan& plan) {
+  if (history.empty() || history.back() != DigestOf(plan.text)) history.push_back(DigestOf(plan.text));
+  historians.clear();
+  for (const SiteHistorian& historian : plan.historians) {
+    if (!historian.retired()) historians.insert(historian.name);
+    numbers[historian.number] = historian.name;
+    for (const std::string& address : AddressesOf(historian)) addresses[address] = historian.name;
+  }
+  for (auto& known : admissions) known.second = false;
+  for (const auto& admission : plan.access.admissions) admissions[DigestOf(admission.first)] = true;
+  barred.clear();
+  for (const auto& [name, may_log_in] : plan.access.may_log_in) {
+    if (!may_log_in) barred.insert(name);
+  }
+}
+
+bool AppliedRecord::Knows(const std::string& site_file) const {
+  return std::ranges::count(history, DigestOf(site_file)) > 0;
+}
+
+Result<> AppliedRecord::CheckRevocations(const KeyFile& offered) const {
+  for (const KeyState& key : offered.States()) {
+    const auto known = revocations.find(FullName(offered, key));
+    if (known == revocations.end() || known->second.empty() || known->second.back() == key.until) continue;
+    if (!key.until.empty() && std::ranges::count(known->second, key.until) == 0) continue;
+    return Fail(fmt::format("{} is an old copy, from before the last revocation of {}", offered.UsualName(),
+                            key.Name()),
+                "run `pgdiode site apply` where that key was revoked");
+  }
+  return {};
+}
+
+void AppliedRecord::NoteRevocations(const KeyFile& keys) {
+  for (const KeyState& key : keys.States()) {
+    if (key.until.empty()) continue;
+    std::vector<std::string>& positions = revocations[FullName(keys, key)];
+    std::erase(positions, key.until);
+    positions.push_back(key.until);
+  }
+}
+
+}  // namespace pgdiode
