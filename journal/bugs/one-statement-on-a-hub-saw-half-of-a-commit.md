@@ -51,7 +51,6 @@ While a plant archived and dropped a partition several times a second, 5,218 sta
 A check in the mirror's extension could be cheaper, but a hub must also work with mirrors of 0.5.0.
 
 Replay also [cancelled statements between their scans](replay-cancelled-a-hubs-statement-between-scans.md).
-
-**Still open.** Two functions among the arguments of one `CALL` or `EXECUTE` count as two statements.
+And [the arguments of a `CALL`](a-calls-arguments-on-a-hub-saw-two-moments.md) saw two moments.
 
 **Test.** `tests/e2e/hub/test_one_moment.py`.

@@ -152,6 +152,10 @@ void Attempt::FailLogin() {
 
 void Attempt::Send() {
   PGconn* const to = connection();
+  if (question_->has_infinite_interval && PQserverVersion(to) < 170000) {
+    answer_.sqlstate = ERRCODE_FDW_ERROR;
+    return Fail(Outcome::kError, "an infinite interval needs a plant on PostgreSQL 17 or later");
+  }
   unread_commit_ = connection_->TakeUnreadCommit();
   const char* const state_sql =
       question_->reads_catalog ? psprintf("%s, %s", kStateSql, kCatalogSettingsSql) : kStateSql;

@@ -108,6 +108,8 @@ CREATE VIEW pgdiode.wanted_columns AS
               THEN 'plant_historian' END AS column_name,
          CASE WHEN typcollation <> 0 AND enum_type IS NULL AND NOT is_composite
               THEN coalesce((chosen).collation_oid, typcollation) ELSE 0 END AS collation_oid,
+         array_remove(ARRAY[CASE WHEN has_integer AND typname IN ('numeric', 'float4', 'float8') THEN 'integer' END,
+                            CASE WHEN has_real AND typname = 'float8' THEN 'real' END], NULL) AS widened_from,
          coalesce(fields_order_fault, (chosen).order_fault, '') AS order_fault,
          coalesce(fields_letters_fault, (chosen).letters_fault, '') AS letters_fault
   FROM (SELECT schema_name, table_name, plant_name, max(place) AS place,
@@ -118,6 +120,8 @@ CREATE VIEW pgdiode.wanted_columns AS
                pgdiode.choose_collation(array_agg(pgdiode.rules_of(collated, encoding))
                                           FILTER (WHERE collated NOT LIKE '% nondeterministic')) AS chosen,
                count(composite) > 0 AS is_composite,
+               bool_or(type = ANY ('{int2, int4, int8}'::regtype[])) AS has_integer,
+               bool_or(type = 'float4'::regtype) AS has_real,
                pgdiode.absent_at(pgdiode.array_cat_agg(historians), schema_name, table_name, plant_name) AS absent_at
         FROM pgdiode.plant_columns,
              -- The hub cannot tell which values such a collation finds equal.
@@ -153,15 +157,18 @@ CREATE VIEW pgdiode.wanted_definitions AS
          ARRAY['schema_name=' || schema_name, 'table_name=' || table_name,
                'absent_at=' || absent_at::text, 'encodings=' || encodings::text,
                'order_fault=' || (by_default).order_fault, 'letters_fault=' || (by_default).letters_fault,
+               'has_widened=' || (has_widened IS TRUE),
                'has_text_faults=' || (concat(column_fault, (by_default).order_fault, (by_default).letters_fault) <> '')
               ] AS options,
          coalesce(columns, '{}') AS columns
   FROM pgdiode.wanted_tables LEFT JOIN (
     SELECT schema_name, table_name, max(order_fault || letters_fault) AS column_fault,
+           bool_or(widened_from <> '{}') AS has_widened,
            array_agg((pgdiode.hidden_name(column_name), type, typmod, collation_oid,
                       ARRAY['column_name=' || plant_name, 'absent_at=' || absent_at::text,
                             'order_fault=' || order_fault, 'letters_fault=' || letters_fault,
-                            'common_labels=' || coalesce(common_labels, '{}')::text]
+                            'common_labels=' || coalesce(common_labels, '{}')::text,
+                            'widened_from=' || widened_from::text]
                      )::pgdiode.column_definition ORDER BY place, plant_name) AS columns
     FROM pgdiode.wanted_columns WHERE type IS NOT NULL AND column_name IS NOT NULL GROUP BY 1, 2
   ) c USING (schema_name, table_name);

@@ -314,7 +314,8 @@ const char* Deparser::ListSql(const List* nodes, const char* separator) {
 const char* Deparser::ParameterSql(Node* value) {
   if (IsA(value, Const)) {
     const auto* const constant = As<Const>(value);
-    if (!constant->constisnull && !encodings_.CanRepresent(constant->consttype, constant->constvalue))
+    if (!constant->constisnull && (HoldsInfiniteInterval(constant->consttype, constant->constvalue) ||
+                                   !encodings_.CanRepresent(constant->consttype, constant->constvalue)))
       return nullptr;
   } else if (assumptions_ != NIL) {
     value = NullUnless(make_ands_explicit(list_copy(assumptions_)), value);

@@ -39,6 +39,13 @@ bool PlantEncodings::HaveHubsBytes() const {
   return true;
 }
 
+bool PlantEncodings::HaveHubsOrder() const {
+  for (const char* name : Each<char>(names_)) {
+    if (!IsOneOf(name, {"UTF8", "LATIN1", "SQL_ASCII"})) return HaveHubsBytes();
+  }
+  return true;
+}
+
 bool PlantEncodings::CountCharacters() const {
   return AreHubs() || (!IsOneOf("SQL_ASCII", names_) && GetDatabaseEncoding() != PG_SQL_ASCII);
 }

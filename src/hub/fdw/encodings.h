@@ -14,6 +14,8 @@ class PlantEncodings {
   bool AreHubs() const;
   // Whether text crosses from each without being converted.
   bool HaveHubsBytes() const;
+  // Whether each puts characters in the order that the hub's does, by their bytes.
+  bool HaveHubsOrder() const;
   // Whether each counts characters as the hub does. In SQL_ASCII, each byte is one.
   bool CountCharacters() const;
   // Whether each has all the characters in `value`, which is not null.

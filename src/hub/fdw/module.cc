@@ -17,6 +17,8 @@
 
 extern "C" {
 #include <access/reloptions.h>
+#include <access/tableam.h>
+#include <catalog/namespace.h>
 #include <funcapi.h>
 #include <tcop/utility.h>
 }
@@ -112,6 +114,17 @@ Oid WidestType(ArrayType* plant_types) {
   return InvalidOid;
 }
 
+// pg_dump reads no view, so it would succeed without the plants' rows. Its name can be overridden, so it is
+// known by the settings with which it begins its transaction.
+void RefuseDump(Node* command) {
+  if (IsA(command, VariableSetStmt) && As<VariableSetStmt>(command)->kind == VAR_SET_MULTI &&
+      !synchronize_seqscans && *namespace_search_path == '\0' && !superuser()) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("a dump of a hub would lack the rows of the plants' tables"),
+            errhint("Dump each historian from its audit mirror, or use COPY (SELECT ...) TO STDOUT here."));
+  }
+}
+
 // PostgreSQL lets any role change its own password, and drop the user mappings, grants and policies of its
 // groups. On a hub, only the configuration decides those.
 void GuardConfiguration(PlannedStmt* statement, const char* text, bool read_only_tree,
@@ -128,8 +141,11 @@ void GuardConfiguration(PlannedStmt* statement, const char* text, bool read_only
     ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
             errmsg("a hub does not allow DROP OWNED or REASSIGN OWNED"));
   }
-  standard_ProcessUtility(statement, text, read_only_tree, context, parameters, environment, destination,
-                          completion);
+  RefuseDump(statement->utilityStmt);
+  RunCommand(*command, [&] {
+    standard_ProcessUtility(statement, text, read_only_tree, context, parameters, environment, destination,
+                            completion);
+  });
 }
 
 }  // namespace

@@ -43,9 +43,10 @@ bool IsAllowed(const char* name, Oid catalog) {
       return IsOneOf(name, {"user"});
     case ForeignTableRelationId:
       return IsOneOf(name, {"schema_name", "table_name", "absent_at", "encodings", "order_fault",
-                            "letters_fault", "has_text_faults"});
+                            "letters_fault", "has_text_faults", "has_widened"});
     case AttributeRelationId:
-      return IsOneOf(name, {"absent_at", "column_name", "common_labels", "order_fault", "letters_fault"});
+      return IsOneOf(name, {"absent_at", "column_name", "common_labels", "widened_from", "order_fault",
+                            "letters_fault"});
     default:
       return false;
   }
@@ -88,7 +89,7 @@ void ValidateOptions(const List* options, Oid catalog) {
     if (!IsAllowed(name, catalog))
       ereport(ERROR, errcode(ERRCODE_FDW_INVALID_OPTION_NAME), errmsg("invalid option \"%s\"", name));
     if (ListsMirrors(name)) MirrorsOption(options, name);
-    if (IsOneOf(name, {"absent_at", "encodings", "common_labels"})) ListOption(options, name);
+    if (IsOneOf(name, {"absent_at", "encodings", "common_labels", "widened_from"})) ListOption(options, name);
   }
   const char* const user = TextOption(options, "user");
   if (catalog == UserMappingRelationId && user != nullptr &&

@@ -3,6 +3,7 @@
 #include "hub/fdw/query_tree.h"
 #include "hub/fdw/setting_check.h"
 #include "hub/fdw/text_check.h"
+#include "hub/fdw/widening_check.h"
 
 extern "C" {
 #include <optimizer/planner.h>
@@ -23,6 +24,7 @@ PlannedStmt* CheckRulesAndPlan(Query* query, Others... others) {
   });
   if (tables != NIL) {
     RequirePlantsTextRules(query, tables);
+    RequireSameMeaningOfWidened(query, tables);
     RequireChosenSettings(query);
   }
   return planner_after_rules(query, others...);

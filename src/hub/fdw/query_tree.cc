@@ -96,10 +96,10 @@ void VisitNode(Node* node, QueryScope scope, Callback<Node*, const QueryScope&> 
 // `collated` is what PlantColumn::gives_collation will be. A column's number is 0 for the whole row.
 class SourceFinder {
  public:
-  explicit SourceFinder(Callback<const PlantColumn&> visit) : visit_(visit) {}
+  SourceFinder(Callback<const PlantColumn&> visit, bool (*hides)(Node*)) : visit_(visit), hides_(hides) {}
 
   void InValue(Node* node, QueryScope scope, bool collated) {
-    if (node == nullptr || NamesCollation(node)) return;
+    if (node == nullptr || hides_(node)) return;
     switch (nodeTag(node)) {
       case T_Var: {
         const auto* const var = As<Var>(node);
@@ -187,6 +187,7 @@ class SourceFinder {
   }
 
   Callback<const PlantColumn&> visit_;
+  bool (*hides_)(Node*);
   std::array<List*, 2> seen_{};  // TargetEntries, by `collated`. A recursive query leads back to its own.
 };
 
@@ -207,8 +208,9 @@ void VisitQuery(Query* query, Callback<Node*, const QueryScope&> visit) {
   VisitNode(As(query), {query, nullptr}, visit);
 }
 
-void VisitSources(Node* value, const QueryScope& scope, Callback<const PlantColumn&> visit) {
-  SourceFinder(visit).InValue(value, scope, true);
+void VisitSources(Node* value, const QueryScope& scope, Callback<const PlantColumn&> visit,
+                  bool (*hides)(Node*)) {
+  SourceFinder(visit, hides).InValue(value, scope, true);
 }
 
 bool NamesCollation(Node* value) {

@@ -42,11 +42,12 @@ struct PlantColumn {
   bool gives_collation;  // False if the value has been of a type without a collation on the way.
 };
 
-// Visits the plants' columns that `value` is made from, except through a COLLATE clause.
-void VisitSources(Node* value, const QueryScope& scope, Callback<const PlantColumn&> visit);
-
 // Whether `value` has a COLLATE clause other than "default".
 bool NamesCollation(Node* value);
+
+// Visits the plants' columns that `value` is made from, except through a node for which `hides` holds.
+void VisitSources(Node* value, const QueryScope& scope, Callback<const PlantColumn&> visit,
+                  bool (*hides)(Node*) = NamesCollation);
 
 // A function, an operator or an aggregate. `function` is InvalidOid for any other node.
 struct FunctionUse {

@@ -54,6 +54,7 @@ struct Question {
   bool reads_catalog = false;   // The search path is then pg_catalog, and not the plant's.
   const char* rows_sql = nullptr;
   Parameters parameters;
+  bool has_infinite_interval = false;  // Among the parameters.
   // Returns one row, with the labels for each of `enums`, a list of ExpectedEnum.
   const char* labels_sql = nullptr;
   List* enums = NIL;

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "hub/fdw/query_tree.h"
 #include "hub/fdw/report.h"
 
 extern "C" {
@@ -12,6 +11,7 @@ extern "C" {
 #include <executor/executor.h>
 #include <parser/analyze.h>
 #include <utils/resowner.h>
+#include <utils/snapmgr.h>
 }
 
 namespace pgdiode::hub {
@@ -23,9 +23,10 @@ constexpr int kScansWithOwnCheck = 4;
 
 // A query between ExecutorStart() and ExecutorEnd(), whether or not it has scans of its own.
 struct OpenQuery {
-  const QueryDesc* query;
+  const QueryDesc* query;  // Null for the arguments of a command.
   Snapshot snapshot;
   ResourceOwner owner;  // It holds the snapshot, and is released if the query fails.
+  int commands;         // How many were running when it began.
   bool finished = false;
   bool running = false;          // Within ExecutorRun().
   bool runs_queries = false;     // By a built-in function.
@@ -34,6 +35,8 @@ struct OpenQuery {
 };
 
 OpenQuery* open_queries = nullptr;  // The newest first.
+int commands = 0;                   // Those within RunCommand() that may have arguments.
+bool awaits_arguments = false;      // The last of them has set up none so far.
 
 object_access_hook_type next_function_hook = nullptr;
 post_parse_analyze_hook_type next_parse_hook = nullptr;
@@ -72,8 +75,28 @@ void ForgetQueriesIf(const Test& test) {
     }
     *link = open->next;
     if (open->readings != nullptr && ReadingsWith(open->snapshot) == nullptr) open->readings->Destroy();
+    if (open->query == nullptr) UnregisterSnapshotFromOwner(open->snapshot, TopTransactionResourceOwner);
     pfree(open);
   }
+}
+
+void NoteOpen(const QueryDesc* query, Snapshot snapshot) {
+  MemoryContext caller = MemoryContextSwitchTo(TopMemoryContext);
+  open_queries = New<OpenQuery>(OpenQuery{.query = query,
+                                          .snapshot = snapshot,
+                                          .owner = query == nullptr ? nullptr : CurrentResourceOwner,
+                                          .commands = commands,
+                                          .readings = ReadingsWith(snapshot),
+                                          .next = open_queries});
+  MemoryContextSwitchTo(caller);
+}
+
+bool MightAsk(Oid function, void* /*context*/) {
+  return function >= FirstNormalObjectId && func_volatile(function) != PROVOLATILE_IMMUTABLE;
+}
+
+bool RunsQueries(Oid function) {
+  return FunctionUse{function}.IsNamed({"*_to_xml*", "ts_stat", "ts_rewrite"});
 }
 
 // PL/pgSQL works out a simple expression without starting a query, so nothing would join the scans of its
@@ -89,20 +112,23 @@ void MakeExpressionAQuery(ParseState* parser, Query* query, Rest... rest) {
 }
 
 void NoteQueryStart(QueryDesc* query, int flags) {
-  MemoryContext caller = MemoryContextSwitchTo(TopMemoryContext);
-  open_queries = New<OpenQuery>(OpenQuery{.query = query,
-                                          .snapshot = query->snapshot,
-                                          .owner = CurrentResourceOwner,
-                                          .readings = ReadingsWith(query->snapshot),
-                                          .next = open_queries});
-  MemoryContextSwitchTo(caller);
+  // A procedure may run for long after its arguments' snapshot has been put aside.
+  ForgetQueriesIf(
+      [](const OpenQuery& open) { return open.query == nullptr && open.snapshot->active_count == 0; });
+  NoteOpen(query, query->snapshot);
   next_start_hook(query, flags);
 }
 
-// A query sets up its functions as it starts, when it is the newest.
+// A query sets up its functions as it starts, when it is the newest. A command's arguments belong to no
+// query.
 void NoteFunction(ObjectAccessType access, Oid catalog, Oid object, int part, void* argument) {
-  if (access == OAT_FUNCTION_EXECUTE && open_queries != nullptr &&
-      FunctionUse{object}.IsNamed({"*_to_xml*", "ts_stat", "ts_rewrite"}))
+  if (access == OAT_FUNCTION_EXECUTE && awaits_arguments &&
+      (open_queries == nullptr || open_queries->commands < commands) && ActiveSnapshotSet() &&
+      (MightAsk(object, nullptr) || RunsQueries(object)) && get_func_prokind(object) != PROKIND_PROCEDURE) {
+    awaits_arguments = false;
+    NoteOpen(nullptr, RegisterSnapshotOnOwner(GetActiveSnapshot(), TopTransactionResourceOwner));
+  }
+  if (access == OAT_FUNCTION_EXECUTE && open_queries != nullptr && RunsQueries(object))
     open_queries->runs_queries = true;
   if (next_function_hook != nullptr) next_function_hook(access, catalog, object, part, argument);
 }
@@ -136,14 +162,31 @@ void NoteOwnerRelease(ResourceReleasePhase /*phase*/, bool /*commit*/, bool /*to
   ForgetQueriesIf([](const OpenQuery& open) { return open.owner == CurrentResourceOwner; });
 }
 
+// A procedure can end the transaction that holds its arguments' snapshot.
+void NoteTransactionEnd(XactEvent /*event*/, void* /*unused*/) {
+  awaits_arguments = false;
+  ForgetQueriesIf([](const OpenQuery& open) { return open.query == nullptr; });
+}
+
 }  // namespace
 
+// EXPLAIN and CREATE TABLE AS can have an EXECUTE within.
+void RunCommand(const Node& command, Callback<> run) {
+  if (!IsA(&command, CallStmt) && !IsA(&command, ExecuteStmt) && !IsA(&command, ExplainStmt) &&
+      !IsA(&command, CreateTableAsStmt))
+    return run();
+  ++commands;
+  awaits_arguments = true;
+  Finally(run, [] {
+    awaits_arguments = false;
+    --commands;
+    ForgetQueriesIf([](const OpenQuery& open) { return open.query == nullptr && open.commands > commands; });
+  });
+}
+
 bool MightAskMirrors(Node* node, void* /*context*/) {
-  const auto might = [](Oid function, void*) {
-    return function >= FirstNormalObjectId && func_volatile(function) != PROVOLATILE_IMMUTABLE;
-  };
   return node != nullptr &&
-         (check_functions_in_node(node, might, nullptr) || AnyChild(node, MightAskMirrors));
+         (check_functions_in_node(node, MightAsk, nullptr) || AnyChild(node, MightAskMirrors));
 }
 
 void InstallReadings() {
@@ -156,6 +199,7 @@ void InstallReadings() {
   ExecutorStart_hook = NoteQueryStart;
   ExecutorRun_hook = NoteQueryRun;
   ExecutorEnd_hook = NoteQueryEnd;
+  RegisterXactCallback(NoteTransactionEnd, nullptr);
   RegisterResourceReleaseCallback(NoteOwnerRelease, nullptr);
 }
 

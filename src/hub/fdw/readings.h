@@ -5,6 +5,7 @@
 #pragma once
 
 #include "hub/fdw/fanout.h"
+#include "hub/fdw/query_tree.h"
 
 extern "C" {
 #include <nodes/execnodes.h>
@@ -14,6 +15,9 @@ namespace pgdiode::hub {
 
 // Watches queries start and end.
 void InstallReadings();
+
+// Calls `run`, which runs a utility command. The arguments of a CALL or an EXECUTE count as one statement.
+void RunCommand(const Node& command, Callback<> run);
 
 // Whether `node` calls a function that might read a foreign table.
 bool MightAskMirrors(Node* node, void* context);

@@ -90,12 +90,14 @@ class FleetScan {
     return ExecQual(historian_test_, context());
   }
 
-  Parameters EvaluateParameters() const {
+  Parameters EvaluateParameters(bool& has_infinite_interval) const {
     const Parameters parameters = Parameters::OfCount(kFixedParameters + list_length(parameters_));
     int place = kFixedParameters;
     for (ExprState* expression : Each<ExprState>(parameters_)) {
       bool is_null = false;
       const Datum value = ExecEvalExprSwitchContext(expression, context(), &is_null);
+      has_infinite_interval |= PG_VERSION_NUM >= 170000 && !is_null &&
+                               HoldsInfiniteInterval(exprType(As(expression->expr)), value);
       parameters.Set(place++, exprType(As(expression->expr)), value, is_null);
     }
     return parameters;
@@ -125,7 +127,8 @@ class FleetScan {
     }
     if (chosen == 0) return {};  // A parameter may fail where the conditions do not hold.
     historians = historians.first(chosen);
-    const Parameters parameters = EvaluateParameters();
+    bool has_infinite_interval = false;
+    const Parameters parameters = EvaluateParameters(has_infinite_interval);
     const JoinKeys* const keys =
         statement_.keys == NIL
             ? nullptr
@@ -136,6 +139,7 @@ class FleetScan {
       if (keys != nullptr && !keys->SetParameters(i, parameters)) continue;
       parameters.Set(kHistorianParameter, TEXTOID, historians[i]->name_as_text, false);
       questions[count] = table_.QuestionFor(historians[i], statement_.select_list, statement_.clauses);
+      questions[count].has_infinite_interval = has_infinite_interval;
       questions[count++].parameters = parameters.Copy();
     }
     return questions.first(count);

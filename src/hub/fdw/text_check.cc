@@ -57,6 +57,27 @@ const char* FaultOf(const PlantColumn& column, TextRule rule, Oid collation) {
   return FaultIn(GetForeignTable(column.table)->options, rule);
 }
 
+void RefuseText(TextRule rule, const PlantColumn& column, const char* fault) {
+  constexpr std::array kActions = {"order", "tell letters and their case in", "use the bytes of",
+                                   "count the characters of"};
+  ereport(ERROR, errcode(ERRCODE_INDETERMINATE_COLLATION),
+          errmsg(R"(the hub cannot %s text from column "%s" of "%s" as the plants do: %s)",
+                 kActions[static_cast<size_t>(rule)], get_attname(column.table, column.number, false),
+                 TextOption(GetForeignTable(column.table)->options, "table_name"), fault),
+          errhint(R"(To use the hub's rules, give the value a collation, as in COLLATE "%s".)",
+                  PlantEncodings(column.table).HaveHubsOrder() ? "C" : "ucs_basic"));
+}
+
+// The plants have C and POSIX too, and there these order the bytes of the plant's encoding.
+void RequireOrderOfBytes(Oid collation, Node* value, const QueryScope& scope) {
+  if (!OidIsValid(collation) || !IsOneOf(get_collation_name(collation), {"C", "POSIX"})) return;
+  const auto check = [](const PlantColumn& column) {
+    if (!PlantEncodings(column.table).HaveHubsOrder() && HoldsText(get_atttype(column.table, column.number)))
+      RefuseText(TextRule::kOrder, column, FaultOf(column, TextRule::kBytes, kAnyCollation));
+  };
+  VisitSources(value, scope, check, [](Node*) { return false; });
+}
+
 void RequireRule(TextRule rule, Oid collation, Node* value, const QueryScope& scope) {
   if (IsA(value, RowExpr)) {
     for (Node* field : Each<Node>(As<RowExpr>(value)->args))
@@ -64,22 +85,17 @@ void RequireRule(TextRule rule, Oid collation, Node* value, const QueryScope& sc
     return;
   }
   if (!HoldsText(exprType(value))) return;
+  if (rule == TextRule::kOrder) RequireOrderOfBytes(collation, value, scope);
   VisitSources(value, scope, [&](const PlantColumn& column) {
-    const char* const fault = FaultOf(column, rule, collation);
-    if (fault == nullptr) return;
-    constexpr std::array kActions = {"order", "tell letters and their case in", "use the bytes of",
-                                     "count the characters of"};
-    ereport(ERROR, errcode(ERRCODE_INDETERMINATE_COLLATION),
-            errmsg(R"(the hub cannot %s text from column "%s" of "%s" as the plants do: %s)",
-                   kActions[static_cast<size_t>(rule)], get_attname(column.table, column.number, false),
-                   TextOption(GetForeignTable(column.table)->options, "table_name"), fault),
-            errhint(R"(To use the hub's rules, give the value a collation, as in COLLATE "C".)"));
+    if (const char* fault = FaultOf(column, rule, collation)) RefuseText(rule, column, fault);
   });
 }
 
-void RequireRule(TextRule rule, Oid collation, const List* values, const QueryScope& scope) {
+void RequireRule(TextRule rule, Oid collation, List* values, const QueryScope& scope) {
   for (Node* value : Each<Node>(values)) {
-    if (NamesCollation(value)) return;
+    if (!NamesCollation(value)) continue;
+    if (rule == TextRule::kOrder) RequireOrderOfBytes(collation, As(values), scope);
+    return;
   }
   for (Node* value : Each<Node>(values)) RequireRule(rule, collation, value, scope);
 }

@@ -31,35 +31,30 @@ Datum InDatabaseEncoding(Call call) {
   return result;
 }
 
-// Before PostgreSQL 17, a later mirror's infinite interval would read as 178 million years.
-void RequireKnownInterval(Datum value) {
-  const Interval* const interval = DatumGetIntervalP(value);
-  if ((interval->month == PG_INT32_MAX && interval->day == PG_INT32_MAX && interval->time == PG_INT64_MAX) ||
-      (interval->month == PG_INT32_MIN && interval->day == PG_INT32_MIN && interval->time == PG_INT64_MIN)) {
-    ereport(ERROR, errcode(ERRCODE_DATETIME_VALUE_OUT_OF_RANGE),
-            errmsg("an infinite interval needs a hub on PostgreSQL 17 or later"));
-  }
-}
+}  // namespace
 
-void RequireKnownIntervals(Oid type, Datum value) {
-  if (type == INTERVALOID) RequireKnownInterval(value);
+bool HoldsInfiniteInterval(Oid type, Datum value) {
+  if (type == INTERVALOID) {
+    const Interval& span = *DatumGetIntervalP(value);
+    return (span.month == PG_INT32_MAX && span.day == PG_INT32_MAX && span.time == PG_INT64_MAX) ||
+           (span.month == PG_INT32_MIN && span.day == PG_INT32_MIN && span.time == PG_INT64_MIN);
+  }
   bool is_null = false;
-  if (type_is_array(type)) {
-    ArrayIterator elements = array_create_iterator(DatumGetArrayTypeP(value), 0, nullptr);
-    while (array_iterate(elements, &value, &is_null)) {
-      if (!is_null) RequireKnownIntervals(get_element_type(type), value);
-    }
-  } else if (type_is_rowtype(type)) {
+  if (type_is_rowtype(type)) {
     TupleDesc fields = FieldsOf(type);
     for (int i = 0; i < fields->natts; ++i) {
       const FormData_pg_attribute& field = *TupleDescAttr(fields, i);
       const Datum part = GetAttributeByNum(DatumGetHeapTupleHeader(value), field.attnum, &is_null);
-      if (!is_null) RequireKnownIntervals(field.atttypid, part);
+      if (!is_null && HoldsInfiniteInterval(field.atttypid, part)) return true;
+    }
+  } else if (type == INTERVALARRAYOID || OidIsValid(CompositeIn(type))) {
+    ArrayIterator elements = array_create_iterator(DatumGetArrayTypeP(value), 0, nullptr);
+    while (array_iterate(elements, &value, &is_null)) {
+      if (!is_null && HoldsInfiniteInterval(get_element_type(type), value)) return true;
     }
   }
+  return false;
 }
-
-}  // namespace
 
 bool IsPortable(Oid type) {
   // A plant's own OID may be that of another type here.
@@ -199,8 +194,11 @@ Datum Decoder::Decode(char* bytes, int length) {
     ereport(ERROR, errcode(ERRCODE_INVALID_BINARY_REPRESENTATION),
             errmsg("a mirror sent a malformed value of type %s", format_type_be(type_)));
   }
-  if (PG_VERSION_NUM < 170000 && (composite_ || type_ == INTERVALOID || type_ == INTERVALARRAYOID))
-    RequireKnownIntervals(type_, value);
+  if (PG_VERSION_NUM < 170000 && (composite_ || type_ == INTERVALOID || type_ == INTERVALARRAYOID) &&
+      HoldsInfiniteInterval(type_, value)) {
+    ereport(ERROR, errcode(ERRCODE_DATETIME_VALUE_OUT_OF_RANGE),
+            errmsg("an infinite interval needs a hub on PostgreSQL 17 or later"));
+  }
   return value;
 }
 

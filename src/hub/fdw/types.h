@@ -25,6 +25,9 @@ TupleDesc FieldsOf(Oid composite);
 // Whether a cast to `hub_type` keeps every value of a plant's base type exactly.
 bool CanHold(Oid hub_type, Oid plant_type);
 
+// Before PostgreSQL 17, its binary form would read as 178 million years.
+bool HoldsInfiniteInterval(Oid type, Datum value);
+
 // With its schema, and with no implied length.
 const char* TypeSql(Oid type);
 

@@ -1,4 +1,4 @@
-"""Open bugs: tables that a mirror serves, and a hub does not."""
+"""Tables that a mirror serves, and a hub does not."""
 
 from pathlib import Path
 
@@ -21,7 +21,6 @@ def shared_hub(labs):
         yield hub
 
 
-@open_bug("a hub shows tables as views, whose rows pg_dump skips")
 def test_a_dump_of_a_table_has_its_rows_or_fails(labs, hub):
     change(labs["north"], "CREATE TABLE tags AS SELECT 'breaker' AS name FROM generate_series(1, 1000)")
     hub.reload()
@@ -30,6 +29,7 @@ def test_a_dump_of_a_table_has_its_rows_or_fails(labs, hub):
     done = hub.site.run([*pg_dump, hub.dsn], check=False)
     dumped = done.stdout.count("breaker")
     promise(done.returncode or dumped == 1000, f"exit {done.returncode}, with {dumped} of 1000 rows")
+    assert "from its audit mirror" in done.stderr
 
 
 @open_bug("the survey leaves partitions out, and a query's check of absent tables does not")

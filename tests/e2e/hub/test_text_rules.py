@@ -3,7 +3,7 @@
 import pytest
 from hub_tools import HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows
 from steps import ask
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab.hub import major_of
 
@@ -246,12 +246,12 @@ def test_a_hub_that_has_the_plants_locale_already_is_not_made_again(plant_with):
     lab.stop()
 
 
-@open_bug("a COLLATE clause names the hub's collation, in the hub's encoding")
 def test_a_named_collation_orders_as_on_the_plant_or_fails(plant_with):
     old = plant_with(["--encoding=WIN1252"])
     query = 'SELECT array_agg(id ORDER BY name COLLATE "C") FROM places'
     with hub_over({"north": old}, HUB_SERVERS[0], allow_stale=True, **{"postgres.locale": "C"}) as hub:
         got, error = ask(hub, query, connect_timeout=120)
+        assert hub.value(query.replace('"C"', "ucs_basic"))
     right = old.historian.primary.value(query)
     old.stop()
     promise(error or got == right, f"{got} for the plant's {right}: {error}")

@@ -1,8 +1,8 @@
-"""Open bugs: a hub's own copy of a type gives other answers than the plant's type."""
+"""A hub's own copy of a type gives the answers of the plant's type, or fails."""
 
 import pytest
-from hub_tools import BY_AGE, change, hub_over, is_refusal, outcome, rows, waiting_query
-from verdict import open_bug, promise
+from hub_tools import BY_AGE, change, fails, hub_over, is_refusal, outcome, rows, waiting_query
+from verdict import promise
 
 from lab import Options
 from lab.hub import major_of
@@ -87,7 +87,6 @@ def test_an_enum_may_have_another_name_on_each_plant_and_stand_behind_a_domain(l
     assert rows(session, "SELECT count(*) FROM alarms JOIN actions USING (level)") == [(2,)]
 
 
-@open_bug("a hub widens every plant's column before it applies a condition")
 def test_a_wider_column_on_one_plant_changes_no_answer_about_another(labs, hub, session):
     query = "SELECT count(*) FILTER (WHERE value > '99.9'), count(*) FILTER (WHERE value IN (0.1, 99.9))"
     change(labs["south"], "ALTER TABLE readings ALTER value TYPE double precision")
@@ -95,6 +94,40 @@ def test_a_wider_column_on_one_plant_changes_no_answer_about_another(labs, hub, 
     expected = labs["north"].historian.primary.sql(f"{query} FROM readings")
     got = outcome(session, f"{query} FROM readings WHERE historian = 'north'")
     promise(got == expected or is_refusal(got), f"{got} for the plant's {expected}")
+
+
+def test_a_widened_column_fails_only_what_its_type_would_change(labs, hub, session):
+    change(labs["north"], "ALTER TABLE readings ADD n int DEFAULT 7")
+    change(labs["south"], "ALTER TABLE readings ALTER value TYPE float8, ADD n numeric")
+    hub.reload()
+    query = "SELECT {} FROM (SELECT * FROM readings WHERE historian = 'north' LIMIT 1) r"
+    for value in (
+        "n / 2",
+        "20 / n",
+        "(n + 2) / n",
+        "sum(n) / 2",
+        "value::numeric",
+        "value = ANY ('{99.9}')",
+        "nullif(value, '99.9')",
+        "max(value) = '99.9'",
+    ):
+        with fails("42804", "on some plants only"):
+            session.execute(query.format(value))
+    for value in (
+        "n / 2.0",
+        "n * 1.0 / 2",
+        "n::int / 2",
+        "avg(n) / 2",
+        "n IN (7, 8)",
+        "value > 99.9",
+        "value > '99.5'",
+        "value * 2",
+        "value * 1.0 > '99.9'",
+        "value::real::text",
+        "round(avg(value)::numeric, 1)",
+    ):
+        on_plant = query.format(value).replace("historian = 'north'", "true")
+        assert rows(session, query.format(value)) == labs["north"].historian.primary.sql(on_plant), value
 
 
 def test_a_join_on_an_enum_goes_on_after_another_plant_adds_a_label(labs, hub, session):
@@ -119,7 +152,6 @@ def test_prepared_statements_go_on_after_an_enum_gains_a_label(labs, hub, sessio
     promise(got == expected, got)
 
 
-@open_bug("a parameter is sent in binary, which an older mirror takes for a finite interval")
 @pytest.mark.skipif(
     not major_of(BY_AGE[0]) < 17 <= major_of(BY_AGE[-1]), reason="needs a PostgreSQL before 17, and one since"
 )
@@ -129,4 +161,6 @@ def test_an_infinite_interval_does_not_reach_an_older_plant(create_plant):
     query = "SELECT count(*) FROM outages WHERE coalesce(length, 'infinity') - interval '5 min' < 'infinity'"
     with hub_over({"north": lab}, BY_AGE[-1], allow_stale=True) as hub, hub.session() as session:
         got = outcome(session, query)
-    promise(got == [(1,)] or is_refusal(got), f"{got} for 1")
+        with fails("HV000", "an infinite interval needs a plant on PostgreSQL 17"):
+            session.execute(query.replace("'infinity'", "(SELECT interval 'infinity')"))
+    promise(got == [(1,)], f"{got} for 1")
