@@ -25,6 +25,12 @@ std::string Encode(const Columns& columns) {
   return boost::algorithm::hex(text);
 }
 
+std::string ArrayOf(const std::set<std::string>& items) {
+  std::ostringstream text;
+  for (const std::string& item : items) text << (text.tellp() > 0 ? "," : "") << std::quoted(item);
+  return '{' + text.str() + '}';
+}
+
 Result<> Insert(Connection& session, const std::string& catalog, const Columns& columns) {
   TRY(session.Query("SELECT binary_upgrade_set_missing_value($1::regclass, '', $2)",
                     {catalog, Encode(columns)}));
@@ -74,15 +80,33 @@ Result<> WriteMemberships(Connection& session, const Oids& roles, const std::str
   return {};
 }
 
-Result<> WriteSettings(Connection& session, const std::string& role, const RoleDefinition& definition) {
+// A custom setting can be a right, since a policy may go by it. Those that are none belong to the past.
+RoleDefinition::Settings WithTodaysRights(const RoleDefinition::Settings& then,
+                                          const RoleDefinition::Settings& today) {
+  RoleDefinition::Settings mixed;
+  const auto take = [&](const RoleDefinition::Settings& from, bool rights) {
+    for (const auto& [database, settings] : from) {
+      for (const std::string& setting : settings) {
+        const bool is_right = setting.find('.') < setting.find('=') || DecidesOnLargeObjects(setting);
+        if (is_right == rights) mixed[database].insert(setting);
+      }
+    }
+  };
+  take(then, false);
+  take(today, true);
+  return mixed;
+}
+
+Result<> WriteSettings(Connection& session, const std::string& role, const RoleDefinition::Settings& all) {
   TRY(Update(session, "pg_db_role_setting", "setrole = " + role, {}));
   Oids databases = TRY(ReadOpenDatabases(session));
   databases[""] = 0;
-  for (const auto& [database, settings] : definition.settings) {
+  for (const auto& [database, settings] : all) {
     if (!databases.contains(database)) continue;
-    TRY(Insert(
-        session, "pg_db_role_setting",
-        {{"setdatabase", std::to_string(databases[database])}, {"setrole", role}, {"setconfig", settings}}));
+    TRY(Insert(session, "pg_db_role_setting",
+               {{"setdatabase", std::to_string(databases[database])},
+                {"setrole", role},
+                {"setconfig", ArrayOf(settings)}}));
   }
   return {};
 }
@@ -92,21 +116,25 @@ std::string Acl(const Privileges& privileges, int column) {
   const auto name = [](const std::string& role) {
     return role.empty() ? "" : '"' + boost::replace_all_copy(role, "\"", "\"\"") + '"';
   };
-  std::ostringstream items;
+  std::map<std::string, std::string> letters;
   for (const Grant& grant : privileges.grants) {
-    if (grant.column != column) continue;
-    if (items.tellp() > 0) items << ',';
-    items << std::quoted(fmt::format("{}={}/{}", name(grant.role), grant.privilege, name(privileges.owner)));
+    if (grant.column == column) letters[grant.role] += grant.privilege;
   }
-  return '{' + items.str() + '}';
+  std::set<std::string> items;
+  for (const auto& [role, held] : letters)
+    items.insert(fmt::format("{}={}/{}", name(role), held, name(privileges.owner)));
+  return ArrayOf(items);
 }
 
-Result<> WriteColumnGrants(Connection& session, Oid relation, const Privileges& had,
-                           const Privileges& wanted) {
+Result<> WriteColumnGrants(Connection& session, Oid relation, const CatalogObject& had, Privileges wanted) {
   std::map<int, std::string> columns;
   for (const Grant& grant : wanted.grants) columns[grant.column] = grant.column_name;
+  for (const Grant& grant : had.other_grants) {
+    if (columns.emplace(grant.column, grant.column_name).first->second == grant.column_name)
+      wanted.grants.insert(grant);
+  }
   columns.erase(0);
-  if (std::ranges::any_of(had.grants, &Grant::column))
+  if (std::ranges::any_of(had.privileges.grants, &Grant::column))
     TRY(Update(session, "pg_attribute", fmt::format("attrelid = {} AND attacl IS NOT NULL", relation),
                {{"attacl", ""}}));
   for (const auto& [number, name] : columns) {
@@ -142,15 +170,16 @@ Result<> WriteGrants(Connection& session, const std::map<ObjectId, Privileges>& 
   }
   // One query serves all that get the same, as thousands of partitions may.
   std::map<std::pair<ObjectId::Kind, Columns>, std::vector<Oid>> batches;
-  for (const auto& [id, object] : TRY(ReadObjects(session, built_ins))) {
+  for (const auto& [id, object] : TRY(ReadObjects(session, built_ins, /*other_grants=*/true))) {
     const auto found = wanted.find(id);
     if (found == wanted.end() || found->second == object.privileges) continue;
-    const Privileges& privileges = found->second;
+    Privileges privileges = found->second;
+    privileges.grants.insert(object.other_grants.begin(), object.other_grants.end());
     const CatalogOfKind catalog = CatalogOf(id.kind);
     const Columns row = {{catalog.owner, TRY(OidOf(roles, privileges.owner))},
                          {catalog.acl, Acl(privileges, 0)}};
     batches[{id.kind, row}].push_back(id.oid);
-    TRY(WriteColumnGrants(session, id.oid, object.privileges, privileges));
+    TRY(WriteColumnGrants(session, id.oid, object, found->second));
   }
   for (const auto& [edit, oids] : batches)
     TRY(Update(session, CatalogOf(edit.first).name, fmt::format("oid = ANY ('{{{}}}')", fmt::join(oids, ",")),
@@ -206,7 +235,9 @@ Result<> WriteRoles(Connection& session, const RoleDefinitions& roles) {
   for (const auto& [name, role] : roles) {
     const std::string oid = TRY(OidOf(oids, name));
     if (had[name].member_of != role.member_of) TRY(WriteMemberships(session, oids, oid, role));
-    if (had[name].settings != role.settings) TRY(WriteSettings(session, oid, role));
+    const bool is_new = had[name].attributes.empty();
+    const auto settings = is_new ? role.settings : WithTodaysRights(had[name].settings, role.settings);
+    if (had[name].settings != settings) TRY(WriteSettings(session, oid, settings));
   }
   return {};
 }

@@ -16,10 +16,10 @@ constexpr const char* kMemberships = R"(
   FROM pg_auth_members m JOIN pg_authid r ON r.oid = member, to_jsonb(m) j GROUP BY 1, 2)";
 
 constexpr const char* kRoleSettings = R"(
-  SELECT rolname, datname, setconfig FROM pg_db_role_setting JOIN pg_authid r ON r.oid = setrole
+  SELECT rolname, datname, unnest(setconfig) FROM pg_db_role_setting JOIN pg_authid r ON r.oid = setrole
     LEFT JOIN pg_database d ON d.oid = setdatabase)";
 
-// A row for each grant, or one without any. $1 lists further built-in functions.
+// A row for each grant, or one without any. $1 lists further built-in functions, and $2 asks for all grants.
 // Definitions are digests of stored trees, since pg_get_viewdef() would wait for the plant's locks. They
 // leave out what differs when one script runs twice: offsets into its text, the names of all columns of each
 // table and, before version 16, the view's own OID.
@@ -56,8 +56,10 @@ constexpr const char* kObjects = R"(
     FROM pg_attribute WHERE attacl IS NOT NULL AND NOT attisdropped)
   SELECT kind, oid, name, schema, pg_get_userbyid(owner), sha256(textsend(definition)), attnum, attname,
     CASE WHEN grantee <> 0 THEN pg_get_userbyid(grantee) END,
-    CASE privilege_type WHEN 'SELECT' THEN 'r' WHEN 'USAGE' THEN 'U' WHEN 'EXECUTE' THEN 'X' WHEN 'CONNECT' THEN 'c' END
-  FROM objects LEFT JOIN aclexplode(nullif(acl, '{}')) ON privilege_type IN ('SELECT', 'USAGE', 'EXECUTE', 'CONNECT'))";
+    CASE privilege_type WHEN 'SELECT' THEN 'r' WHEN 'USAGE' THEN 'U' WHEN 'EXECUTE' THEN 'X' WHEN 'CONNECT' THEN 'c'
+      ELSE substr(makeaclitem(0, grantor, privilege_type, false)::text, 2, 1) END
+  FROM objects LEFT JOIN aclexplode(nullif(acl, '{}'))
+    ON $2 OR privilege_type IN ('SELECT', 'USAGE', 'EXECUTE', 'CONNECT'))";
 
 // The stored queries of views, and the conditions of row security.
 constexpr const char* kTrees = R"(
@@ -146,7 +148,7 @@ Result<RoleDefinitions> ReadRoleDefinitions(Connection& session) {
   }
   for (const Row& row : TRY(session.Query(kMemberships)))
     roles[row[0]].member_of[row[1]] = {.inherit = row[2] == "t", .set = row[3] == "t"};
-  for (const Row& row : TRY(session.Query(kRoleSettings))) roles[row[0]].settings[row[1]] = row[2];
+  for (const Row& row : TRY(session.Query(kRoleSettings))) roles[row[0]].settings[row[1]].insert(row[2]);
   return roles;
 }
 
@@ -163,13 +165,18 @@ Result<std::map<std::string, Oid>> ReadOpenDatabases(Connection& session) {
                   "SELECT datname, oid FROM pg_database WHERE datallowconn AND datconnlimit NOT IN (-2, 0)");
 }
 
-Result<CatalogObjects> ReadObjects(Connection& session, const std::vector<Oid>& built_ins) {
+Result<CatalogObjects> ReadObjects(Connection& session, const std::vector<Oid>& built_ins,
+                                   bool other_grants) {
   CatalogObjects objects;
-  for (const Row& row : TRY(session.Query(kObjects, {fmt::format("{{{}}}", fmt::join(built_ins, ","))}))) {
+  for (const Row& row : TRY(session.Query(
+           kObjects, {fmt::format("{{{}}}", fmt::join(built_ins, ",")), fmt::to_string(other_grants)}))) {
     const ObjectId id = TRY(ParseId(row[0], row[1]));
     CatalogObject& object = objects[id];
     const auto column = static_cast<int>(TRY(ParseInteger(row[6])));
-    if (!row[9].empty()) object.privileges.grants.insert({column, row[7], row[8], row[9][0]});
+    if (!row[9].empty()) {
+      const bool reads = row[9].find_first_of("rUXc") == 0;
+      (reads ? object.privileges.grants : object.other_grants).insert({column, row[7], row[8], row[9][0]});
+    }
     if (column != 0) continue;
     object.name = row[2];
     object.schema = TRY(ParseOid(row[3]));

@@ -14,7 +14,8 @@ Result<std::map<std::string, Oid>> ReadOpenDatabases(Connection& session);
 
 // The objects of the session's database, and that database itself. Of the 3,000 built-in functions with
 // default privileges, it lists only `built_ins`.
-Result<CatalogObjects> ReadObjects(Connection& session, const std::vector<Oid>& built_ins = {});
+Result<CatalogObjects> ReadObjects(Connection& session, const std::vector<Oid>& built_ins = {},
+                                   bool other_grants = false);
 // Adds what is needed only of the past.
 Result<> ReadQueryTraits(Connection& session, CatalogObjects& objects);
 Result<Dependents> ReadDependents(Connection& session);

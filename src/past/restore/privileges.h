@@ -22,11 +22,17 @@ struct RoleDefinition {
   // Columns of pg_authid, as text. An empty one is NULL.
   std::map<std::string, std::string> attributes;
   std::map<std::string, Membership> member_of;
-  std::map<std::string, std::string> settings;  // An array of them for each database. "" stands for all.
+  // Each database's, as name=value. "" stands for all.
+  using Settings = std::map<std::string, std::set<std::string>>;
+  Settings settings;
 
   bool operator==(const RoleDefinition&) const = default;
 };
 using RoleDefinitions = std::map<std::string, RoleDefinition>;  // By name.
+
+inline bool DecidesOnLargeObjects(const std::string& setting) {
+  return setting.starts_with("lo_compat_privileges=");
+}
 
 struct ObjectId {
   enum Kind : char { kDatabase = 'd', kSchema = 'n', kRelation = 'r', kFunction = 'f', kLargeObject = 'L' };
@@ -74,9 +80,10 @@ struct CatalogObject {
     kNone = 'n',
   };
   Proof proof = kPlain;
-  bool pure = true;    // It calls no function that may read a table.
-  char relkind = 'r';  // As in pg_class.
-  Oid parent = 0;      // The table of which it is a partition.
+  bool pure = true;              // It calls no function that may read a table.
+  char relkind = 'r';            // As in pg_class.
+  Oid parent = 0;                // The table of which it is a partition.
+  std::set<Grant> other_grants;  // Such as to write. They matter only to a dump.
 
   bool operator==(const CatalogObject&) const = default;
 };

@@ -39,8 +39,8 @@ Result<TodaysRights> ReadLoginsAndRoles(Connection& session) {
   for (auto& [name, role] : rights.roles) {
     if (readers.contains(name)) {
       // If the server or the database had this on then, it would open every large object.
-      std::string& array = role.settings[""];
-      array = "{lo_compat_privileges=off" + (array.size() > 2 ? "," + array.substr(1) : "}");
+      if (std::ranges::none_of(role.settings[""], DecidesOnLargeObjects))
+        role.settings[""].insert("lo_compat_privileges=off");
     } else {
       role.attributes["rolpassword"].clear();
     }
