@@ -39,11 +39,14 @@ Result<> FromSpool(PlantLog log, const Interval& range, const Emit& emit) {
               "on the plant side, add --wal-dir with the plant's WAL archive or the primary's pg_wal");
 }
 
-Result<> FromFiles(const NodeConfig& sender, const Path& wal_dir, const Interval& range, const Emit& emit) {
+Result<> FromFiles(const NodeConfig& sender, const Path& wal_dir, bool trust_archive, const Interval& range,
+                   const Emit& emit) {
   // The range may end with what the primary has only just written.
   for (const Instant deadline = Now() + kShippingWait;; std::this_thread::sleep_for(100ms)) {
     const PlantLog log = TRY(PlantLog::OfSender(sender));
-    const ShippedLog shipped = TRY(log.Shipped());
+    ShippedLog shipped = TRY(log.Shipped());
+    // Only one server writes to a pg_wal.
+    shipped.trusts_files = trust_archive || RealDisk().Exists(wal_dir / "archive_status");
     if (!TRY(shipped.point_from(range.upper())) && Now() < deadline) continue;
     return FrameWalFiles(RealDisk(), wal_dir, range, shipped,
                          RunWriter(std::max<RunId>(RandomNumber(), 1), {}, *sender.keys.signer), WallNow(),
@@ -53,7 +56,8 @@ Result<> FromFiles(const NodeConfig& sender, const Path& wal_dir, const Interval
 
 }  // namespace
 
-Result<> Export(const Path& config, const Interval& range, const Path& wal_dir, const Path& out) {
+Result<> Export(const Path& config, const Interval& range, const Path& wal_dir, const Path& out,
+                bool trust_archive) {
   const bool on_plant = TRY(ConfiguredRole(config)) == Role::kSender || !wal_dir.empty();
   const auto receiver = on_plant ? std::nullopt : std::optional(TRY(LoadReceiverConfig(config)));
   const NodeConfig node = receiver ? NodeConfig(*receiver) : NodeConfig(TRY(LoadSenderConfig(config)));
@@ -66,7 +70,7 @@ Result<> Export(const Path& config, const Interval& range, const Path& wal_dir, 
   };
   TRY(wal_dir.empty()
           ? FromSpool(TRY(receiver ? PlantLog::OfReceiver(*receiver) : PlantLog::OfSender(node)), range, emit)
-          : FromFiles(node, wal_dir, range, emit));
+          : FromFiles(node, wal_dir, trust_archive, range, emit));
   TRY(draft->Finish());
   progress.Erase();
   fmt::print(
@@ -81,6 +85,10 @@ Action DeclareExport(CLI::App& app) {
   auto* wal_dir =
       app.add_option("--wal-dir", "Read PostgreSQL's WAL files here, and not the spool (plant side)")
           ->type_name("DIR");
+  const auto* trust_archive =
+      app.add_flag("--trust-archive")
+          ->description("Sign files that the sender cannot check: no other server can have overwritten them")
+          ->needs(wal_dir);
   const auto* out = app.add_option("--out", "The file to write")->required()->type_name("FILE");
   auto* for_plant =
       app.add_flag("--for-plant")
@@ -92,7 +100,7 @@ Action DeclareExport(CLI::App& app) {
   return [=]() -> Result<> {
     if (*for_plant) return ExportForPlant(Value(config), Value(out), !partial->empty());
     if (!*range.from) throw CLI::RequiredError("--from");
-    return Export(Value(config), TRY(range.Parse()), Value(wal_dir), Value(out));
+    return Export(Value(config), TRY(range.Parse()), Value(wal_dir), Value(out), !trust_archive->empty());
   };
 }
 

@@ -162,6 +162,11 @@ Result<> ProveShipped(WalDirectory& wal, Lsn from, const Interval& range, const 
   const auto here = [&] {
     return reader.hasher().point(SpanHolding(wal.spans, reader.received() - 1).timeline);
   };
+  Intervals unchecked(range);
+  // A digest covers its own segment so far, and the one before.
+  const auto note_checked = [&](const LogPoint& point) {
+    unchecked -= Interval(wal.layout.SegmentStart(point.lsn - 1) - wal.layout.segment_bytes, point.lsn);
+  };
   const std::vector<LogPoint> remembered = RememberedAfter(range.lower(), wal, shipped);
   auto due = remembered.begin();
   const auto read_to = [&](Lsn goal) -> Result<LogPoint> {
@@ -170,7 +175,7 @@ Result<> ProveShipped(WalDirectory& wal, Lsn from, const Interval& range, const 
       wal.proven[wal.layout.SegmentStart(reader.received() - 1)] = reader.hasher().point(0);
       if (due == remembered.end() || due->lsn != reader.received()) continue;
       if (Compare(here(), *due) == Kinship::kDiffers) return differs(*due);
-      ++due;
+      note_checked(*due++);
     }
     return here();
   };
@@ -178,6 +183,7 @@ Result<> ProveShipped(WalDirectory& wal, Lsn from, const Interval& range, const 
     const auto point = TRY(TellingPoint(wal.layout, shipped, next, end));
     if (!point || point->lsn >= end) break;
     if (Compare(TRY(read_to(point->lsn)), *point) == Kinship::kDiffers) return differs(*point);
+    note_checked(*point);
     next = point->lsn + 1;
   }
   for (Lsn next = end; const auto point = TRY(shipped.point_from(next)); next = point->lsn + 1) {
@@ -186,8 +192,16 @@ Result<> ProveShipped(WalDirectory& wal, Lsn from, const Interval& range, const 
     if (const Lsn first = wal.layout.SegmentStart(point->lsn - 1); first >= next)
       kinship = CompareAcross(TRY(read_to(first)), *point);
     if (kinship == Kinship::kUnproven) kinship = Compare(TRY(read_to(point->lsn)), *point);
-    if (kinship == Kinship::kSame) return {};
     if (kinship == Kinship::kDiffers) return differs(*point);
+    note_checked(*point);
+    if (kinship == Kinship::kUnproven) continue;
+    if (unchecked.empty() || shipped.trusts_files) return {};
+    return Fail(
+        fmt::format(
+            "the sender has no digest of {}, so it cannot tell whether another server has overwritten it",
+            wal.PathOf(wal.layout.SegmentStart(unchecked.begin()->lower())).string()),
+        "give the primary's pg_wal. Or, if the archive_command refuses to overwrite a file, add "
+        "--trust-archive");
   }
   return Fail(
       fmt::format("the sender has shipped nothing from {} on that proves these files to be the plant's",

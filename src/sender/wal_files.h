@@ -19,6 +19,8 @@ struct ShippedLog {
     bool before_fork = false;  // So the plant may have left it.
   };
   std::vector<Remembered> remembered;
+  // That no other server has written to the files. Otherwise each needs a digest of what was shipped.
+  bool trusts_files = false;
 };
 
 // Makes frames that cover `range` from PostgreSQL's own WAL files, in an archive or in pg_wal. Other servers

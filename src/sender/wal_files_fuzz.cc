@@ -33,9 +33,13 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const auto file = disk.Open(kLayout.FileName(1, start), Disk::Mode::kWrite).value();
     CHECK(file->Write(0, bytes) && file->Write(kLayout.segment_bytes - 1, Bytes(1)));
   }
-  const ShippedLog shipped{kSystem, 1U + in.U8() % 2U, [](Lsn from) -> Result<std::optional<LogPoint>> {
+  const ShippedLog shipped{kSystem,
+                           1U + in.U8() % 2U,
+                           [](Lsn from) -> Result<std::optional<LogPoint>> {
                              return from <= wal.end() ? std::optional(wal.PointAt(wal.end())) : std::nullopt;
-                           }};
+                           },
+                           {},
+                           true};
   std::optional<Lsn> next;
   std::ignore =
       FrameWalFiles(disk, "", Interval(kFrom, kFrom + 1 + in.U16()), shipped,

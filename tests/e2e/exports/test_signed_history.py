@@ -90,7 +90,7 @@ def test_export_does_not_sign_the_timeline_of_a_restore_drill(new_lab):
     archived(primary)
 
     # The cure in docs/failures.md, "Halted: gap".
-    out = ["--wal-dir", archive, "--out", "gap.pgdiode"]
+    out = ["--wal-dir", archive, "--trust-archive", "--out", "gap.pgdiode"]
     done = h.sender.run("export", "--from", first, "--to", last, *out, check=False)
     print("export:", done.returncode, done.stdout + done.stderr)
     if done.returncode != 0:

@@ -6,7 +6,7 @@ from steps import brief, missed, shows, within
 from story import commit, wait_for_row, wait_until_sent
 from test_carried_wal import events, gap_of, said, stream
 from test_signed_history import archived
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import plant
 
@@ -20,7 +20,7 @@ from lab import plant
         ("valve is stuck half open", False),
         ("valve is open", True),
         ("valve is open", "and evicted"),
-        pytest.param("valve is open", False, marks=open_bug("nothing tells of WAL that no sender has read")),
+        ("valve is open", False),
     ],
 )
 def test_export_signs_no_segment_that_a_drill_has_overwritten(new_lab, in_the_drill, shipped):
@@ -91,7 +91,12 @@ def test_export_signs_no_segment_that_a_drill_has_overwritten(new_lab, in_the_dr
         assert "the spool does not hold" in evicted.stderr, said(evicted)
     row = commit(h)
     archived(primary)
-    done = h.sender.run("export", *missing, "--wal-dir", archive, "--out", "gap.pgdiode", check=False)
+    export = ["export", *missing, "--wal-dir", archive, "--out", "gap.pgdiode"]
+    if not shipped and not in_the_drill:
+        assert "--trust-archive" in h.sender.run(*export, check=False).stderr
+    if shipped or in_the_drill != "valve is open":  # What can be told is refused even so.
+        export.append("--trust-archive")
+    done = h.sender.run(*export, check=False)
     assert done.returncode == 0 or in_the_drill, said(done)
     if shipped:
         promise(done.returncode != 0 or not in_the_drill, f"it signs the drill's segment: {said(done)}")
