@@ -29,22 +29,6 @@ Result<> Rotate(const Path& path) {
   return {};
 }
 
-// How far the plant had got once it had stopped signing with `old`. Nothing if it is not heard to have.
-Result<std::optional<Extent>> HandoverPoint(ReceiverClient& receiver, const Verifier& verifier, KeyId old) {
-  // A frame may have been in the making as the first beacon under the new key was, so the second one counts.
-  Bytes first;
-  for (const Instant deadline = Now() + kBeaconWait; Now() < deadline; Sleep(100ms, {})) {
-    const Catalog catalog = TRY(receiver.Describe({}));
-    if (catalog.beacons.empty()) continue;
-    const Bytes& heard = catalog.beacons.front().beacon;
-    const auto beacon = Beacon::Parse(heard, verifier);
-    if (!beacon || !beacon->plant || Verifier::ClaimedKey(heard) == old) continue;
-    if (first.empty()) first = heard;
-    if (heard != first) return Extent{beacon->plant->system_id, beacon->plant->flushed};
-  }
-  return std::nullopt;
-}
-
 Extent FurthestHeld(const Catalog& catalog) {
   Extent furthest{.lsn = 1};  // Zero is for --everything.
   for (const RunSummary& run : catalog.runs) {
@@ -54,6 +38,27 @@ Extent FurthestHeld(const Catalog& catalog) {
     furthest = std::max(furthest, {run.facts.system_id, lsn});
   }
   return furthest;
+}
+
+// How far the plant had got, in any of its histories, once it had stopped signing with `old`. Nothing if it
+// is not heard to have.
+Result<std::optional<Extent>> HandoverPoint(ReceiverClient& receiver, const Verifier& verifier, KeyId old) {
+  // A frame may have been in the making as the first beacon under the new key was, so the second one counts.
+  Bytes first;
+  for (const Instant deadline = Now() + kBeaconWait; Now() < deadline; Sleep(100ms, {})) {
+    Catalog catalog = TRY(receiver.Describe({}));
+    if (catalog.beacons.empty()) continue;
+    const Bytes& heard = catalog.beacons.front().beacon;
+    const auto beacon = Beacon::Parse(heard, verifier);
+    if (!beacon || !beacon->plant || Verifier::ClaimedKey(heard) == old) continue;
+    if (first.empty()) first = heard;
+    if (heard == first) continue;
+    std::erase_if(catalog.runs, [&](const RunSummary& run) {
+      return run.run == beacon->run || run.run == beacon->copy.run || !catalog.roll.Vouched(run.run);
+    });
+    return std::max(Extent{beacon->plant->system_id, beacon->plant->flushed}, FurthestHeld(catalog));
+  }
+  return std::nullopt;
 }
 
 struct Revocation {

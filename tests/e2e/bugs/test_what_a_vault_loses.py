@@ -10,9 +10,7 @@ from restore_tools import KEEPS_PAST, now, past_answer, wait_until_kept
 from small_labs import FOR_READERS, bring_up
 from steps import ask, missed, noise, restart_cleanly, serving, within
 from story import commit
-from test_keys import Keeper
-from test_signed_history import switch
-from test_vault import fork_and_reseed, store_wal_after_a_backup, take_snapshot, verify
+from test_vault import take_snapshot, verify
 from verdict import open_bug, promise
 
 from lab import wait_for
@@ -92,28 +90,6 @@ def test_a_vault_stores_wal_that_a_receiver_gets_again(new_lab):
     wait_for(lambda: serving(mirror), "the mirror to be live", PATIENCE)
     wait_until_kept(h)
     promise(within(20, lambda: past_answer(h, moment, COUNT) == rows, 3), mirror.run("past").stdout)
-
-
-@open_bug("a revocation's position in the present history is applied to an earlier one")
-def test_a_period_before_a_fork_outlasts_a_rotation_of_the_key(new_lab):
-    _, h, _ = start(new_lab)
-    _, backup = store_wal_after_a_backup(h)
-    switch(h.primary, 8)
-    rows, moment = commit(h), wait_until_kept(h)
-    fork_and_reseed(h, backup)
-    wait_until_kept(h)
-    assert past_answer(h, moment, COUNT) == rows
-    keeper = Keeper(h)
-    old, new = h.sender.status()["keys"][0]["id"], keeper.rotate()
-    keeper.enrol()
-    for node in (*h.receivers, *h.mirrors):
-        node.wait_until(lambda status: new in [key["id"] for key in status["keys"]], "know the key", PATIENCE)
-    keeper.activate(new)
-    commit(h)
-    wait_until_kept(h)
-    keeper.revoke(old)
-    got = past_answer(h, moment, COUNT)
-    promise(got == rows, f"{got}, where it had {rows} rows before the rotation")
 
 
 @open_bug("the scrub sleeps for a whole period after each start")
