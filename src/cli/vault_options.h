@@ -3,6 +3,7 @@
 
 #include "base/text/json.h"
 #include "cli/commands.h"
+#include "ops/keys/key_file.h"
 #include "past/vault/period.h"
 
 namespace pgdiode {
@@ -26,6 +27,6 @@ Result<Json> DescribeVault(const vault::Store& store);
 void PrintPeriods(const Json& description);
 
 bool IsVault(const vault::Store& store);
-Result<> VerifyVault(const vault::Store& store, size_t threads, bool json);
+Result<> VerifyVault(const vault::Store& store, const KeyFile& keys, size_t threads, bool json);
 
 }  // namespace pgdiode

@@ -167,7 +167,7 @@ Result<> Run(const Options& options, const std::optional<Interval>& wanted) {
   for (const Path& path : options.paths) {
     const vault::Store store{&RealDisk(), path, {keys.verifier(), keys.export_keys()}};
     if (!IsVault(store)) continue;
-    if (options.paths.size() == 1 && !wanted) return VerifyVault(store, options.threads, options.json);
+    if (options.paths.size() == 1 && !wanted) return VerifyVault(store, keys, options.threads, options.json);
     return Fail(path.string() + " is a vault, which is verified whole and by itself",
                 "leave out the other paths, --from and --to");
   }

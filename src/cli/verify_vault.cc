@@ -1,10 +1,35 @@
 #include "cli/progress.h"
 #include "cli/vault_options.h"
+#include "past/vault/period_wal.h"
 #include "past/vault/scrub.h"
 
 namespace pgdiode {
+namespace {
 
-Result<> VerifyVault(const vault::Store& store, size_t threads, bool json) {
+// What the vault lacks between its periods.
+Result<std::vector<std::string>> FindGaps(const vault::Store& store) {
+  std::vector<std::string> gaps;
+  uint32_t last = 0;
+  Extent end;
+  for (const vault::Period& period : TRY(vault::Period::List(store))) {
+    const uint32_t before = std::exchange(last, period.number());
+    if (before != 0 && last > before + 1)
+      gaps.push_back(fmt::format("the periods between {} and {} are missing, or have expired", before, last));
+    const auto wal = TRY(vault::PeriodWal::Open(period));
+    const auto context = vault::WalContext::LoadAny(period);
+    if (!wal->total() || !context) continue;
+    if (context->layout.system_id == end.system_id && wal->total()->start > end.lsn) {
+      gaps.push_back(fmt::format("the vault lacks the WAL from {} to {}, before period {}",
+                                 FormatLsn(end.lsn), FormatLsn(wal->total()->start), last));
+    }
+    end = {context->layout.system_id, wal->total()->end};
+  }
+  return gaps;
+}
+
+}  // namespace
+
+Result<> VerifyVault(const vault::Store& store, const KeyFile& keys, size_t threads, bool json) {
   Json report = TRY(DescribeVault(store));
   std::mutex mutex;
   std::set<std::string> faults;
@@ -33,20 +58,34 @@ Result<> VerifyVault(const vault::Store& store, size_t threads, bool json) {
     }
   }
 
-  report.update({{"proven", faults.empty()}, {"faults", faults}, {"keys", Json::array()}});
-  for (const auto& [key, count] : frames)
-    report["keys"].push_back({{"id", FormatKeyId(key)}, {"frames", count}});
+  const std::vector<std::string> gaps = TRY(FindGaps(store));
+  const bool proven = faults.empty() && gaps.empty();
+  report.update({{"proven", proven}, {"faults", faults}, {"gaps", gaps}, {"keys", Json::array()}});
+  for (const auto& [id, count] : frames) {
+    const auto key = std::ranges::find(keys.plant, id, &PlantKey::id);
+    report["keys"].push_back({{"id", FormatKeyId(id)},
+                              {"fingerprint", key != keys.plant.end() ? Json(key->Fingerprint()) : Json()},
+                              {"frames", count}});
+  }
   if (json) {
     fmt::print("{}", Dump(report, 2));
   } else {
     PrintPeriods(report);
-    for (const auto& [key, count] : frames) fmt::print("Key {}: {} frames\n", FormatKeyId(key), count);
+    for (const Json& key : report["keys"]) {
+      fmt::print("Key {}: {} frames\n", TextAt(key, key["fingerprint"].is_null() ? "id" : "fingerprint"),
+                 key["frames"].dump());
+    }
+    for (const std::string& gap : gaps) fmt::print("GAP: {}\n", gap);
     for (const std::string& fault : faults) fmt::print("FAULT: {}\n", fault);
     if (faults.empty())
       fmt::print("Every file is as it was sealed, and every frame is signed by the plant.\n");
   }
-  if (faults.empty()) return {};
+  if (proven) return {};
   std::ignore = std::fflush(stdout);
+  if (faults.empty()) {
+    return Fail("the vault's files are sound, but it lacks some of the past",
+                "the mirror's logbook says why each period began. Another copy may have a missing period");
+  }
   return Fail(fmt::format("{} of the vault's files cannot be used", faults.size()),
               "put damaged or missing files back from a copy of the vault. A restore that needs one fails");
 }

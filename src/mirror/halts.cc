@@ -5,15 +5,9 @@ namespace {
 
 // The WAL from the tip on that no receiver has or can get.
 std::optional<Interval> Unobtainable(const Situation& situation, const SenderRuns& runs, bool later) {
-  const Outlook& outlook = situation.outlook;
-  if (outlook.answering == 0 || !later) return std::nullopt;
-  // What every receiver has evicted will not come back, however long the sender repairs it.
+  if (situation.outlook.answering == 0 || !later) return std::nullopt;
   const Beacon::Plant& plant = *situation.plant();
-  const Catalog& catalog = outlook.catalog;
-  const Interval evicted(
-      0, std::max({catalog.EvictedOf(situation.log.run), catalog.EvictedOf(outlook.heard->beacon.run),
-                   std::min(catalog.EvictedOf(0), plant.run_start)}));
-  const Intervals obtainable = situation.Offered() + ((plant.held & runs.Usable(situation)) - evicted);
+  const Intervals obtainable = situation.Offered() + Repairable(situation, runs);
   const Lsn tip = situation.tip();
   if (Holds(obtainable, tip) || situation.MayProve(obtainable & Interval(0, plant.flushed)))
     return std::nullopt;
@@ -94,6 +88,17 @@ std::optional<Halt> Gap(const Situation& situation, const SenderRuns& runs, bool
 }
 
 }  // namespace
+
+// What every receiver has evicted will not come back, however long the sender repairs it.
+Intervals Repairable(const Situation& situation, const SenderRuns& runs) {
+  const Outlook& outlook = situation.outlook;
+  const Beacon::Plant& plant = *situation.plant();
+  const Catalog& catalog = outlook.catalog;
+  const Interval evicted(
+      0, std::max({catalog.EvictedOf(situation.log.run), catalog.EvictedOf(outlook.heard->beacon.run),
+                   std::min(catalog.EvictedOf(0), plant.run_start)}));
+  return (plant.held & runs.Usable(situation)) - evicted;
+}
 
 Halt ForkHalt(const std::string& how) {
   return {

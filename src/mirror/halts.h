@@ -19,6 +19,9 @@ struct Halt {
   Health At(Lsn lsn) const;
 };
 
+// The WAL that the sender can still bring to a receiver. It may overstate. `situation` must have a plant().
+Intervals Repairable(const Situation& situation, const SenderRuns& runs);
+
 Halt ForkHalt(const std::string& how);
 
 // A fork if the plant's history is proven to differ from the WAL held here, and otherwise a gap if nothing

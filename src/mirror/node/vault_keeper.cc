@@ -4,6 +4,9 @@
 #include "mirror/node/receivers_copy.h"
 #include "mirror/node/vault_recorder.h"
 #include "mirror/node/vault_snapshot.h"
+#include "mirror/seeder.h"
+#include "pagestore/slice_reader.h"
+#include "past/vault/doubts.h"
 #include "past/vault/period_wal.h"
 #include "past/vault/schedule.h"
 #include "past/vault/scrub.h"
@@ -19,6 +22,7 @@ constexpr uint64_t kLeastRoom = 1 << 20;
 // A scrub reads this fast, or as fast as it must to finish within kLongestScrub.
 constexpr double kScrubBytesPerSecond = 20e6;
 constexpr Duration kLongestScrub = 7 * 24h;
+constexpr Duration kBetweenScrubNotes = 10s;
 
 Json Milliseconds(const std::optional<WallTime>& time) {
   return time ? Json(time->time_since_epoch() / 1ms) : Json();
@@ -83,12 +87,21 @@ Result<> VaultKeeper::Open() {
   return {};
 }
 
+Result<> VaultKeeper::NoticeLostDisk(const Outlook& outlook) {
+  TRY(Open());
+  const auto opening = TRY(disk_.Lock(opening_));
+  return witness_.HearReceivers(outlook, TRY(vault::Period::List(store_)));
+}
+
 void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std::stop_token& stop) {
+  const vault::StoppableDisk::Deadline deadline(stop);
+  std::ignore = NoticeLostDisk(sources.outlook(Now()));  // Each step reports what Open() meets.
+  Threads watcher;
+  watcher.Start("vault-doubts", [&](const std::stop_token& /*own*/) { WatchDoubts(replica, stop); });
   // Until then, its WAL may be of a history that the plant has left.
   while (!replica.admitting()) {
     if (!Sleep(50ms, stop)) return;
   }
-  const vault::StoppableDisk::Deadline deadline(stop);
   const std::lock_guard one_at_a_time(recorder_);
   state_.With([](State& state) { ++state.databases; });
   VaultRecorder recorder(config_, store_, replica, stop);
@@ -96,12 +109,18 @@ void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std:
   const auto step = [&]() -> Result<bool> {
     TRY(Open());
     TRY(space_.Check(kLeastRoom));
-    return recorder.Step(sources.outlook(Now()), now());
+    const bool caught_up = TRY(recorder.Step(sources.outlook(Now()), now()));
+    if (const State before = state_.Get(); before.closes_done < before.closes_asked) {
+      TRY(recorder.Close(now()));
+      state_.With([&](State& state) { state.closes_done = before.closes_asked; });
+    }
+    return caught_up;
   };
   // The step after a stop request takes what the database has gained since the last.
   for (bool last = false; !last;) {
     last = stop.stop_requested();
     const Instant began = Now();
+    const uint64_t asked = close_asked_.count();
     const Result<bool> caught_up = step();
     const uint64_t room = space_.room();
     if (!stop.stop_requested()) troubles_.Note("no WAL is stored in the vault", caught_up);
@@ -117,10 +136,45 @@ void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std:
       if (state.caught_up) state.caught_up_at = began;
     });
     if (!caught_up) Sleep(1s + (Now() - began) * kRestPerFailure, stop);
-    if (caught_up.value_or(false)) Sleep(kBetweenSteps, stop);
+    if (caught_up.value_or(false)) close_asked_.Wait(asked, Now() + kBetweenSteps, stop);
   }
   state_.With([](State& state) { state.recording.reset(); });
   std::ignore = recorder.Close(now());  // The next start finishes the file otherwise.
+}
+
+void VaultKeeper::WatchDoubts(Replica& replica, const std::stop_token& stop) {
+  const vault::StoppableDisk::Deadline deadline(stop);
+  SliceReader reader(PgdataOf(replica.directory()));
+  const auto read = [&](const std::string& path, uint64_t page) -> Result<Bytes> {
+    const ByteView bytes = TRY(reader.Read(path, page, SliceReader::From::kCache)).bytes;
+    return bytes.size() < kPageBytes ? Bytes() : Bytes(bytes.begin(), bytes.begin() + kPageBytes);
+  };
+  const auto review = [&](const vault::MirrorPages& pages) -> Result<> {
+    TRY(Open());
+    const auto one_at_a_time = TRY(disk_.Lock(doubts_));
+    for (const vault::Period& period : TRY(vault::Period::List(store_))) {
+      const std::vector<SnapshotId> before = TRY(period.DoubtedSnapshots());
+      TRY(vault::ReviewDoubts(period, pages));
+      if (TRY(period.DoubtedSnapshots()) != before)
+        state_.With([](State& state) { state.doubts_changed = true; });
+    }
+    return {};
+  };
+  std::tuple<WithheldPages, bool, uint64_t> reviewed;
+  // A database that is outvoted may be given up at once, so one round follows the stop request.
+  for (bool last = false; !last; Sleep(kBetweenSteps, stop)) {
+    last = stop.stop_requested();
+    const bool serving = replica.standby().Status().open;
+    const vault::MirrorPages pages{replica.standby().withheld(), serving, read};
+    state_.With([&](State& state) {
+      if (state.recording && state.recording->replica == &replica)
+        state.withholding = !pages.withheld.empty();
+    });
+    const std::tuple seen(pages.withheld, serving, pages.withheld.empty() ? 0 : published_.load());
+    if (seen != reviewed &&
+        troubles_.Note("the vault's snapshots are not checked for pages in doubt", review(pages)))
+      reviewed = seen;
+  }
 }
 
 void VaultKeeper::Maintain(Lifecycle& lifecycle, const std::stop_token& stop) {
@@ -137,6 +191,8 @@ void VaultKeeper::Maintain(Lifecycle& lifecycle, const std::stop_token& stop) {
     const std::optional<Recording>& recording = state.recording;
     const bool unsurveyed = recording && (recording->period.name() != state.surveyed ||
                                           (state.snapshot && !state.until && recording->until != WallTime()));
+    if (state_.With([](State& latest) { return std::exchange(latest.doubts_changed, false); }))
+      next_expiry = {};
     if (Now() >= next_expiry || (unsurveyed && Now() >= next_survey)) {
       const Instant began = Now();
       const bool done = troubles_.Note("the vault is not expired", Expire());
@@ -228,7 +284,7 @@ Result<bool> VaultKeeper::StoreCopy(const Recording& recording, const Outlook& o
     const auto wal = TRY(vault::PeriodWal::Open(period));
     if (ReachFrom(wal->held(), recording.layout.SegmentStart(facts.start)) >= facts.consistent_at &&
         TRY(wal->SharesHistory(facts.log_run, facts.consistent_at))) {
-      TRY(Publish(recording, TRY(copy.Store(period, WriterOptions()))));
+      TRY(Publish(recording, TRY(copy.Store(period, WriterOptions())), stop));
     }
   }
   judged_copy_ = {period.name(), newest->run};
@@ -241,8 +297,9 @@ bool VaultKeeper::SnapshotIfDue(Lifecycle& lifecycle, const std::stop_token& sto
   const bool ready = state.recording && state.recording->period.name() == state.surveyed;
   const auto is_due = [&] {
     if (!state.snapshot || state.healing) return true;
-    // Until there is more WAL, a new one would have the same name.
-    if (!state.snapshot->proven) return state.recording->end > state.snapshot->id.consistent_at;
+    // Until there is more WAL, a new one would have the same name. It would also lack any withheld page.
+    if (!state.snapshot->proven && !state.withholding)
+      return state.recording->end > state.snapshot->id.consistent_at;
     const Lsn since = std::min(state.snapshot->id.consistent_at, state.recording->end);
     return vault::SnapshotIsDue(past_, now().age - state.snapshot->age, state.recording->end - since);
   };
@@ -290,27 +347,42 @@ Result<std::string> VaultKeeper::TakeSnapshot(const Replica::Loan& loan, const S
   state_.With([&](State& latest) { latest.healing &= latest.damage != state.damage; });
   if (!snapshot || repeats)
     return "The last snapshot is of the plant's latest checkpoint, so none is needed.";
-  TRY(Publish(*state.recording, *snapshot));
+  TRY(Publish(*state.recording, *snapshot, either.get_token()));
   taken_ = snapshot->id;
   taken_in_ = start;
   return fmt::format("The vault has a snapshot for the moments from {} on.",
                      FormatLsn(snapshot->id.consistent_at));
 }
 
-Result<> VaultKeeper::AwaitWal(const vault::Period& period, Lsn end, const std::stop_token& stop) const {
-  const Instant began = Now();
+Result<> VaultKeeper::AwaitRecorder(const vault::Period& period,
+                                    const std::function<bool(const State&)>& done,
+                                    const std::stop_token& stop) const {
   do {
     const State state = state_.Get();
     if (state.full) return Fail(*state.full);
     if (!state.recording || state.recording->period.name() != period.name()) break;
-    if (state.recording->end > end || (state.recording->end == end && state.caught_up_at >= began)) return {};
+    if (done(state)) return {};
   } while (Sleep(50ms, stop));
   return Fail("its WAL could not be stored");
 }
 
-Result<> VaultKeeper::Publish(const Recording& recording, vault::NewSnapshot snapshot) {
+Result<> VaultKeeper::AwaitWal(const vault::Period& period, Lsn end, const std::stop_token& stop) const {
+  const auto stored = [end, began = Now()](const State& state) {
+    return state.recording->end > end || (state.recording->end == end && state.caught_up_at >= began);
+  };
+  return AwaitRecorder(period, stored, stop);
+}
+
+Result<> VaultKeeper::Publish(const Recording& recording, vault::NewSnapshot snapshot,
+                              const std::stop_token& stop) {
+  // A copy of the vault takes only finished files, and must have the WAL of each snapshot that it takes.
+  const uint64_t close = state_.With([](State& state) { return ++state.closes_asked; });
+  close_asked_.Notify();
+  TRY(AwaitRecorder(
+      recording.period, [&](const State& state) { return state.closes_done >= close; }, stop));
   snapshot.snapshot.summary.age = now().age;  // It serves no moment at which it was still being taken.
   TRY(snapshot.snapshot.Publish(recording.period, snapshot.id));
+  ++published_;
   spdlog::info("the vault has stored {} of {}",
                snapshot.id.signed_copy ? "the plant's base copy" : "a snapshot",
                FormatLsn(snapshot.id.start));
@@ -340,27 +412,51 @@ void VaultKeeper::Answer(uint64_t requests, const Result<std::string>& outcome) 
   if (!RealDisk().ReplaceFile(path, Dump(answer))) std::ignore = RealDisk().Remove(path);
 }
 
+// Notes that cannot be saved only make the next start scrub sooner.
 void VaultKeeper::Scrub(const std::stop_token& stop) {
   const vault::StoppableDisk::Deadline deadline(stop);
-  while (Sleep(config_.standby.scrub_within, stop)) {
-    const Result<> outcome = ScrubOnce(stop);
+  const Duration between = config_.standby.scrub_within;
+  std::optional<VaultScrubNotes> notes = VaultScrubNotes::Load(config_.data_dir);
+  if (!notes) {
+    // Only a new vault is known to need no scrub yet.
+    const bool is_new = vault::Period::List(store_).value_or(std::vector<vault::Period>()).empty();
+    notes = {is_new ? WallNow() : WallTime()};
+    std::ignore = notes->Save(config_.data_dir);
+  }
+  const Duration rested = WallNow() - notes->rested_since;
+  const bool under_way = notes->place != vault::ScrubPlace();
+  state_.With([&](State& state) {
+    if (notes->passed) state.scrubbed_at = Now() - rested;
+    if (under_way) state.damage = notes->damage;
+  });
+  // Damaged files may have been put back, so they are looked for at once.
+  Duration pause = under_way || !notes->damage.empty() ? 0s : between - std::min(rested, between);
+  while (Sleep(std::exchange(pause, between), stop)) {
+    const Result<> outcome = ScrubOnce(*notes, stop);
     if (!stop.stop_requested()) troubles_.Note("the vault is not scrubbed", outcome);
+    std::ignore = notes->Save(config_.data_dir);
   }
 }
 
-Result<> VaultKeeper::ScrubOnce(const std::stop_token& stop) {
+Result<> VaultKeeper::ScrubOnce(VaultScrubNotes& notes, const std::stop_token& stop) {
   TRY(Open());
   const double rate =
       std::max(kScrubBytesPerSecond, static_cast<double>(space_.used()) / Seconds(kLongestScrub));
-  std::map<std::string, vault::DataId> damage;
-  vault::ScrubOptions options;
+  if (notes.place == vault::ScrubPlace()) notes.damage.clear();
+  vault::ScrubOptions options{.from = notes.place};
+  options.reached = [&, due = Now() + kBetweenScrubNotes](const vault::ScrubPlace& place) mutable {
+    notes.place = place;
+    if (Now() < due) return;
+    due = Now() + kBetweenScrubNotes;
+    std::ignore = notes.Save(config_.data_dir);
+  };
   options.pace = [&, due = Now()](uint64_t bytes) mutable {
     due = std::max(due, Now() - 1s) + FromSeconds(static_cast<double>(bytes) / rate);
     return due - Now() > 10ms ? Sleep(due - Now(), stop) : !stop.stop_requested();
   };
   options.found = [&](const Error& error, vault::DataId data) {
     if (stop.stop_requested()) return;  // The read may have been abandoned.
-    damage[error.Text()] = data;
+    notes.damage[error.Text()] = data;
     state_.With([&](State& state) {
       if (!state.damage.emplace(error.Text(), data).second) return;
       state.healing = true;
@@ -369,8 +465,9 @@ Result<> VaultKeeper::ScrubOnce(const std::stop_token& stop) {
     });
   };
   TRY(vault::Scrub(store_, options));
+  notes = {WallNow(), true, {}, std::move(notes.damage)};
   state_.With([&](State& state) {
-    state.damage = damage;
+    state.damage = notes.damage;
     state.scrubbed_at = Now();
   });
   return {};

@@ -2,6 +2,7 @@
 
 #include "base/text/json.h"
 #include "mirror/lifecycle.h"
+#include "mirror/node/vault_scrub_notes.h"
 #include "mirror/node/vault_sums.h"
 #include "mirror/node/vault_witness.h"
 #include "ops/node/config.h"
@@ -54,7 +55,11 @@ class VaultKeeper {
     Instant caught_up_at = Now();
     std::optional<Error> full;
     uint64_t room = 0;
-    uint64_t requests = 0;  // For a snapshot.
+    uint64_t closes_asked = 0;  // Of the WAL file that is being written.
+    uint64_t closes_done = 0;
+    bool withholding = false;     // The database that is recorded has pages in doubt.
+    bool doubts_changed = false;  // Since the last expiry.
+    uint64_t requests = 0;        // For a snapshot.
     Instant requested_at;
     bool healing = false;  // The newest snapshot may use a damaged file.
     // What the last period holds.
@@ -68,8 +73,11 @@ class VaultKeeper {
   };
 
   Result<> Open();
+  Result<> NoticeLostDisk(const Outlook& outlook);
   vault::KeeperTime now() const { return {Now() - born_.load(), WallNow()}; }
   vault::SnapshotWriter::Options WriterOptions() const;
+  // Keeps restores from the snapshots that hold a page which the standby withholds.
+  void WatchDoubts(Replica& replica, const std::stop_token& stop);
   Result<> Expire();
   Result<> Survey();
   // False while a copy waits for its WAL.
@@ -78,10 +86,12 @@ class VaultKeeper {
   bool SnapshotIfDue(Lifecycle& lifecycle, const std::stop_token& stop);
   Result<std::string> TakeSnapshot(const Replica::Loan& loan, const State& state,
                                    const std::stop_token& stop);
+  Result<> AwaitRecorder(const vault::Period& period, const std::function<bool(const State&)>& done,
+                         const std::stop_token& stop) const;
   Result<> AwaitWal(const vault::Period& period, Lsn end, const std::stop_token& stop) const;
-  Result<> Publish(const Recording& recording, vault::NewSnapshot snapshot);
+  Result<> Publish(const Recording& recording, vault::NewSnapshot snapshot, const std::stop_token& stop);
   void Answer(uint64_t requests, const Result<std::string>& outcome);
-  Result<> ScrubOnce(const std::stop_token& stop);
+  Result<> ScrubOnce(VaultScrubNotes& notes, const std::stop_token& stop);
 
   const MirrorConfig& config_;
   const PastConfig past_;
@@ -98,7 +108,10 @@ class VaultKeeper {
   std::mutex recorder_;                // Held by the one RecordWal() that writes.
   Guarded<State> state_;
   Signal changed_;
-  std::mutex outcome_;  // Held while that file is written.
+  Signal close_asked_;
+  std::mutex doubts_;                    // Held while snapshots are marked or cleared.
+  std::atomic<uint64_t> published_ = 0;  // Counts snapshots.
+  std::mutex outcome_;                   // Held while that file is written.
 
   // Only for Maintain().
   vault::Expiry expiry_;

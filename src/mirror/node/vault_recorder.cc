@@ -1,5 +1,6 @@
 #include "mirror/node/vault_recorder.h"
 
+#include "mirror/halts.h"
 #include "mirror/node/receivers_copy.h"
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
@@ -10,7 +11,7 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kStep = 1s;
-// A new period costs a whole snapshot, so WAL is given up soon only if every receiver says that it lacks it.
+// WAL that the sender cannot repair is given up soon only if every receiver says that it lacks it.
 constexpr Duration kPatience = 3s, kPatienceWithSilentReceivers = 10min;
 
 }  // namespace
@@ -31,13 +32,33 @@ Result<> VaultRecorder::Written(Result<> outcome) {
   return outcome;
 }
 
+// Later WAL counts too, since it may be needed to prove that an earlier run is of this history.
+bool VaultRecorder::IsOnItsWay(const Outlook& outlook) const {
+  Follower::View log = replica_.follower().view();
+  log.pinned = false;  // Any run may have the WAL from before this database was built.
+  const StandbyStatus standby;
+  const Situation situation{outlook, log, standby, Now()};
+  // While the sender is unheard, no later WAL comes that waiting could lose.
+  if (outlook.answering == 0 || situation.plant() == nullptr) return true;
+  const Intervals offered = situation.Offered();
+  const Intervals coming = Repairable(situation, sender_runs_) - offered;
+  const Lsn from = writer_->end();
+  const Lsn reach = std::min(ReachFrom(offered + coming, from), situation.tip());
+  return reach > from && intersects(coming, Interval(from, reach));
+}
+
 bool VaultRecorder::GivesUp(const Outlook& outlook) {
+  if (IsOnItsWay(outlook)) {
+    missing_since_.reset();
+    return false;
+  }
   if (!missing_since_) missing_since_ = Now();
   const Duration patience = outlook.silent.empty() ? kPatience : kPatienceWithSilentReceivers;
   return !stop_.stop_requested() && Now() - *missing_since_ >= patience;
 }
 
 Result<bool> VaultRecorder::Step(const Outlook& outlook, const vault::KeeperTime& now) {
+  if (outlook.heard && outlook.heard->beacon.plant) sender_runs_.Note(outlook.heard->beacon);
   if (writer_ && !store_.disk->Exists(writer_->period().PathOf("")))
     TRY(Written(Fail("its last period has been removed")));
   if (!attached_) TRY(Attach(outlook, now));
@@ -109,16 +130,20 @@ Result<> VaultRecorder::BeginPeriod(const Outlook& outlook, Lsn after, const vau
   const std::optional<Frame> first = TRY(feed_.ReadFrame(start));
   if (!first) return {};
 
-  TRY(Written(Close(now)));
+  TRY(Close(now));
+  const Lsn last_end = writer_ ? writer_->end() : start;
   const vault::Period period = TRY(vault::Period::Create(store_));
   writer_ = std::make_unique<vault::WalWriter>(period, context, start, vault::WalWriter::Limits());
   TRY(Written(writer_->Add(*first, now)));
   TRY(Written(writer_->Sync(now)));
   attached_ = true;
   missing_since_.reset();
-  const std::string text =
+  std::string text =
       fmt::format("period {} of the vault begins at {}, as {}", period.number(), FormatLsn(start), why);
-  spdlog::info("{}", text);
+  const bool lacks = last_end < start;
+  if (lacks)
+    text += fmt::format(". It gives up the WAL from {} to there, with its moments", FormatLsn(last_end));
+  spdlog::log(lacks ? spdlog::level::warn : spdlog::level::info, "{}", text);
   config_.logbook->Note("vault", text);
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include "mirror/node/archive_feed.h"
 #include "mirror/replica.h"
+#include "mirror/sender_runs.h"
 #include "past/vault/wal_writer.h"
 
 namespace pgdiode {
@@ -15,7 +16,7 @@ class VaultRecorder {
 
   // Works for about a second at most, and makes that durable. Returns whether it has caught up.
   Result<bool> Step(const Outlook& outlook, const vault::KeeperTime& now);
-  Result<> Close(const vault::KeeperTime& now) { return writer_ ? writer_->Close(now) : Result<>(); }
+  Result<> Close(const vault::KeeperTime& now) { return writer_ ? Written(writer_->Close(now)) : Result<>(); }
 
   // Null until the period is known to be of this database's history.
   const vault::WalWriter* writer() const { return attached_ ? writer_.get() : nullptr; }
@@ -26,6 +27,8 @@ class VaultRecorder {
   Result<> Attach(const Outlook& outlook, const vault::KeeperTime& now);
   Result<> BeginPeriod(const Outlook& outlook, Lsn after, const vault::KeeperTime& now, std::string_view why);
   Result<bool> Copy(const Outlook& outlook, const vault::KeeperTime& now);
+  // Whether the sender may yet give the receivers more of the WAL that follows the period.
+  bool IsOnItsWay(const Outlook& outlook) const;
   // For WAL that could not be fetched: whether to stop waiting for it.
   bool GivesUp(const Outlook& outlook);
   // Drops the writer if `outcome` is its failure.
@@ -39,6 +42,7 @@ class VaultRecorder {
   std::unique_ptr<vault::WalWriter> writer_;
   bool attached_ = false;
   std::optional<Instant> missing_since_;
+  SenderRuns sender_runs_;
   std::optional<Beacon> beacon_;  // Whose WAL has not all been copied yet.
 };
 

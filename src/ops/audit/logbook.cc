@@ -28,6 +28,16 @@ std::string HashOf(std::string_view line) {
   return boost::algorithm::hex_lower(std::string(AsText(hash.value())));
 }
 
+// A write that is cut short leaves the start of an entry, and a power cut may leave zeros in place of any
+// part.
+bool MayBeTorn(std::string_view line, const Json& parsed) {
+  constexpr std::string_view kStart = R"({"time":")";
+  line = WithoutByteOrderMark(line);
+  if (line.ends_with('\r')) line.remove_suffix(1);
+  return !line.empty() && parsed.is_discarded() &&
+         kStart.starts_with(line.substr(0, std::min(line.find('\0'), kStart.size())));
+}
+
 // A restore or a drill appends from a process of its own. A simulated disk has no file to lock.
 Result<Fd> LockForAppend(const Path& path) {
   Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -99,18 +109,23 @@ Logbook::Contents Logbook::Parse(std::string_view text) {
 
 Logbook::Contents Logbook::Read(std::istream& lines, const std::function<void(Entry)>& each) {
   Contents contents{.head = HashOf("")};
+  std::vector<size_t> foreign;  // No crash leaves such lines, and no later entry vouches for them.
   std::string line;
   for (size_t number = 1; contents.faults() < kMaxFaults && std::getline(lines, line); ++number) {
     const Json json = Json::parse(line.substr(0, kTail), nullptr, false);
     const auto field = [&](const char* name) { return TextAt(json, name); };
     if (field("previous").empty()) {
       contents.torn.push_back(number);
+      if (!MayBeTorn(line, json)) foreign.push_back(number);
     } else {
+      foreign.clear();
       each({field("time"), field("event"), field("text")});
       if (field("previous") != contents.head) contents.altered.push_back(number - 1);
     }
     contents.head = HashOf(line);
   }
+  std::erase_if(contents.torn, [&](size_t number) { return std::ranges::binary_search(foreign, number); });
+  contents.altered.insert(contents.altered.end(), foreign.begin(), foreign.end());
   return contents;
 }
 

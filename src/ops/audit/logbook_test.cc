@@ -127,6 +127,11 @@ TEST(LogbookTest, AChangedOrRemovedLineShows) {
   EXPECT_THAT(Logbook::Parse(text).altered, IsEmpty());
   EXPECT_THAT(Logbook::Parse(Replaced(text, "two", "2")).altered, ElementsAre(2));
   EXPECT_THAT(Logbook::Parse(text.substr(text.find('\n') + 1)).altered, ElementsAre(0));
+  EXPECT_THAT(Logbook::Parse(text + "-\n{}\n").altered, ElementsAre(4, 5));
+  for (size_t size = 1; size < text.size(); ++size) {
+    EXPECT_THAT(Logbook::Parse(text.substr(0, size)).altered, IsEmpty()) << size;
+    EXPECT_THAT(Logbook::Parse(text.substr(0, size) + std::string(9, '\0')).altered, IsEmpty()) << size;
+  }
   EXPECT_NE(Logbook::Parse(Replaced(text, "three", "3")).head, Logbook::Parse(text).head);
 }
 

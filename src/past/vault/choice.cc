@@ -44,7 +44,8 @@ void Explain(RestoreRefusal& refusal, const std::string& target, bool earlier, b
   };
   if (distrust == Distrust::kSnapshot) {
     set(RestoreRefusal::kUnproven,
-        "only a snapshot that pgdiode 0.5.0 took can serve it, and those can lack committed changes. "
+        "only a snapshot that pgdiode 0.5.0 took, which can lack committed changes, or one with a page that "
+        "has since come into doubt, can serve it. "
         "`pgdiode restore --unproven` uses it all the same, and may give wrong rows");
   } else if (distrust == Distrust::kKey) {
     set(RestoreRefusal::kRevokedKey, "it needs WAL that is signed by a revoked or unknown key");

@@ -120,6 +120,10 @@ Result<> Expiry::RemoveSnapshot(const Period& period, const SnapshotId& id, Cens
   // If it has rotted since it was counted, its data files stay until the next start.
   const SnapshotSummary summary = SnapshotSummary::Load(period, id).value_or(SnapshotSummary());
   TRY(period.disk().Remove(path));
+  if (const Path doubt = period.PathOf(DoubtName(id)); period.disk().Exists(doubt)) {
+    TRY(period.disk().SyncDirectory(path.parent_path()));
+    TRY(period.disk().Remove(doubt));
+  }
   census.damaged.erase(id);
   if (census.ages.erase(id) == 0) return {};
   for (const auto& [data, unused] : summary.data) {

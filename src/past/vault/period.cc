@@ -69,6 +69,10 @@ std::string SnapshotName(const SnapshotId& id) {
 
 std::string ReceiptName(const SnapshotId& id) { return "receipts" / Path(SnapshotName(id)).filename(); }
 
+std::string WalReceiptName(uint32_t number) { return fmt::format("receipts/{:010}", number); }
+
+std::string DoubtName(const SnapshotId& id) { return "doubts" / Path(SnapshotName(id)).filename(); }
+
 std::string DataName(DataId id) { return fmt::format("data/{:016x}.data", id); }
 
 Result<std::vector<Period>> Period::List(const Store& store) {
@@ -112,6 +116,11 @@ Result<std::vector<uint32_t>> Period::WalFiles(uint32_t volume) const {
   return numbers;
 }
 
+Result<std::vector<uint32_t>> Period::WalReceipts() const {
+  const auto parse = [](std::string_view name) { return static_cast<uint32_t>(TakeNumber(name, 10)); };
+  return ListIds(*this, "receipts", parse, WalReceiptName);
+}
+
 Result<std::vector<ContextId>> Period::Contexts() const {
   const auto parse = [](std::string_view name) {
     return ContextId{TakeNumber(name), TakeNumber(name), static_cast<KeyId>(TakeNumber(name))};
@@ -133,9 +142,20 @@ Result<std::vector<SnapshotId>> Period::MissingSnapshots() const {
   return ids;
 }
 
+Result<std::vector<SnapshotId>> Period::DoubtedSnapshots() const {
+  return ListSnapshotIds(*this, "doubts", DoubtName);
+}
+
 Result<std::vector<DataId>> Period::DataFiles() const {
   const auto parse = [](std::string_view name) { return TakeNumber(name); };
   return ListIds(*this, "data", parse, DataName);
+}
+
+Result<> Period::WriteReceipt(const std::string& name) const {
+  const Path receipt = PathOf(name);
+  TRY(disk().MakeDirectories(receipt.parent_path()));
+  TRY(disk().Open(receipt, Disk::Mode::kWrite));
+  return disk().SyncDirectory(receipt.parent_path());
 }
 
 Result<> Period::RemoveUnfinishedSnapshots() const {

@@ -46,6 +46,10 @@ std::string ContextName(const ContextId& id);
 std::string SnapshotName(const SnapshotId& id);
 // An empty file that outlives its snapshot only if that is lost, since expiry removes the receipt first.
 std::string ReceiptName(const SnapshotId& id);
+// An empty file that names the last WAL file to be finished, whose loss nothing else would show.
+std::string WalReceiptName(uint32_t number);
+// While this file exists, the snapshot may hold a wrong page. See doubts.h.
+std::string DoubtName(const SnapshotId& id);
 std::string DataName(DataId id);
 
 // The directory of one period. Its listings are in ascending order, and pass over names that are not ours.
@@ -63,11 +67,15 @@ class Period {
 
   Result<std::vector<uint32_t>> Volumes() const;
   Result<std::vector<uint32_t>> WalFiles(uint32_t volume) const;  // Finished or not.
+  Result<std::vector<uint32_t>> WalReceipts() const;
   Result<std::vector<ContextId>> Contexts() const;
   Result<std::vector<SnapshotId>> Snapshots() const;
   Result<std::vector<SnapshotId>> MissingSnapshots() const;  // Only their receipts are left.
+  Result<std::vector<SnapshotId>> DoubtedSnapshots() const;
   Result<std::vector<DataId>> DataFiles() const;
 
+  // Makes that empty file durable.
+  Result<> WriteReceipt(const std::string& name) const;
   // Removes what an interrupted snapshot left. Only while none is being written.
   Result<> RemoveUnfinishedSnapshots() const;
   // Removes the period if it has neither WAL nor a snapshot, and says whether it did.

@@ -30,7 +30,13 @@ class PeriodScrub {
     bool frames = false;
   };
 
-  bool IsOwnShare(uint64_t file) const { return file % options_.shares == options_.share; }
+  // Whether this scrub is to read the file's blocks.
+  bool Reach(bool data, uint64_t file) const {
+    const ScrubPlace place(period_.number(), data, file);
+    if (place < options_.from || file % options_.shares != options_.share) return false;
+    options_.reached(place);
+    return true;
+  }
 
   bool Exists(const SnapshotId& id) const { return period_.disk().Exists(period_.PathOf(SnapshotName(id))); }
 
@@ -76,7 +82,7 @@ class PeriodScrub {
   }
 
   Result<> ReadData(DataId id, bool frames) {
-    if (!IsOwnShare(id)) return {};
+    if (!Reach(/*data=*/true, id)) return {};
     const SealedReader file = TRY(SealedReader::Open(period_, DataName(id)));
     return ReadFile(file, [&](ByteView content) -> Result<> {
       if (!frames) return {};
@@ -99,7 +105,7 @@ class PeriodScrub {
   }
 
   Result<> ReadWalFile(const WalFile& file, uint32_t number) {
-    if (!IsOwnShare(number)) return {};
+    if (!Reach(/*data=*/false, number)) return {};
     if (file.finished) {
       return ReadFile(file.reader, [&](ByteView content) -> Result<> {
         const std::optional<WalBlock> block = WalBlock::Parse(content);
@@ -128,12 +134,17 @@ class PeriodScrub {
   }
 
   Result<> ReadAllWal(const std::vector<SnapshotId>& snapshots) {
+    const std::vector<uint32_t> receipts = TRY(period_.WalReceipts());
     for (const uint32_t volume : TRY(period_.Volumes())) {
       for (const uint32_t number : TRY(period_.WalFiles(volume))) TRY(ReadWal(number));
       const std::string catalogue = CatalogueName(volume);
       const auto read = [&]() -> Result<> { return ReadFile(TRY(SealedReader::Open(period_, catalogue))); };
       const auto present = [&] { return period_.disk().Exists(period_.PathOf(catalogue)); };
       if (present()) TRY(Report(read(), present));
+    }
+    if (!receipts.empty() && receipts.back() >= next_wal_) {
+      return Report(period_.Damaged(WalName(next_wal_), "is missing"),
+                    [&] { return NeedsWalBefore(UINT64_MAX); });
     }
     if (snapshots.empty() || snapshots.back().consistent_at <= wal_end_) return {};
     return Report(period_.Damaged(WalName(next_wal_), "is missing"),

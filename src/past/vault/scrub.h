@@ -5,6 +5,9 @@
 
 namespace pgdiode::vault {
 
+// A file, in the order of a scrub: its period, whether it holds data and not WAL, and its number or id.
+using ScrubPlace = std::tuple<uint32_t, bool, uint64_t>;
+
 struct ScrubOptions {
   // A seal shows that a file is as a holder of the key wrote it. A signature also shows that it is the
   // plant's.
@@ -13,6 +16,10 @@ struct ScrubOptions {
   // report the same fault.
   uint32_t shares = 1;
   uint32_t share = 0;
+  // The blocks of earlier files are not read.
+  ScrubPlace from;
+  // Called before the blocks of each file are read.
+  std::function<void(const ScrubPlace&)> reached = [](const ScrubPlace&) {};
   // Called after so many bytes have been read. It may sleep, and returns false to end the scrub.
   std::function<bool(uint64_t)> pace = [](uint64_t) { return true; };
   // Called once for each file. `data` is its id if it is a data file, and otherwise 0.

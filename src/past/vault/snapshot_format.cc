@@ -129,13 +129,11 @@ Result<> Snapshot::Publish(const Period& period, const SnapshotId& id) const {
   SealedWriter file = TRY(SealedWriter::Create(period, SnapshotName(id)));
   TRY(file.Add(index.Encode()));
   TRY(file.Finish(summary.Encode()));
-  const Path receipt = period.PathOf(ReceiptName(id));
-  TRY(period.disk().MakeDirectories(receipt.parent_path()));
-  TRY(period.disk().Open(receipt, Disk::Mode::kWrite));
-  return period.disk().SyncDirectory(receipt.parent_path());
+  return period.WriteReceipt(ReceiptName(id));
 }
 
 Result<bool> IsProven(const Period& period, const SnapshotId& id) {
+  if (period.disk().Exists(period.PathOf(DoubtName(id)))) return false;
   return id.signed_copy || TRY(SealedReader::Open(period, SnapshotName(id))).version() > 1;
 }
 

@@ -106,6 +106,7 @@ struct NewSnapshot {
 
 // Whether a snapshot may be restored from, built on, or kept in place of an earlier one. Release 0.5.0 took
 // snapshots that can lack committed changes, and nothing in them shows which do. Its signed copies are sound.
+// A later snapshot loses this standing while it is in doubt.
 Result<bool> IsProven(const Period& period, const SnapshotId& id);
 
 // Reads the snapshot's own file, and fails if any of its data files is missing.

@@ -21,6 +21,14 @@ Result<> CatalogueVolume(const Period& period, uint32_t volume) {
   return files.empty() ? Result<>() : WriteCatalogue(period, volume, files);
 }
 
+Result<> MoveReceiptTo(const Period& period, uint32_t number) {
+  TRY(period.WriteReceipt(WalReceiptName(number)));
+  for (const uint32_t other : TRY(period.WalReceipts())) {
+    if (other != number) TRY(period.disk().Remove(period.PathOf(WalReceiptName(other))));
+  }
+  return {};
+}
+
 // Copies the sound blocks of an unfinished file into a finished one. Going on in place would reuse nonces,
 // and would trust bytes that a failed sync has left only in the kernel's cache. False if there are none.
 Result<bool> Salvage(const Period& period, uint32_t number) {
@@ -36,6 +44,7 @@ Result<bool> Salvage(const Period& period, uint32_t number) {
   TRY(period.disk().SyncDirectory(directory));  // A process that was killed may have renamed the file.
   TRY(period.disk().Remove(period.PathOf(WalName(number) + kUnfinished)));
   TRY(period.disk().SyncDirectory(directory));
+  if (old) TRY(MoveReceiptTo(period, number));
   return old.has_value();
 }
 
@@ -179,7 +188,7 @@ Result<> WalWriter::FinishFile() {
   file_.reset();
   ++file_number_;
   context_lost_ = !WalContext::Load(period_, context_id_);
-  return {};
+  return MoveReceiptTo(period_, file_number_ - 1);
 }
 
 Result<> WalWriter::Sync(const KeeperTime& now) {

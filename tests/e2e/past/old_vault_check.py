@@ -44,6 +44,9 @@ def test_a_vault_with_a_wrong_snapshot_is_upgraded(new_lab, monkeypatch):
 
     monkeypatch.setattr(Site, "program", program)
     assert restored_answers(h, moment, AMPS) == [2000, 2000]
+    assert " passed: " in mirror.run("drill", f"--at={moment}").stdout
+    drill = mirror.run("drill", f"--at={moment}", "--unproven", check=False)
+    assert drill.returncode == 1 and "other rows in public.setpoints" in drill.stderr
     mirror.start()
     wait_for(lambda: periods(mirror)[0]["snapshots"] > snapshots, "a new snapshot", 120)
     assert files < set(vault.rglob("*")) and periods(mirror)[0]["unproven_spans"] == []

@@ -46,9 +46,10 @@ def take_snapshot(h):
 
 def verify(lab, vault):
     done = pgdiode(lab, "verify", vault, "--json", "--keys", lab.historian.key_file("auditor"), check=False)
-    faults = json.loads(done.stdout)["faults"]
-    assert done.returncode == bool(faults)
-    return faults
+    report = json.loads(done.stdout)
+    assert done.returncode == bool(report["faults"] or report["gaps"])
+    assert len(report["gaps"]) < len(report["periods"])
+    return report["faults"]
 
 
 def restart(mirror, settings):

@@ -1,4 +1,4 @@
-"""A vault is wrong or incomplete, and nothing says so."""
+"""A vault that is wrong or incomplete does not pass for sound."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -27,7 +27,6 @@ def start(new_lab):
     return lab, h, mirror
 
 
-@open_bug("a drill compares a restore with nothing outside its snapshot")
 def test_a_drill_does_not_pass_a_restore_with_a_wrong_row(new_lab):
     _, h, mirror = start(new_lab)
     h.primary.sql("CREATE TABLE setpoints AS SELECT id, 1 AS amps FROM generate_series(1, 1000) id")
@@ -41,14 +40,38 @@ def test_a_drill_does_not_pass_a_restore_with_a_wrong_row(new_lab):
     take_snapshot(h)
     commit(h)
     moment = wait_until_kept(h)
-    amps = past_answer(h, moment, "SELECT sum(amps) FROM public.setpoints")
+    amps = "SELECT sum(amps) FROM public.setpoints"
+    assert past_answer(h, moment, amps) == 1064
     drill = mirror.run("drill", f"--at={moment}", check=False)
-    promise(amps == 1000 or drill.returncode, f"{amps} for 1000, and the drill says: {drill.stdout}")
+    promise(drill.returncode and "other rows in public.setpoints" in drill.stderr, drill)
+    promise(past_answer(h, moment, amps) == 1000, "whether restores now do without that snapshot")
 
 
-@open_bug("only a file in the mirror's data_dir remembers the vault")
+def test_a_drill_passes_sound_snapshots_of_all_kinds_of_table(new_lab):
+    _, h, mirror = start(new_lab)
+    for statement in [
+        'CREATE TABLE "a b"("c%""" text, gone int, p point, j json, big bytea, id serial PRIMARY KEY)',
+        'ALTER TABLE "a b" DROP gone, ALTER big SET STORAGE EXTERNAL',
+        """INSERT INTO "a b" SELECT n, '1,2', NULL, repeat('x', n * 99)::bytea
+           FROM generate_series(1, 200) n""",
+        "CREATE TABLE bare(); INSERT INTO bare DEFAULT VALUES",
+        f"CREATE TABLE wide AS SELECT {', '.join(f'true c{n}' for n in range(1600))}",
+        'CREATE UNLOGGED TABLE scratch AS TABLE "a b"',
+        'CREATE STATISTICS pairs ON id, "c%""" FROM "a b"',
+        'DELETE FROM "a b" WHERE id < 50',
+        "VACUUM (FREEZE, ANALYZE)",
+        "CREATE DATABASE works",
+    ]:
+        h.primary.sql(statement)
+    take_snapshot(h)
+    commit(h)
+    drill = mirror.run("drill", f"--at={wait_until_kept(h)}")
+    assert "All rows are the same in a restore from the plant's signed base copy" in drill.stdout
+
+
 def test_a_vault_that_is_lost_with_the_mirrors_disk_is_warned_of(new_lab):
     _, h, mirror = start(new_lab)
+    assert "vanished" not in str(mirror.status()["warnings"])
     mirror.stop()
     mirror.wipe()
     mirror.start()
@@ -56,9 +79,10 @@ def test_a_vault_that_is_lost_with_the_mirrors_disk_is_warned_of(new_lab):
     wait_until_kept(h)
     warnings = [node.status().get("warnings") for node in (mirror, *h.receivers)]
     promise("vanished" in str(warnings), warnings)
+    (mirror.data_dir / "vault.period").unlink()
+    mirror.wait_until(lambda status: "vanished" not in str(status["warnings"]), "accept the loss", PATIENCE)
 
 
-@open_bug("nothing in a vault says where its WAL ends")
 def test_verify_faults_a_copy_that_lacks_the_last_wal(new_lab):
     lab, h, mirror = start(new_lab)
     restart_cleanly(mirror)  # This begins another file.

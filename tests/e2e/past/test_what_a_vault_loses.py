@@ -1,4 +1,4 @@
-"""A vault loses moments or keeps wrong bytes, or misjudges whether it is sound."""
+"""A vault loses no moment that can still come, serves no page that was found wrong, and is scrubbed."""
 
 import shutil
 import time
@@ -11,7 +11,7 @@ from small_labs import FOR_READERS, bring_up
 from steps import ask, missed, noise, restart_cleanly, serving, within
 from story import commit
 from test_vault import take_snapshot, verify
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 from lab.plant import PATIENCE
@@ -38,7 +38,6 @@ def lose_disk(receiver):
 
 
 @pytest.mark.long
-@open_bug("a page that is found wrong later is not marked in the vault")
 def test_a_moment_after_a_repair_lacks_the_wrong_page(new_lab):
     config, amps = {"mirror": {"postgres.scrub_hours": 0.001}}, "SELECT sum(amps) FROM public.setpoints"
     _, h, mirror = start(new_lab, mirrors=3, config=config, primary_settings={"autovacuum": "off"})
@@ -65,11 +64,10 @@ def test_a_moment_after_a_repair_lacks_the_wrong_page(new_lab):
     wait_for(found, "the siblings to outvote the page", PATIENCE, 1)
     wait_for(lambda: ask(mirror, amps)[0] == 1000 and not mirror.status()["warnings"], "a repair", PATIENCE)
     got = past_answer(h, wait_until_kept(h), amps)
-    promise(got in (1000, "refused"), f"a sum of {got} for 1000")
+    promise(got == 1000, f"a sum of {got} for 1000")
 
 
 @pytest.mark.long
-@open_bug("the vault waits only 3 s for WAL that the sender can still repair", race=True)
 def test_a_vault_stores_wal_that_a_receiver_gets_again(new_lab):
     lab, h, mirror = start(new_lab, mirrors=2, link_mbit=200)
     first = mirror.status()["past"]["stored_lsn"]
@@ -92,7 +90,6 @@ def test_a_vault_stores_wal_that_a_receiver_gets_again(new_lab):
     promise(within(20, lambda: past_answer(h, moment, COUNT) == rows, 3), mirror.run("past").stdout)
 
 
-@open_bug("the scrub sleeps for a whole period after each start")
 def test_a_mirror_that_often_restarts_scrubs_its_vault(new_lab):
     _, _, mirror = start(new_lab)
     period = 12
@@ -112,7 +109,6 @@ def test_a_mirror_that_often_restarts_scrubs_its_vault(new_lab):
     promise(within(2 * period, found_in_one_run), "whether it has found the damage in two periods")
 
 
-@open_bug("a snapshot is published while its WAL is still in a .part file")
 def test_a_copy_of_the_vault_from_just_after_a_snapshot_is_sound(new_lab):
     lab, h, mirror = start(new_lab)
     restart_cleanly(mirror)  # It finishes the WAL file, as it would in five minutes.

@@ -8,7 +8,7 @@ from restore_tools import KEEPS_PAST, wait_until_kept
 from steps import add_readings, pgdiode
 from story import assert_mirrored, commit
 from test_carried_wal import said
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import copies
 
@@ -19,7 +19,6 @@ def verify(lab, path):
     return pgdiode(lab, "verify", "--keys", lab.historian.key_file("auditor"), path, check=False)
 
 
-@open_bug("each period is verified alone")
 @pytest.mark.parametrize("lacks", ["WAL", "a period"])
 def test_verify_tells_what_a_vault_lacks(start_lab, lacks):
     lab = start_lab(add_readings, **OPTIONS)
@@ -38,10 +37,10 @@ def test_verify_tells_what_a_vault_lacks(start_lab, lacks):
     if lacks == "a period":
         shutil.rmtree(next(vault.glob("000002-*")))
     done = verify(lab, vault)
-    promise(done.returncode != 0, said(done))
+    finding = {"WAL": "GAP: the vault lacks the WAL", "a period": "GAP: the periods between 1 and 3"}[lacks]
+    promise(done.returncode == 1 and finding in done.stdout, said(done))
 
 
-@open_bug("for a vault it prints only the key's 32-bit id")
 def test_verify_prints_the_fingerprint_that_auditors_must_compare(start_lab):
     lab = start_lab(add_readings, **OPTIONS)
     h = lab.historian
@@ -51,7 +50,6 @@ def test_verify_prints_the_fingerprint_that_auditors_must_compare(start_lab):
     promise(fingerprints(lab, h.key_file("sender"))[0] in done.stdout, said(done))
 
 
-@open_bug("any number of last lines pass as torn by a crash")
 def test_logbook_fails_for_lines_that_were_overwritten(start_lab):
     lab = start_lab(add_readings, **OPTIONS)
     h = lab.historian

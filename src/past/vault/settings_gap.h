@@ -1,0 +1,17 @@
+// The plant's settings cross in frames of WAL, as the sender knows them when it cuts each frame. So if they
+// have changed while no sender was shipping, nothing tells at which point in that WAL they did.
+#pragma once
+
+#include "past/vault/period_wal.h"
+
+namespace pgdiode::vault {
+
+struct SettingsGap {
+  std::vector<std::string> changed;  // Their names.
+  WallTime until;                    // When the sender first gave their new values.
+};
+
+// The gap in which a restore of `time` that stops at `stop` lies, if any.
+Result<std::optional<SettingsGap>> FindSettingsGap(PeriodWal& wal, Lsn stop, WallTime time);
+
+}  // namespace pgdiode::vault
