@@ -52,7 +52,12 @@ BEGIN
 {}END $$;
 )";
 
-constexpr const char* kSenderGrants = R"(  GRANT CONNECT ON DATABASE postgres TO pgdiode;
+constexpr const char* kSenderGrants =
+    R"(  -- 0.5.0 kept no record. Each database that it prepared admits the sender, and is left alone.
+  EXECUTE format('COMMENT ON ROLE pgdiode IS %L', concat_ws(' ', done, step,
+    (SELECT string_agg(format('[%1$s] [%1$s/*]', oid), ' ') FROM pg_database
+      WHERE EXISTS (SELECT FROM aclexplode(datacl) WHERE grantee = 'pgdiode'::regrole))));
+  GRANT CONNECT ON DATABASE postgres TO pgdiode;
   -- These two let the sender carry the plant's settings.
   GRANT pg_read_all_settings, pg_stat_scan_tables TO pgdiode;
   GRANT EXECUTE ON FUNCTION pg_show_all_file_settings() TO pgdiode;
@@ -82,6 +87,7 @@ constexpr const char* kSchemaGrants = R"(  DECLARE
     maker regrole;
     kind text;
   BEGIN
+    IF strpos(done, '[' || {} || '/*]') > 0 THEN RETURN; END IF;
     -- Where readers have a grant already, the plant has chosen what they may read.
     IF EXISTS (SELECT FROM (SELECT nspacl FROM pg_namespace WHERE oid = target
         UNION ALL SELECT relacl FROM pg_class WHERE relnamespace = target
@@ -180,7 +186,7 @@ Result<std::vector<DatabaseSql>> PlantSql(const PlantGrants& grants, std::option
       TRY(CheckSqlName(schema));
       sql += fmt::format("SET setup.schema_name = {};\n", Identifier(schema));
       sql += fmt::format(kOnce, fmt::format("{} || '/' || {}", kDatabaseOid, kSchemaOid),
-                         fmt::format(kSchemaGrants, kSchemaOid));
+                         fmt::format(kSchemaGrants, kSchemaOid, kDatabaseOid));
       reports.push_back(fmt::format(kClosedSchema, Identifier(schema)));
     }
     steps.push_back({database, {kSession, sql}, reports});

@@ -87,6 +87,22 @@ def test_a_repeat_widens_no_right(own_network, new_lab):
     promise(primary.sql(rights) == [(False, False, False, True)], primary.sql(rights))
 
 
+def test_a_database_that_was_prepared_without_a_record_stays_as_it_is(own_network, new_lab):
+    lab = new_lab(FOR_COMMANDS)
+    primary = lab.historian.primary
+    primary.sql("DROP OWNED BY pgdiode_readers; CREATE TABLE wages ()")
+    primary.sql("GRANT CONNECT ON DATABASE postgres TO pgdiode")  # All that is left of the grants of 0.5.0.
+    primary.sql("CREATE DATABASE later TEMPLATE template0")
+    primary.sql("REVOKE CONNECT ON DATABASE postgres, later FROM PUBLIC")
+    rights = """SELECT has_table_privilege('reader', 'wages', 'SELECT'),
+        has_database_privilege('reader', 'postgres', 'CONNECT'),
+        has_database_privilege('reader', 'later', 'CONNECT')"""
+    for _ in range(2):
+        done = preparer(lab, "north")("--database=postgres", "--database=later")
+        promise(primary.sql(rights) == [(False, False, True)], primary.sql(rights))
+        assert done.returncode == 0 and "may not enter the database postgres" in done.stdout
+
+
 def test_no_sender_takes_up_a_historian_that_is_held_back(own_network, new_lab):
     lab = new_lab(FOR_COMMANDS)
     prepared(lab, "south")
