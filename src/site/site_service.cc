@@ -3,6 +3,7 @@
 #include <systemd/sd-daemon.h>
 
 #include "base/signals.h"
+#include "hub/node/hub_node.h"
 #include "ops/node/control.h"
 #include "ops/node/data_dir.h"
 #include "ops/node/node.h"
@@ -46,6 +47,14 @@ std::vector<Listener> ListenersOf(const SitePlan& plan, const std::string& machi
 std::optional<std::string> TextOf(const Path& file) {
   Result<std::string> text = RealDisk().ReadFile(file);
   return text ? std::optional(std::move(*text)) : std::nullopt;
+}
+
+// A hub's reload refuses a new SQL file that fails, but its start leaves that file out.
+Result<> CheckRestartedHub(const SitePrograms& before, const SitePrograms& after) {
+  const std::string& hub = Kinds().hub.name;
+  if (!before.contains(hub) || !after.contains(hub) || before.at(hub).fixed == after.at(hub).fixed) return {};
+  return WithHint(SendCommand(*after.at(hub).data_dirs.begin(), kCheckSqlCommand, kReloadPatience),
+                  "the hub has restarted, and the rest of the change is in force");
 }
 
 class MachineService {
@@ -164,7 +173,7 @@ class MachineService {
       TRY(NoteApplied(options_, plan.text));
     }
     if (!error.message.empty()) return Fail(error);
-    return {};
+    return CheckRestartedHub(before, programs);
   }
 
   // Its services are not tried, so that one which has lost a key or a program keeps no other from starting.

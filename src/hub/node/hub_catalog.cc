@@ -311,6 +311,12 @@ std::vector<std::string> HubCatalog::Warnings() const {
   return warnings;
 }
 
+Result<> HubCatalog::CheckFilesRun() const {
+  if (applied_.failed_files.empty()) return {};
+  const auto& [path, error] = *applied_.failed_files.begin();
+  return Fail(fmt::format("{} is left out: {}", path.string(), error));
+}
+
 void HubCatalog::Disconnect() {
   session_.reset();
   second_session_.reset();

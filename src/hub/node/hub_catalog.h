@@ -57,6 +57,8 @@ class HubCatalog {
 
   // Of tables that do not follow the plants', and of SQL files that are left out.
   std::vector<std::string> Warnings() const;
+  // Fails if an SQL file is left out.
+  Result<> CheckFilesRun() const;
 
   void Disconnect();
 

@@ -90,6 +90,11 @@ class RunningHub final : public HubNode {
     return outcome;
   }
 
+  Result<> CheckSqlFiles() override {
+    const std::lock_guard lock(mutex_);
+    return catalog_ ? catalog_->CheckFilesRun() : Result<>();
+  }
+
   std::optional<Error> Fatal() override { return fatal_.Get(); }
 
  private:
