@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "mirror/follower.h"
+#include "pgext/shared/history.h"
 #include "tests/fakes/memory_disk.h"
 #include "tests/fixtures/mirror_fixture.h"
 
@@ -24,6 +25,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   spdlog::set_level(spdlog::level::off);
   const auto any = Branch::Parse({data, size});
   CHECK(!any || Branch::Parse(any->Encode())->Encode() == any->Encode());
+  const ServedHistory::Text shown =
+      ServedHistory::Parse({reinterpret_cast<const char*>(data), size}).Format();
+  CHECK(ServedHistory::Parse(shown.data()).Format() == shown);
 
   ByteReader in({data, size});
   Branch sound = NewBranch(1, kFirstLsn + 1000);

@@ -30,6 +30,12 @@ const char* ShowReason() {
   return shown.reason.data();
 }
 
+const char* ShowHistory() {
+  static ServedHistory::Text text;
+  BulletinOfMirror()->history.Read([](const ServedHistory::Text& posted) { text = posted; });
+  return text.data();
+}
+
 // The plant's can change at any failover. Only the titles of running processes would need a restart.
 void LetClusterNameBeReloaded() {
   int count = 0;
@@ -52,11 +58,14 @@ void LetClusterNameBeReloaded() {
 void DefineSettings() {
   static char* state = nullptr;
   static char* reason = nullptr;
+  static char* history = nullptr;
   if (BulletinOfMirror() == nullptr) return;
   DefineCustomStringVariable("pgdiode.state", "The state of this mirror.", nullptr, &state, "", PGC_USERSET,
                              GUC_NO_SHOW_ALL, nullptr, nullptr, ShowState);
   DefineCustomStringVariable("pgdiode.reason", "Why it is in that state.", nullptr, &reason, "", PGC_USERSET,
                              GUC_NO_SHOW_ALL, nullptr, nullptr, ShowReason);
+  DefineCustomStringVariable("pgdiode.history", "Which of the plant's histories it serves.", nullptr,
+                             &history, "", PGC_USERSET, GUC_NO_SHOW_ALL, nullptr, nullptr, ShowHistory);
   LetClusterNameBeReloaded();
 }
 

@@ -5,7 +5,7 @@
 
 namespace pgdiode {
 
-// Defines pgdiode.state and pgdiode.reason, and lets cluster_name be reloaded.
+// Defines pgdiode.state, pgdiode.reason and pgdiode.history, and lets cluster_name be reloaded.
 void DefineSettings();
 
 }  // namespace pgdiode

@@ -69,6 +69,8 @@ class SupervisedStandby final : public Standby {
     directory_.bulletin().PostState(state, reason, expiry);
   }
 
+  void PublishHistory(const ServedHistory& history) override { directory_.bulletin().PostHistory(history); }
+
   void AskForTurn(const std::optional<RestartCause>& cause) override {
     owners_cause_.With([&](std::optional<RestartCause>& held) {
       if (std::exchange(held, cause).has_value() != cause.has_value()) wake_.Notify();

@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "instance/admission_policy.h"
 #include "pagestore/withheld.h"
+#include "pgext/shared/history.h"
 #include "pgformat/inventory.h"
 #include "pgformat/lsn.h"
 #include "standby/access/standby_config.h"
@@ -72,6 +73,8 @@ class Standby {
   // Sets what SHOW pgdiode.state and SHOW pgdiode.reason say, in existing sessions too. From `expiry` on they
   // say `stale`, whatever has frozen or failed. Readers are shut out 10 s after the latest call.
   virtual void Publish(std::string state, std::string reason, Instant expiry) = 0;
+  // Sets what SHOW pgdiode.history says.
+  virtual void PublishHistory(const ServedHistory& /*history*/) {}
 
   // Joins the siblings' queue of restarts on the owner's behalf, or with nothing, leaves it.
   virtual void AskForTurn(const std::optional<RestartCause>& cause) = 0;

@@ -17,14 +17,15 @@ constexpr int64 kCommitDisorderUs = 1'000'000;
 
 constexpr const char* kStateSql =
     "SELECT pg_catalog.current_setting('pgdiode.state'), pg_catalog.current_setting('pgdiode.reason'), "
-    "pg_catalog.pg_last_wal_replay_lsn(), pg_catalog.pg_last_xact_replay_timestamp()";
+    "pg_catalog.pg_last_wal_replay_lsn(), pg_catalog.pg_last_xact_replay_timestamp(), "
+    "pg_catalog.current_setting('pgdiode.history', true)";
 // All historians are asked together, so one plant's locked catalog must not keep the others waiting.
 constexpr const char* kCatalogSettingsSql =
     "pg_catalog.set_config('search_path', 'pg_catalog', true), pg_catalog.set_config('jit', 'off', true), "
     "pg_catalog.set_config('lock_timeout', '1s', true)";
 constexpr const char* kPositionSql =
     "SELECT pg_catalog.pg_last_wal_replay_lsn(), pg_catalog.pg_last_wal_receive_lsn(), "
-    "pg_catalog.pg_last_xact_replay_timestamp()";
+    "pg_catalog.pg_last_xact_replay_timestamp(), pg_catalog.current_setting('pgdiode.history', true)";
 
 // A pg_lsn or a timestamp of the first row. Null is 0.
 uint64 Uint64At(const PGresult* result, int column) {
@@ -289,6 +290,7 @@ void Attempt::Take(const PGresult* result) {
     case Step::kPosition:
       answer_.position = Uint64At(result, 0);
       last_commit_ = static_cast<TimestampTz>(Uint64At(result, 2));
+      history_ = ServedHistory::Parse(PQgetvalue(result, 0, 3));
       replaying_ = Uint64At(result, 1) != answer_.position;
       return;
     case Step::kSync:
@@ -299,7 +301,7 @@ void Attempt::Take(const PGresult* result) {
 }
 
 void Attempt::TakeState(const PGresult* result) {
-  if (PQntuples(result) != 1 || PQnfields(result) < 4) return FailAsLost();
+  if (PQntuples(result) != 1 || PQnfields(result) < 5) return FailAsLost();
   answer_.state = pstrdup(PQgetvalue(result, 0, 0));
   answer_.reason = pstrdup(PQgetvalue(result, 0, 1));
   answer_.position = Uint64At(result, 2);
@@ -319,6 +321,11 @@ void Attempt::TakeState(const PGresult* result) {
   if (answer_.position < seen.position + (must_pass ? 1 : 0)) {
     Fail(Outcome::kBehind, psprintf("it is at %s, and this session has seen %s%s", LsnText(answer_.position),
                                     must_pass ? "the record after " : "", LsnText(seen.position)));
+  } else if (const ServedHistory history = ServedHistory::Parse(PQgetvalue(result, 0, 4));
+             !question_->IsSurvey() && history.known() && seen.history.known() &&
+             !history.Continues(seen.history, seen.position)) {
+    answer_.other_history = true;
+    Fail(Outcome::kBehind, "its history is not known to continue the one that this session has seen");
   }
 }
 
@@ -400,6 +407,7 @@ void Attempt::Complete() {
   if (Includes(Step::kPosition)) {
     // A mirror that is not live may never get another record, so its siblings need not be beyond it.
     historian->seen = {answer_.position, replaying_ && answer_.outcome == Outcome::kAnswered, last_commit_};
+    historian->seen.history = history_;
     strlcpy(historian->seen.mirror.data(), answer_.mirror, historian->seen.mirror.size());
   }
   if (Includes(Step::kRedefined)) connection_->NoteCheck();

@@ -90,6 +90,7 @@ class Attempt {
   int64 started_at_ms_ = 0;
   bool replaying_ = false;
   TimestampTz last_commit_ = 0;
+  ServedHistory history_;
   PGresult* result_ = nullptr;  // Kept here so that Abandon() can free it after an error.
   Liveness liveness_;
   Answer answer_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "hub/fdw/connection.h"
+#include "pgext/shared/history.h"
 
 namespace pgdiode::hub {
 
@@ -13,6 +14,7 @@ struct Seen {
   bool replaying = false;
   TimestampTz data_from = 0;      // The plant's time at the last commit. It is read after `position`.
   std::array<char, 80> mirror{};  // Its label.
+  ServedHistory history;
 };
 
 // The warnings that a statement has given about a historian.

@@ -101,6 +101,7 @@ struct Answer {
   int attempts = 0;
   const char* lacks = nullptr;  // As in the question.
   bool required = false;        // The statement has used the historian's rows, so it cannot leave it out.
+  bool other_history = false;   // With kBehind: the mirror may be on the other side of a fork.
   const Answer* but_for_error = nullptr;  // Set if the transaction has outlasted this error.
 };
 

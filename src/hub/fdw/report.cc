@@ -115,8 +115,17 @@ void Report(const List* answers, Tolerance tolerance) {
 
 void RequireAllowed(const List* answers, Tolerance tolerance) {
   for (const Answer* answer : Each<Answer>(answers)) {
-    if (tolerance.Allows(*answer)) continue;
     const char* const name = answer->historian->name;
+    // No later query could do better, so the session ends, as those of a reseeded mirror's own readers do.
+    if (answer->other_history) {
+      ereport(
+          FATAL, errcode(ERRCODE_ADMIN_SHUTDOWN),
+          errmsg(
+              "terminating connection because historian \"%s\" may have lost rows that this session has seen",
+              name),
+          errdetail("%s", DetailOf(*answer)), errhint("Connect again."));
+    }
+    if (tolerance.Allows(*answer)) continue;
     if (answer->outcome == Outcome::kError) {
       // See MarkRefusalsForHub().
       const bool refusal = answer->sqlstate == ERRCODE_FDW_ERROR;

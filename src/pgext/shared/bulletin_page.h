@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "pgext/shared/activity_report.h"
+#include "pgext/shared/history.h"
 #include "pgext/shared/hub_login.h"
 
 namespace pgdiode {
@@ -124,6 +125,7 @@ struct BulletinPage {
   Posted<Databases> closed;  // No reader may begin a transaction there.
   Posted<HubAccess> hub_access;
   Posted<State> state;
+  Posted<ServedHistory::Text> history;
   std::array<Posted<File>, kFiles.size()> files;
   ActivityReport activity;
 };

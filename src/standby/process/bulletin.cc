@@ -84,6 +84,11 @@ void Bulletin::PostClosed(const std::set<uint32_t>& databases) {
   });
 }
 
+void Bulletin::PostHistory(const ServedHistory& history) {
+  const std::lock_guard lock(mutex_);
+  page_.history.Write([&](ServedHistory::Text& posted) { posted = history.Format(); });
+}
+
 void Bulletin::PostHubAccess(const HubAccess& access) {
   const std::lock_guard lock(mutex_);
   page_.hub_access.Write([&](HubAccess& posted) { posted = access; });

@@ -32,6 +32,7 @@ class Bulletin {
   // `suspended` is how long this machine has been so in all, which an Instant leaves out.
   void PostState(std::string_view state, std::string_view reason, Instant expiry,
                  Duration suspended = TimeSuspended());
+  void PostHistory(const ServedHistory& history);
   // Readers are shut out 10 s after the latest call.
   void RenewReadersLease();
   // What pg_last_xact_replay_timestamp() says until the server has replayed a commit. The epoch is NULL.

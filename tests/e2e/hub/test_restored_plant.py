@@ -2,8 +2,8 @@
 
 import psycopg
 import pytest
-from hub_tools import HUB_SERVERS, change, hub_over, needs_hub, rows, wait_until_live
-from verdict import open_bug, promise
+from hub_tools import HUB_SERVERS, change, hub_over, last_query, needs_hub, rows, wait_until_live
+from verdict import promise
 
 from lab import plant, wait_for
 from lab.disk import Snapshot
@@ -53,7 +53,6 @@ def test_the_hub_follows_its_tables_from_the_earlier_position(site):
     assert hub.value("SELECT count(r) FROM readings r") == 100
 
 
-@open_bug("a session on a hub knows the position that it has seen, but not its history")
 def test_an_open_session_does_not_silently_lose_rows(site):
     lab, hub, restore = site
     with hub.session() as session:
@@ -65,3 +64,19 @@ def test_an_open_session_does_not_silently_lose_rows(site):
         except psycopg.OperationalError as error:
             answer = error
         promise(answer != [(100,)], f"the session got {answer}")
+    assert "may have lost rows that this session has seen" in hub.log()
+    assert hub.value(_COUNT) == 100
+
+
+def test_a_session_outlasts_restarts_of_the_sender_and_moves_to_a_sibling(create_plant):
+    lab = create_plant(mirrors=2)
+    lab.historian.primary.sql("CREATE TABLE readings (id int)")
+    mirrors = {mirror.address(2): mirror for mirror in lab.historian.mirrors}
+    with hub_over({"north": lab}, HUB_SERVERS[0], allow_stale=True) as hub, hub.session() as session:
+        assert rows(session, _COUNT) == [(0,)]
+        for _ in range(2):
+            lab.historian.sender.stop()
+            lab.historian.sender.start()
+            change(lab, "INSERT INTO readings VALUES (1)")
+        mirrors[last_query(session, "mirror")["north"]].stop()
+        assert rows(session, _COUNT) == [(2,)]
