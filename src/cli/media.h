@@ -8,7 +8,7 @@ namespace pgdiode {
 
 // From the node's spool, or on the plant side from the WAL files in `wal_dir` if that is not empty.
 Result<> Export(const Path& config, const Interval& range, const Path& wal_dir, const Path& out,
-                bool trust_archive);
+                bool trust_archive = false);
 // What lies from `from` on, or as much of that as the receiver can keep, and then it fails.
 Result<> Import(const Path& config_path, const Path& path, uint64_t from = 0);
 
