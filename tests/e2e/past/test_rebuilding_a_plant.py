@@ -175,7 +175,7 @@ def test_wal_that_is_damaged_in_the_vault_comes_from_the_mirror(start_lab):
     fire = Fire(lab)
     for node in (*h.mirrors, *h.receivers):
         node.stop()
-    (file,) = (h.mirrors[0].data_dir / "vault").rglob("*.wal")
+    file = max((h.mirrors[0].data_dir / "vault").rglob("*.wal"), key=lambda file: file.stat().st_size)
     content = bytearray(file.read_bytes())
     content[len(content) // 2] ^= 1
     file.write_bytes(content)
