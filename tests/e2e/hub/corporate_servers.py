@@ -1,6 +1,7 @@
 """A real LDAP directory and a real Kerberos KDC, on loopback."""
 
 import contextlib
+import itertools
 import socket
 
 from certificates import issue
@@ -14,11 +15,13 @@ SEARCH_PASSWORD = 'a "quoted", #odd \\'
 
 
 class Server(Daemon):
+    _numbers = itertools.count(1)  # A port can be claimed again.
+
     @classmethod
     @contextlib.contextmanager
     def running_in(cls, site, *arguments):
         with ports.claim() as port:
-            server = cls(site, f"{cls.__name__}-{port}", port)
+            server = cls(site, f"{cls.__name__}-{next(cls._numbers)}", port)
             server.port = port
             server.directory.mkdir()
             site.hand_over(server.home)
