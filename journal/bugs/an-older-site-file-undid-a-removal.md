@@ -12,4 +12,6 @@
 
 **What failed.** A set of digests was ruled out on paper. Adding a person and removing him gives the first file again, which the machine that missed the removal knows. So digests are counted.
 
+**Still open.** A refused file shuts out nobody whom it removes. An old copy also lacks everybody who was added since, so its removals cannot simply be taken. No code was tried. `test_removal_in_a_refused_file.py` shows it.
+
 **Test.** `test_a_machine_that_missed_a_removal_does_not_undo_it` and the last two in `tests/e2e/sites/test_changes_that_are_undone.py`, and `applied_record_test.cc`.
