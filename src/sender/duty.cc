@@ -11,6 +11,9 @@ constexpr Duration kYieldAfter = 1s;
 constexpr Duration kFirstYieldAfter = 10s;
 // For this long, no beacon is better than one without a primary, which makes every mirror stale.
 constexpr Duration kHush = 600ms;
+// A spare that has lost the plant for this long cannot count on the other sender, which may have died with
+// it.
+constexpr Duration kAloneAfter = 3s;
 constexpr Duration kMissedAfter = 5s;  // A spare may restart without an alarm.
 
 // A notice that stands still is that of a frozen server process. By now its sender has given that up, or will
@@ -116,6 +119,7 @@ void Duty::Compare(const SenderNotice* other, Instant now) {
 
 Instant Duty::Take(const Roster::Reading& reading, Instant asked, Instant now) {
   const std::lock_guard lock(mutex_);
+  read_at_ = now;
   const Line line = LineOf(reading, asked, now);
   const auto best = std::ranges::max_element(
       line, {}, [](const auto& each) { return Rank(each.second.ready, each.second.unfit); });
@@ -162,6 +166,7 @@ Instant Duty::Lead(Instant asked, Instant now) {
   if (!std::exchange(leads_, true) && !unbroken) {
     spdlog::info("this sender is first in line, and works");
     began_at_ = now;
+    stood_by_ = false;
     yield_at_ = now + kFirstYieldAfter;
     sender_.transmitter().Mute(false);
     BeginTerm(false);
@@ -174,6 +179,7 @@ void Duty::Follow(const SenderNotice& first, Instant now) {
   leads_ = false;
   if (!spare_) {
     spdlog::info("another sender is first in line, so this one is the spare");
+    stood_by_ = true;
     BeginTerm(true);
     sender_.transmitter().Mute(true);
     link_.SetLease(Instant::max());
@@ -236,8 +242,20 @@ Duty::Role Duty::role(Instant now) const {
   return spare_ ? Role::kSpare : now < lease_until_ ? Role::kWorking : Role::kCutOff;
 }
 
+bool Duty::stood_by() const {
+  const std::lock_guard lock(mutex_);
+  return stood_by_;
+}
+
 void Duty::Announce(Instant now, WallTime wall, const BootInfo& boot) {
   const std::lock_guard lock(mutex_);
+  if (spare_ && now - read_at_ > kAloneAfter &&
+      !sender_.yard().board.With([](const Board& board) { return board.plant.has_value(); })) {
+    spdlog::info("this spare has lost the primary, so it repairs the WAL that it holds");
+    link_.SetLease(lease_until_);
+    sender_.transmitter().Mute(false);
+    BeginTerm(false);
+  }
   // Mirrors would halt on a gap that the other is about to fill.
   if (spare_ || (skips_ && now < began_at_ + kFirstYieldAfter)) return;
   Beacon beacon = sender_.Describe(now, wall);

@@ -29,7 +29,7 @@ class Duty {
   enum class Role {
     kWorking,
     kSpare,
-    // It has no lease, and has not seen the other take over: the primary may be down. It says so, and repairs
+    // It has no lease, and cannot see that the other works: the primary may be down. It says so, and repairs
     // what it has, at Link::kTrickle.
     kCutOff,
   };
@@ -47,6 +47,8 @@ class Duty {
   void NoteWayOut(const Result<>& way);
 
   Role role(Instant now) const;
+  // Whether it is the spare, or was until it was cut off.
+  bool stood_by() const;
   // Why the work is better left to the other, if it is.
   std::optional<Health> unfitness() const;
   // Signals each change between working and being the spare. It breaks the run, so the log attaches anew.
@@ -76,6 +78,8 @@ class Duty {
   std::optional<Instant> first_since_;
   bool leads_ = false;  // It has worked since then.
   bool spare_ = false;
+  bool stood_by_ = false;
+  Instant read_at_;  // The roster.
   bool asks_for_copy_ = false;
   Instant lease_until_;
   Instant began_at_;  // To work.

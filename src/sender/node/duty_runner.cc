@@ -36,7 +36,7 @@ Result<Roster> FindLine(const PrimaryConfig& config, bool& proven, const std::st
 }  // namespace
 
 void RunDuty(Duty& duty, Troubles& troubles, const PrimaryConfig& config, const std::stop_token& stop) {
-  if (duty.role(Now()) == Duty::Role::kSpare) Sleep(kSparesDelay, stop);
+  if (duty.stood_by()) Sleep(kSparesDelay, stop);
   for (bool proven = false; !stop.stop_requested();) {
     const Instant began = Now();
     auto roster = FindLine(config, proven, stop);
@@ -44,7 +44,7 @@ void RunDuty(Duty& duty, Troubles& troubles, const PrimaryConfig& config, const 
         roster ? StandInLine(duty, troubles, std::move(*roster), stop).error() : roster.error();
     duty.Leave();
     if (!stop.stop_requested()) troubles.Set("roster", error.Text());
-    Sleep(began + (duty.role(Now()) == Duty::Role::kSpare ? kSparesRetry : kRetry) - Now(), stop);
+    Sleep(began + (duty.stood_by() ? kSparesRetry : kRetry) - Now(), stop);
   }
 }
 
