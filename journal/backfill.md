@@ -38,4 +38,4 @@ The link's 30 s went away, so a first mirror again waits for 128 MiB at most.
 
 - A first installation on a plant that has failed over, and still has all WAL since, sends that WAL for nothing, at low priority.
 - While old WAL is read, the live log can wait 0.5 s.
-- It goes back to the last promotion only. WAL that the old primary wrote while no sender ran, in segments before that of the promotion, needs an export.
+- At first it went back to the last promotion only, which [left gaps](bugs/wal-skipped-after-a-failover.md).

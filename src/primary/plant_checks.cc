@@ -156,17 +156,18 @@ bool NamesUs(std::string_view standby_names) {
 }
 
 Result<std::optional<SlotState>> ReadSlot(Connection& sql, const std::string& slot) {
-  const Rows rows = TRY(sql.Query(
-      "SELECT slot_type, wal_status, restart_lsn, greatest(pg_current_wal_lsn() - restart_lsn, 0),"
-      " restart_lsn > pg_current_wal_insert_lsn(), temporary FROM pg_replication_slots WHERE slot_name = $1",
-      {slot}));
+  const Rows rows = TRY(
+      sql.Query("SELECT slot_type, wal_status, restart_lsn, greatest(pg_current_wal_lsn() - restart_lsn, 0),"
+                " restart_lsn - (restart_lsn - '0/0') % pg_size_bytes(current_setting('wal_segment_size'))"
+                " > pg_current_wal_insert_lsn(), temporary FROM pg_replication_slots WHERE slot_name = $1",
+                {slot}));
   if (rows.empty()) return std::nullopt;
   const Row row = TRY(OnlyRow(rows, 6));
   if (row[0] != "physical") {
     return Unsafe(fmt::format("replication slot \"{}\" is a logical slot, so another program's", slot),
                   "give pgdiode another slot name");
   }
-  // A slot outlives pg_wal, and the WAL that is begun in place of that may end before it.
+  // A slot outlives pg_wal, and the WAL that is begun in place of that may end before its segment.
   if (row[1] == "lost" || row[2].empty() || row[4] == "t") return SlotState{};
   return SlotState{TRY(ParseLsn(row[2])), static_cast<uint64_t>(TRY(ParseInteger(row[3]))), row[5] == "t"};
 }

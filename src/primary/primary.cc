@@ -86,7 +86,7 @@ Result<Slot> Primary::EnsureSlot() {
   const std::optional<SlotState> slot = TRY(ReadSlot(sql, config_.slot));
   if (slot && slot->temporary)
     return Fail(fmt::format("replication slot \"{}\" belongs to another connection", config_.slot));
-  if (slot && slot->restart_lsn) return Slot{*slot->restart_lsn, false};
+  if (slot && slot->restart_lsn) return Slot{TRY(Unmarked(*slot->restart_lsn)), false};
 
   if (slot) TRY(sql.Query("SELECT pg_drop_replication_slot($1)", {config_.slot}));
   // A spare must have all that its partner has yet to send, so its slot begins where the partner's is.
@@ -97,7 +97,7 @@ Result<Slot> Primary::EnsureSlot() {
   if (temporary_) {
     TRY(replication_.Query(
         fmt::format("CREATE_REPLICATION_SLOT \"{}\" TEMPORARY PHYSICAL RESERVE_WAL", config_.slot)));
-  } else if (partner && partner->restart_lsn) {
+  } else if (partner && partner->restart_lsn && Unmarked(*partner->restart_lsn)) {
     TRY(sql.Query("SELECT pg_copy_physical_replication_slot($1, $2, false)",
                   {config_.partner_slot, config_.slot}));
   } else {
@@ -107,12 +107,34 @@ Result<Slot> Primary::EnsureSlot() {
   if (start == 0) return Fail(fmt::format("replication slot \"{}\" was lost as it was made", config_.slot));
   spdlog::info("{} replication slot \"{}\" at {}", slot ? "replaced the lost" : "created", config_.slot,
                FormatLsn(start));
-  return Slot{start, true};
+  return Slot{TRY(Unmarked(start)), true};
 }
 
 Result<std::string> Primary::History(Timeline timeline) {
   CHECK(!streaming_);
   return ReadHistoryFile(replication_, timeline);
+}
+
+// Only to ask for the WAL needs no right beyond REPLICATION.
+Result<bool> Primary::HasWal(Timeline timeline, Lsn start) {
+  CHECK(!streaming_);
+  TRY(replication_.Send(
+      fmt::format("START_REPLICATION PHYSICAL {} TIMELINE {}", FormatLsn(start), timeline)));
+  Result<Reply> reply = replication_.NextReply();
+  while (reply && reply->kind == Reply::Kind::kCopyBoth) {
+    const CopyMessage message = TRY(replication_.ReadCopy(Now() + kGiveUpAfterSilence));
+    if (message.kind == CopyMessage::Kind::kNone)
+      return replication_.Abandon({"the primary has gone silent"});
+    if (message.kind == CopyMessage::Kind::kEnd) {
+      reply = replication_.NextReply();
+    } else if (ByteReader(message.bytes).U8() == 'w') {
+      TRY(EndStream(replication_, kGiveUpAfterSilence));
+      return true;
+    }
+  }
+  if (reply) return replication_.Abandon({"the primary ended the stream before it had sent any WAL"});
+  if (reply.error().code != kWalRemoved && reply.error().code != kWalDamaged) return Fail(reply.error());
+  return false;
 }
 
 Result<Lsn> Primary::SlotPosition() const {
@@ -121,6 +143,10 @@ Result<Lsn> Primary::SlotPosition() const {
   if (slot && slot->restart_lsn) return *slot->restart_lsn;
   return Fail(
       Error{fmt::format("replication slot \"{}\" is missing or lost", config_.slot), "", kWalRemoved});
+}
+
+Result<Lsn> Primary::Unmarked(Lsn position) const {
+  return owner_ ? owner_->Unmarked(layout(), config_.slot, position) : position;
 }
 
 Result<> Primary::ProveInService() {
@@ -135,7 +161,8 @@ Result<> Primary::StartStreaming(Timeline timeline, Lsn start) {
   if (streaming_) TRY(StopStreaming());
 
   // The server moves the slot to whatever we report, backwards too, so we must know where it is.
-  kept_ = TRY(SlotPosition());
+  const Lsn position = TRY(SlotPosition());
+  kept_ = TRY(Unmarked(position));
   received_ = start;
   held_ = {};
   behind_slot_ = false;
@@ -158,6 +185,7 @@ Result<> Primary::StartStreaming(Timeline timeline, Lsn start) {
   streaming_ = true;
   status_due_ = last_heard_ = Now();
   shutdown_check_due_ = Now() + kShutdownCheckInterval;
+  if (owner_ && owner_->Marked(layout(), kept_) != position) TRY(PlaceSlot());
   return ArmWatchdog();
 }
 
@@ -258,16 +286,20 @@ StreamEvent Primary::Event(StreamEvent::Kind kind) const {
 // The slot follows the flush position that we report. But a client with a flush position can be chosen as a
 // synchronous standby, and holds up a shutdown until that position reaches the end of the WAL. So the flush
 // position is withdrawn in the same packet that reports it. The slot stays, and the server goes by `written`.
+Result<> Primary::PlaceSlot() {
+  const Lsn position = owner_ ? owner_->Marked(layout(), kept_) : kept_;
+  return replication_.WriteCopy(
+      {StatusMessage(position, position, false), StatusMessage(received_, 0, false)});
+}
+
 Result<> Primary::SendStatus(Instant now) {
-  std::vector<Bytes> messages;
   if (const Lsn keep = std::min(keep_, received_); keep > kept_) {
-    messages.push_back(StatusMessage(keep, keep, false));
     kept_ = keep;
+    TRY(PlaceSlot());
   }
-  messages.push_back(StatusMessage(received_, 0, now - last_heard_ > kAskAfterSilence));
   status_due_ = now + kStatusInterval;
   if (watchdog_) watchdog_->Feed(now + kBreakUnreadAfter);
-  return replication_.WriteCopy(messages);
+  return replication_.WriteCopy({StatusMessage(received_, 0, now - last_heard_ > kAskAfterSilence)});
 }
 
 // A server that is shutting down first sends all its WAL, however long we take, and does not tell us. So
@@ -317,7 +349,7 @@ Result<> Primary::TakeMessage(ByteView message) {
   if (!temporary_ && !behind_slot_ && replication_.server_version() >= kSlotMayGoBackFrom &&
       start < layout().SegmentStart(kept_) && kept_ != layout().SegmentStart(kept_)) {
     kept_ = layout().SegmentStart(start);
-    return replication_.WriteCopy({StatusMessage(kept_, kept_, false), StatusMessage(received_, 0, false)});
+    return PlaceSlot();
   }
   return {};
 }

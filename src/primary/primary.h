@@ -13,6 +13,7 @@
 #include "primary/connection.h"
 #include "primary/plant_config.h"
 #include "primary/replication.h"
+#include "primary/slot_owner.h"
 #include "primary/watchdog.h"
 
 namespace pgdiode {
@@ -59,11 +60,15 @@ class Primary {
   // The date of the last event's `server_end`. It is renewed several times a second while all is well.
   Instant heard() const { return std::min(word_.as_of, last_heard_); }
 
+  // From now on the slot is marked as this sender's, and one that another has marked is refused.
+  void SetSlotOwner(SlotOwner owner) { owner_ = std::move(owner); }
   // Makes the slot if it is missing or lost: a temporary one, if the server has no limit. Not while
   // streaming.
   Result<Slot> EnsureSlot();
   // A timeline's history file, for ParseTimelineHistory(). Empty for timeline 1. Not while streaming.
   Result<std::string> History(Timeline timeline);
+  // Whether the server can still read the WAL at `start`, which is before flushed(). Not while streaming.
+  Result<bool> HasWal(Timeline timeline, Lsn start);
 
   // Fails if its commits wait for a synchronous standby that does not confirm them.
   Result<> ProveInService();
@@ -91,6 +96,8 @@ class Primary {
 
   Result<Connection> OpenSql() const;
   Result<Lsn> SlotPosition() const;
+  Result<Lsn> Unmarked(Lsn position) const;
+  Result<> PlaceSlot();
   Result<> StopStreaming();
   Result<> ArmWatchdog();
   Error NoteRefusal(Error error);
@@ -108,6 +115,7 @@ class Primary {
   Connection replication_;
   ServerIdentity identity_;
   bool temporary_ = false;  // The slot is.
+  std::optional<SlotOwner> owner_;
 
   bool streaming_ = false;
   bool behind_slot_ = false;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "link/spool/backfill_run.h"
+#include "link/wire/unknown_hash.h"
 
 namespace pgdiode {
 namespace {
@@ -17,13 +18,13 @@ tl::unexpected<Error> Unusable(const Error& error) {
 }  // namespace
 
 Backfill::Backfill(const Shipyard& yard, const WalLayout& layout, const Timelines& timelines,
-                   const Interval& wal)
+                   const Interval& wal, Lsn read_from)
     : yard_(yard),
       layout_(layout),
       timelines_(timelines),
       live_from_(wal.upper()),
       writer_(BackfillRun(yard.new_run()), yard.transmitter.limits(), yard.signer),
-      cutter_(layout, wal.lower() - layout.segment_bytes, {}, wal.lower()),
+      cutter_(layout, read_from, kUnknownHash, wal.lower()),
       timeline_(SpanHolding(timelines.spans, cutter_.received()).timeline) {
   if (yard.overflow) cutter_.HoldOnDisk(*yard.overflow, 0);
   yard.board.With([&](Board& board) { board.backfill_run = writer_.run(); });

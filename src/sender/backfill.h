@@ -18,11 +18,15 @@ class Backfill {
   // Error::code of a fault in the WAL itself, which another try would meet again.
   static constexpr const char* kUnusable = "unusable WAL";
 
-  Backfill(const Shipyard& yard, const WalLayout& layout, const Timelines& timelines, const Interval& wal);
+  // `read_from` is the start of the segment before `wal`, or of `wal` itself if the primary has no earlier
+  // one.
+  Backfill(const Shipyard& yard, const WalLayout& layout, const Timelines& timelines, const Interval& wal,
+           Lsn read_from);
   Backfill(const Backfill&) = delete;
   Backfill& operator=(const Backfill&) = delete;
   ~Backfill();
 
+  Lsn received() const { return cutter_.received(); }
   // Whether there is more to read, and room for it in the spool.
   bool WantsWal() const;
   // Turns the connection to this WAL. Its events then belong to Take().

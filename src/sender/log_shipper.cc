@@ -53,7 +53,8 @@ tl::unexpected<Error> LogShipper::Break(const std::string& reason, WallTime wall
   cutter_.reset();
   checks_.clear();
   reach_ = Reach::kAnchor;
-  readable_from_ = overflow_from_ = 0;
+  proves_by_slot_ = false;
+  readable_from_ = backfill_from_ = overflow_from_ = 0;
   yard_.board.With([&](Board& board) {
     Ledger& ledger = board.ledger;
     if (forked_by && ledger.log) ledger.left = {ledger.log->furthest_run, *forked_by};
@@ -78,42 +79,86 @@ bool LogShipper::HasRoom() const {
   return yard_.transmitter.progress(Lane::kLog).queued < yard_.quota / 4 && yard_.frame_fits();
 }
 
+// Returns the first segment, from `from` to `until`, from which on the primary has its WAL. Each segment that
+// it lacks puts an error in its log, so the search begins near `until`.
+Result<Lsn> LogShipper::OldestWal(LogSource& source, Lsn from, Lsn until) const {
+  from = std::max<Lsn>({from, readable_from_, backfill_from_, layout_.segment_bytes});
+  for (uint64_t step = layout_.segment_bytes; from < until; step *= 2) {
+    const Lsn segment = layout_.SegmentStart(until - std::min(step, (until - from) / 2));
+    if (TRY(source.HasWal(WalRequest::For(layout_, timelines_, segment).timeline, segment))) {
+      until = segment;
+    } else {
+      from = segment + layout_.segment_bytes;
+    }
+  }
+  return from;
+}
+
 // For a sender that has no log to go on with.
-LogShipper::Plan LogShipper::FirstPlan(const Slot& slot, Lsn flushed) const {
+Result<LogShipper::Plan> LogShipper::FirstPlan(LogSource& source, const Slot& slot) const {
   // The first segment only feeds the digest. A base copy always begins in a later one.
   const auto reading = [&](Lsn from) { return Plan{from, {}, from + layout_.segment_bytes}; };
-  const Lsn kept = layout_.SegmentStart(slot.restart_lsn);
+  const Lsn kept = std::max(layout_.SegmentStart(slot.restart_lsn),
+                            readable_from_ <= source.flushed() ? readable_from_ : 0);
+  const Ledger ledger = yard_.board.Get().ledger;
+  const bool broken = !ledger.last_break.empty();
   // A slot that a sender has placed trails what mirrors have. One that is new on a promoted standby does not,
-  // and if this sender is new too, the mirrors wait where the old primary's log ended.
-  const Lsn promoted_in = std::min(kept, layout_.SegmentStart(timelines_.spans.back().begin));
-  if (IsPlaced(layout_, slot) || promoted_in <= layout_.segment_bytes || readable_from_ != 0 ||
-      yard_.board.With([](const Board& board) { return !board.ledger.last_break.empty(); }))
-    return reading(readable_from_ <= flushed ? std::max(kept, readable_from_) : kept);
-  if (kept - promoted_in <= std::min(kRecentPromotionBytes, kRecentPromotionSegments * layout_.segment_bytes))
-    return reading(promoted_in - layout_.segment_bytes);
-  Plan plan = reading(kept);
-  plan.backfill = Interval(promoted_in, plan.ship_from);
+  // so the mirrors may wait anywhere in the WAL that the primary has. After a fork they can use none of it.
+  if ((IsPlaced(layout_, slot) && !ledger.backfill) || source.timeline() == 1 ||
+      (broken && ledger.last_fork_time == ledger.last_break_time))
+    return reading(kept);
+  const Lsn oldest = std::min(kept, TRY(OldestWal(source, 0, kept)));
+  const Lsn promoted_in = std::clamp(layout_.SegmentStart(timelines_.spans.back().begin), oldest, kept);
+  // What broke the log would break it again.
+  const bool goes_back =
+      !broken &&
+      kept - promoted_in <= std::min(kRecentPromotionBytes, kRecentPromotionSegments * layout_.segment_bytes);
+  Plan plan = reading(goes_back ? std::max(oldest, promoted_in - layout_.segment_bytes) : kept);
+  // No mirror has any of a cluster's first segment.
+  if (const Lsn first = std::max(oldest, 2 * Lsn{layout_.segment_bytes}); first < plan.ship_from)
+    plan.backfill = Interval(first, plan.ship_from);
   return plan;
 }
 
-LogShipper::Plan LogShipper::MakePlan(const std::optional<Ledger::Log>& log, const Slot& slot, Lsn flushed) {
+// For a log whose last commit a crowded slot has let go. A restore would have taken the slot back too, so a
+// primary that has run on since the slot was placed has the same WAL before it. The spool has that WAL's
+// anchor.
+std::optional<LogShipper::Plan> LogShipper::PlanFromSlot(const Ledger::Log& log, const Slot& slot) const {
+  if (!IsPlaced(layout_, slot)) return std::nullopt;
+  const Lsn ship_from = last_cut_ ? last_cut_->lsn : log.sent;
+  // The slot is placed a segment before the one that has been reached.
+  const Intervals held = yard_.spool.Held(log.furthest_run) &
+                         Interval(slot.restart_lsn, slot.restart_lsn + 2 * Lsn{layout_.segment_bytes});
+  if (held.empty() || layout_.SegmentStart(held.begin()->lower()) >= ship_from) return std::nullopt;
+  Spool::Cursor cursor;
+  const auto frame = yard_.spool.Read(log.furthest_run, held.begin()->lower(), cursor).value_or(std::nullopt);
+  if (!frame) return std::nullopt;
+  return Plan{.from = layout_.SegmentStart(frame->header().start),
+              .previous = frame->header().digest.previous,
+              .ship_from = ship_from,
+              .earlier = frame->Notes().value_or(FrameNotes{}).earlier};
+}
+
+Result<LogShipper::Plan> LogShipper::MakePlan(LogSource& source, const std::optional<Ledger::Log>& log,
+                                              const Slot& slot) {
   checks_.clear();
   leftovers_.reset();
-  if (!log) return FirstPlan(slot, flushed);
+  if (!log) return FirstPlan(source, slot);
   const LogPoint& furthest = log->furthest;
   checks_.push_back(furthest);
   if (reach_ == Reach::kLastSegment) {
     // A standby that was promoted may never have had the segment before. Its hash is then taken on trust, so
     // only a commit in this one is proof.
     checks_.back().anchor = {};
-    return {layout_.SegmentStart(furthest.lsn - 1), furthest.digest.previous, furthest.lsn};
+    return Plan{layout_.SegmentStart(furthest.lsn - 1), furthest.digest.previous, furthest.lsn};
   }
   // With the spool's frames, only the digest need be read again, provided that it holds a commit.
-  if (!last_cut_ && !std::exchange(reissue_failed_, false) && reach_ == Reach::kAnchor) {
+  if (!last_cut_ && !std::exchange(reissue_failed_, false) && reach_ == Reach::kAnchor && !proves_by_slot_) {
     leftovers_ = Leftovers::Find(yard_, log->furthest_run, Interval(log->sent, furthest.lsn));
-    if (leftovers_) return {DigestStart(layout_, furthest.lsn), {}, furthest.lsn};
+    if (leftovers_) return Plan{DigestStart(layout_, furthest.lsn), {}, furthest.lsn};
   }
   if (last_cut_ && last_cut_->lsn < furthest.lsn) checks_.push_front(*last_cut_);
+  if (const auto plan = proves_by_slot_ ? PlanFromSlot(*log, slot) : std::nullopt) return *plan;
   const Lsn ship_from = last_cut_ ? last_cut_->lsn : log->sent;
   Lsn from = std::min(layout_.SegmentStart(ship_from) - layout_.segment_bytes,
                       DigestStart(layout_, checks_.front().lsn));
@@ -123,7 +168,7 @@ LogShipper::Plan LogShipper::MakePlan(const std::optional<Ledger::Log>& log, con
     reach_ = Reach::kDigest;
   if (reach_ != Reach::kDigest)
     from = std::min(from, reach_ == Reach::kAnchor && log->proof_from != 0 ? log->proof_from : kept);
-  return {from, {}, ship_from};
+  return Plan{from, {}, ship_from};
 }
 
 Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers) {
@@ -136,7 +181,8 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   layout_ = source.layout();
   if (std::exchange(life_, source.life()) != source.life()) {
     reach_ = Reach::kAnchor;
-    readable_from_ = 0;
+    proves_by_slot_ = false;
+    readable_from_ = backfill_from_ = 0;
   }
   // A primary that was deposed may boot again. While it can commit nothing, it is not the plant.
   const auto fork = [&](const std::string& reason, Lsn forked_by) -> Result<> {
@@ -183,9 +229,15 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
     yard_.board.With([&](Board& b) { handover->ApplyTo(b.ledger); });
     board.ledger.log = handover->log;
   }
-  const Plan& plan = plan_ = MakePlan(log, slot, source.flushed());
-  const std::optional<Interval> backfill = log ? board.ledger.backfill : plan.backfill;
-  const Lsn read_from = backfill ? std::min(plan.from, backfill->lower() - layout_.segment_bytes) : plan.from;
+  const Plan& plan = plan_ = TRY(MakePlan(source, log, slot));
+  std::optional<Interval> backfill = log ? board.ledger.backfill : plan.backfill;
+  if (backfill) {
+    const Lsn until = std::min(backfill->upper(), layout_.SegmentStart(slot.restart_lsn));
+    backfill_from_ = TRY(OldestWal(source, backfill->lower() - layout_.segment_bytes, until));
+    backfill = Interval(std::max(backfill->lower(), backfill_from_), backfill->upper());
+    if (backfill_from_ >= backfill->upper()) backfill.reset();
+  }
+  const Lsn read_from = backfill ? std::min(plan.from, backfill_from_) : plan.from;
   timelines_.histories.clear();
   for (const TimelineSpan& span : timelines_.spans) {
     if (span.end > std::max(span.begin, read_from))
@@ -200,6 +252,8 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   cutter_.emplace(layout_, plan.from, plan.previous, plan.ship_from);
   if (yard_.overflow) cutter_->HoldOnDisk(*yard_.overflow, overflow_from_);
   checker_.emplace(layout_, plan.from, plan.previous);
+  cutter_->Learn(plan.earlier);
+  checker_->Learn(plan.earlier);
   const bool on_trust = log && reach_ == Reach::kLastSegment;
   if (on_trust) cutter_->Learn(log->furthest.anchor.earlier);
   timeline_ = SpanHolding(timelines_.spans, plan.from).timeline;
@@ -230,7 +284,9 @@ Result<> LogShipper::OfferBackfillTurn(LogSource& source, Instant now, WallTime 
   if (spare) backfill_.reset();  // A spare's repair goes nowhere.
   if (!wal || spare) return {};
   const bool first = !backfill_;
-  if (first) backfill_.emplace(yard_, layout_, timelines_, *wal);
+  if (first)
+    backfill_.emplace(yard_, layout_, timelines_, *wal,
+                      std::max(backfill_from_, wal->lower() - layout_.segment_bytes));
   if (!checks_.empty()) return {};
   if (backfill_->Settle(now)) {
     spdlog::info("the earlier WAL has been shipped");
@@ -277,6 +333,9 @@ Result<> LogShipper::Check(ByteView wal, WallTime wall) {
       reissue_failed_ = true;
       return Fail(Error{"more WAL must be read again to prove the log", {}, kRetry});
     }
+    if (kinship == Kinship::kUnproven && life_ != 0 && yard_.board.Get().ledger.life == life_ &&
+        !std::exchange(proves_by_slot_, true))
+      return Fail(Error{"the WAL must be read again from the slot to prove the log", {}, kRetry});
     // A primary that archives shuts down in a segment of its own, and that may be all that its heir has kept.
     // No two histories are shut down at the same position in the same second.
     if (kinship == Kinship::kUnproven && !(heir_ && checker_->shut_down())) {
@@ -310,6 +369,7 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
   if (streaming() && !backfills_turn_) Publish(source, event.server_end);
   if (checks_.empty()) {
     reach_ = Reach::kAnchor;
+    proves_by_slot_ = false;
     MoveSlot(source, event.server_end, now);
   }
   return {};
@@ -471,7 +531,7 @@ void LogShipper::MoveSlot(LogSource& source, Lsn server_end, Instant now) {
   });
   for (; !sent_.empty() && now - sent_.front().at >= kSlotMargin; sent_.pop_front()) {
     const Sent& sent = sent_.front();
-    // One huge transaction must not cost the slot. Without its anchor, the log breaks only if it reconnects.
+    // One huge transaction must not cost the slot. PlanFromSlot() then stands in for the anchor.
     const bool crowded = limit > 0 && server_end > sent.proof_from + limit / 4 * 3;
     source.Keep(crowded ? DigestStart(layout_, sent.lsn) : sent.proof_from);
   }
@@ -486,12 +546,12 @@ Error LogShipper::Detach(Error error, Instant now, WallTime wall) {
   cutter_.reset();
   waiting_ = false;
   const auto log = yard_.board.With([](Board& board) { return board.plant.reset(), board.ledger.log; });
+  const Lsn backfilled = backfill_ ? backfill_->received() : 0;
   backfill_.reset();
   if (std::exchange(backfills_turn_, false) &&
       (error.code == kWalRemoved || error.code == Backfill::kUnusable)) {
-    EndBackfill();
-    if (!log) readable_from_ = std::max(readable_from_, plan_.from);
-    return {"the WAL from before the slot cannot be shipped: " + error.message,
+    backfill_from_ = layout_.SegmentStart(backfilled) + layout_.segment_bytes;
+    return {"some of the WAL from before the slot cannot be shipped: " + error.message,
             "a mirror that waits for it will halt, and say what to do", kRetry};
   }
   if (error.code != kWalRemoved && !(error.code == kWalDamaged && leading_up)) return error;

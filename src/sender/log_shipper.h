@@ -53,10 +53,13 @@ class LogShipper {
     LogDigest::Hash previous{};
     Lsn ship_from = 0;
     std::optional<Interval> backfill;
+    std::optional<LogDigest::Hash> earlier;  // The anchor at `from`.
   };
 
-  Plan MakePlan(const std::optional<Ledger::Log>& log, const Slot& slot, Lsn flushed);
-  Plan FirstPlan(const Slot& slot, Lsn flushed) const;
+  Result<Plan> MakePlan(LogSource& source, const std::optional<Ledger::Log>& log, const Slot& slot);
+  Result<Plan> FirstPlan(LogSource& source, const Slot& slot) const;
+  std::optional<Plan> PlanFromSlot(const Ledger::Log& log, const Slot& slot) const;
+  Result<Lsn> OldestWal(LogSource& source, Lsn from, Lsn until) const;
   Result<> Stream(LogSource& source);
   Result<> TakeWal(LogSource& source, const StreamEvent& event, Instant now, WallTime wall);
   Result<> OfferBackfillTurn(LogSource& source, Instant now, WallTime wall);
@@ -104,8 +107,9 @@ class LogShipper {
   // How much of the WAL that we would like to read again the primary has turned out to have, in this life.
   uint64_t life_ = 0;
   enum class Reach { kAnchor, kSlot, kDigest, kLastSegment } reach_ = Reach::kAnchor;
-  Lsn readable_from_ = 0;  // The same, if there is no log.
-  Lsn overflow_from_ = 0;  // The disk has failed to hold a long record before this.
+  Lsn readable_from_ = 0;        // The same, if there is no log.
+  bool proves_by_slot_ = false;  // That WAL holds no commit.
+  Lsn overflow_from_ = 0;        // The disk has failed to hold a long record before this.
 
   // The connection.
   WorkPool* packers_ = nullptr;
@@ -121,6 +125,7 @@ class LogShipper {
   std::atomic<bool> waiting_ = false;
   bool backfills_turn_ = false;
   std::optional<Backfill> backfill_;
+  Lsn backfill_from_ = 0;  // The primary has the WAL from here on.
   Instant turn_ends_;
 };
 

@@ -16,6 +16,7 @@ class LogSource {
   virtual WallTime clock_origin() const { return {}; }
   virtual Result<Slot> EnsureSlot() = 0;
   virtual Result<std::string> History(Timeline timeline) = 0;
+  virtual Result<bool> HasWal(Timeline /*timeline*/, Lsn /*start*/) { return true; }
   // Fails if its commits wait for a standby that does not answer.
   virtual Result<> ProveInService() { return {}; }
   virtual Result<> StartStreaming(Timeline timeline, Lsn start) = 0;

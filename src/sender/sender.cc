@@ -38,13 +38,19 @@ bool IsUnderWay(const Board& board, RunId run) {
 // an empty run of a fixed identity, since a spare that takes over is heard before it has begun a run.
 void PromiseBackfill(const Board& board, std::vector<RunSummary>& runs) {
   if (!board.ledger.backfill) return;
+  // A mirror that cannot prove the frames must halt, and not wait for the empty run.
+  Intervals uncut(*board.ledger.backfill);
+  for (const RunSummary& run : runs) {
+    if (run.run == board.backfill_run) uncut -= run.held;
+  }
   for (const RunId run : {BackfillRun(0), board.backfill_run}) {
     const auto place = std::ranges::lower_bound(runs, run, {}, &RunSummary::run);
     if (run != 0 && (place == runs.end() || place->run != run))
       runs.insert(place, {.run = run, .facts = {.system_id = board.plant->system_id}});
   }
   for (RunSummary& run : runs) {
-    if (IsBackfillRun(run.run)) run.held += *board.ledger.backfill;
+    if (IsBackfillRun(run.run))
+      run.held += run.run == BackfillRun(0) ? uncut : Intervals(*board.ledger.backfill);
   }
 }
 

@@ -252,23 +252,23 @@ TEST_F(SenderTest, ABacklogThatWaitsForTheLinkCrossesTimelines) {
   EXPECT_EQ(ledger().log->sent, plant.flushed());
 }
 
-TEST_F(SenderTest, ANewSenderOnAPromotedStandbyShipsFromWhereTheOldLogEnded) {
+TEST_F(SenderTest, ANewSenderOnAPromotedStandbyShipsAllItsWalAndLiveFromWhereTheOldLogEnded) {
   const Lsn shipped = plant.Fill(3 * kWalSegment);
   Run(2s);
   plant.Failover(shipped);
   ASSERT_TRUE(disk.Remove(settings.data_dir));
   Restart();
   Run(2s);
-  EXPECT_EQ(Spooled(), Intervals(Interval(plant.layout().SegmentStart(shipped), plant.flushed())));
+  EXPECT_EQ(Spooled(), Intervals(Interval(2 * kWalSegment, plant.flushed())));
+  EXPECT_EQ(Describe().plant->run_start, plant.layout().SegmentStart(shipped));
 }
 
-TEST_F(SenderTest, ANewSenderOnAPromotedStandbyThatKeptNothingShipsFromItsSlot) {
+TEST_F(SenderTest, ANewSenderOnAPromotedStandbyThatKeptNothingShipsTheSegmentOfItsSlot) {
   const Lsn shipped = plant.Fill(3 * kWalSegment);
   plant.Failover(shipped, shipped);
   plant.Fill(2 * kWalSegment);
   Run(2s);
-  EXPECT_EQ(Spooled(),
-            Intervals(Interval(plant.layout().SegmentStart(shipped) + kWalSegment, plant.flushed())));
+  EXPECT_EQ(Spooled(), Intervals(Interval(plant.layout().SegmentStart(shipped), plant.flushed())));
 }
 
 TEST_F(SenderTest, ANewSenderLongAfterAPromotionPromisesTheOldWalAndLeavesTheSlotAlone) {
@@ -402,7 +402,7 @@ TEST_F(SenderTest, TheSlotKeepsTheLastCommitSoThatARestartInAnImportIsNoBreak) {
   EXPECT_EQ(plant.slot(), plant.layout().SegmentStart(plant.flushed()) - kWalSegment);
 }
 
-TEST_F(SenderTest, AnImportThatWouldCostTheSlotCostsOnlyTheProof) {
+TEST_F(SenderTest, AnImportThatWouldCostTheSlotCostsTheProofOnlyIfThePrimaryRestarts) {
   constexpr uint64_t kLimit = 6 * kWalSegment;
   sender->NotePlant("{}", 0, kLimit);
   for (int step = 0; step < 10; ++step) {
@@ -412,7 +412,15 @@ TEST_F(SenderTest, AnImportThatWouldCostTheSlotCostsOnlyTheProof) {
   }
   Run(1s);
   EXPECT_EQ(ledger().last_break, "");
-  plant.DropConnections();
+  for (const bool restart : {false, true, true}) {
+    restart ? Restart() : plant.DropConnections();
+    plant.Import(kWalSegment);
+    Run(7s);
+    ASSERT_EQ(ledger().last_break, "");
+    EXPECT_EQ(Compare(Describe().plant->cut, plant.wal().PointAt(plant.flushed())), Kinship::kSame);
+    plant.Checkpoint(kLimit);
+  }
+  plant.Start();
   Run(1s);
   EXPECT_THAT(ledger().last_break, HasSubstr("the log has a gap: no commit is left"));
   EXPECT_EQ(Describe().left, Departure{});

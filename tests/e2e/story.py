@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import random
+import re
 import time
 
 import psycopg
@@ -65,6 +66,14 @@ def wait_for_cause(node, state, cause, timeout=60):
     return node.wait_until(
         lambda status: (status["state"], status["cause"]) == (state, cause), f"be {state} ({cause})", timeout
     )
+
+
+def free_slot_as_hinted(primary, sender):
+    """For a sender that replaces one with another key."""
+    hint = wait_for(
+        lambda: re.search("`(SELECT .*?)`", sender.status().get("reason", "")), "the slot's refusal", 120
+    )
+    primary.sql(hint[1])
 
 
 def wait_for_copy(historian):

@@ -8,7 +8,16 @@ import time
 import tomllib
 import urllib.request
 
-from story import PROMISED, assert_mirrored, commit, let_run, newest_row, under_load, wait_until_sent
+from story import (
+    PROMISED,
+    assert_mirrored,
+    commit,
+    free_slot_as_hinted,
+    let_run,
+    newest_row,
+    under_load,
+    wait_until_sent,
+)
 
 from lab import toml, wait_for
 from lab.tap import BEACON, Tap, kind
@@ -223,6 +232,7 @@ def test_a_stolen_key_is_shut_out_at_once_and_the_log_goes_on_from_a_new_sender(
     keeper.enrol(keeper.site.home / "replacement")
     h.sender.configure({"key_file": str(keeper.site.home / "replacement/h1.sender.key")})
     h.sender.start()
+    free_slot_as_hinted(h.primary, h.sender)
     assert_mirrored(h)
     assert mirror.log().count("built a database") == 1
 

@@ -56,6 +56,11 @@ class FakePlant::Stream final : public LogSource {
     return wal_.HistoryFile(timeline);
   }
 
+  Result<bool> HasWal(Timeline, Lsn start) override {
+    TRY(Alive());
+    return start >= plant_.oldest_;
+  }
+
   Result<> StartStreaming(Timeline timeline, Lsn start) override {
     TRY(Alive());
     if (!slot_) return Fail("the replication slot does not exist");

@@ -1,10 +1,14 @@
 #include "link/wire/log_digest.h"
 
+#include "link/wire/unknown_hash.h"
+
 namespace pgdiode {
 namespace {
 
 constexpr uint8_t kHere = 1;
 constexpr uint8_t kHasEarlier = 2;
+
+bool KnowsPrevious(const LogPoint& point) { return point.digest.previous != kUnknownHash; }
 
 }  // namespace
 
@@ -50,9 +54,11 @@ LogPoint LogPoint::Read(ByteReader& in) {
 
 Kinship Compare(const LogPoint& a, const LogPoint& b) {
   if (a.lsn != b.lsn || a.timeline == 0 || b.timeline == 0) return Kinship::kUnproven;
+  if (a.timeline != b.timeline || a.digest.current != b.digest.current) return Kinship::kDiffers;
+  if (!KnowsPrevious(a) || !KnowsPrevious(b))
+    return a.anchor.here || b.anchor.here ? Kinship::kSame : Kinship::kUnproven;
   const bool both_reach = a.anchor.earlier && b.anchor.earlier;
-  if (a.timeline != b.timeline || a.digest != b.digest ||
-      (both_reach && a.anchor.earlier != b.anchor.earlier))
+  if (a.digest.previous != b.digest.previous || (both_reach && a.anchor.earlier != b.anchor.earlier))
     return Kinship::kDiffers;
   const auto within_digest = [](const Anchor& anchor) {
     return anchor.here || anchor.earlier == LogDigest::Hash{};
@@ -68,7 +74,7 @@ Kinship CompareAcross(const LogPoint& end, const LogPoint& next) {
 
 Anchor AnchorAfter(const LogPoint& end) {
   if (end.anchor.here) return {.earlier = LogDigest::Hash{}};
-  if (!end.anchor.earlier) return {};
+  if (!end.anchor.earlier || !KnowsPrevious(end)) return {};
   return {.earlier = Anchor::Chained(*end.anchor.earlier, end.digest.previous)};
 }
 

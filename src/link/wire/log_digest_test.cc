@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include "link/wire/unknown_hash.h"
 #include "tests/fakes/fake_plant.h"
 #include "tests/fixtures/wire_fixture.h"
 
@@ -111,6 +112,15 @@ TEST(CompareTest, OneSideThatKnowsOfACommitWithinTheDigestIsEnough) {
     EXPECT_EQ(Compare(bare, {2, 100, {}, anchor}), Kinship::kDiffers);
     EXPECT_EQ(Compare(bare, {1, 101, {}, anchor}), Kinship::kUnproven);
   }
+}
+
+TEST(CompareTest, WithoutThePreviousSegmentOnlyACommitInThisOneIsProof) {
+  const LogPoint first{1, 100, {kUnknownHash, {2}}};
+  EXPECT_EQ(Compare(first, {1, 100, {{1}, {2}}, {.here = true}}), Kinship::kSame);
+  EXPECT_EQ(Compare(first, {1, 100, {{1}, {3}}, {.here = true}}), Kinship::kDiffers);
+  EXPECT_EQ(Compare({1, 100, {{1}, {2}}, {.earlier = LogDigest::Hash{}}}, first), Kinship::kUnproven);
+  EXPECT_EQ(CompareAcross({1, 64, {{}, {1}}, {.here = true}}, first), Kinship::kUnproven);
+  EXPECT_FALSE(AnchorAfter({1, 128, first.digest, {.earlier = LogDigest::Hash{}}}).known());
 }
 
 TEST(AnchorTest, TravelsInBeaconsAndInTheNotesOfAPackedFrame) {

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "link/spool/export_file.h"
+#include "link/wire/unknown_hash.h"
 #include "pgformat/wal_prover.h"
 
 namespace pgdiode {
@@ -30,7 +31,7 @@ struct Reading {
   bool LeadsTo(const FrameHeader& header, ByteView wal) const {
     LogHasher after = hasher;
     after.Add(wal);
-    return after.digest() == header.digest;
+    return after.digest().current == header.digest.current;
   }
 
   LogHasher hasher;
@@ -95,7 +96,7 @@ class SegmentReader {
         passage.points[mark] = reading->PointAt(mark);
         left_.emplace(mark, *reading);
       }
-      if (reading->hasher.digest() == header.digest) return true;
+      if (reading->hasher.digest().current == header.digest.current) return true;
       return Fail(
           fmt::format("{}: the frame at {} is signed, but its digest is not that of the WAL up to there",
                       path.string(), FormatLsn(header.start)));
@@ -142,7 +143,7 @@ class SegmentReader {
           const ByteView wal = ByteView(opened.content).subspan(at - header.start);
           if (!reading) reading.emplace(header, wal, step.prover);
           reading->hasher.Add(wal);
-          if (reading->hasher.digest() != header.digest) return false;
+          if (reading->hasher.digest().current != header.digest.current) return false;
           if (const auto sound = reading->prover.Add(header.timeline, at, wal); !sound)
             NoteRot(next, sound.error());
           at = header.end;
@@ -174,6 +175,7 @@ std::optional<LogPoint> PointOf(const Hashed& passage, Lsn at) {
   if (found == passage.points.end()) return std::nullopt;
   LogPoint point = found->second;
   point.anchor.earlier = passage.earlier;
+  point.digest.previous = passage.lacks_previous ? kUnknownHash : passage.digest.previous;
   return point;
 }
 

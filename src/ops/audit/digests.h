@@ -11,7 +11,8 @@ struct Hashed : Passage {
   // At its own ends, and wherever another passage of its WAL segment begins or ends. Only at its end if the
   // WAL from that segment's start is not here. Anchors tell of the commits found, and nothing earlier.
   std::map<Lsn, LogPoint> points;
-  bool adrift = false;                     // No WAL that is here leads up to its first frame.
+  bool adrift = false;          // No WAL that is here leads up to its first frame.
+  bool lacks_previous = false;  // Its frames do, so `digest.previous` is at most another passage's.
   std::optional<LogDigest::Hash> earlier;  // The anchor's, as its frames give it until they pass a commit.
 };
 

@@ -1,5 +1,6 @@
 #include "ops/audit/verify.h"
 
+#include "link/wire/unknown_hash.h"
 #include "ops/audit/digests.h"
 
 namespace pgdiode {
@@ -45,12 +46,29 @@ Result<std::vector<Path>> FilesOf(Disk& disk, const std::vector<Path>& paths) {
   return files;
 }
 
+// The first passage of a backfill may not name its WAL segment. It joins a passage that shares WAL with it,
+// or meets it where no segment can end.
+void FindSegment(Hashed& passage, const std::vector<Hashed>& all) {
+  constexpr Lsn kSmallestSegment = 1 << 20;
+  for (const Hashed& other : all) {
+    const Lsn from = std::max(passage.start, other.start), to = std::min(passage.end, other.end);
+    if (other.system_id == passage.system_id && other.digest.previous != kUnknownHash &&
+        (from < to ||
+         (from == to && from % kSmallestSegment != 0 && other.digest.previous != passage.digest.current)))
+      passage.digest.previous = other.digest.previous;
+  }
+}
+
 // Those of one WAL segment come together, in the order of their starts.
 std::vector<Hashed> Joined(std::vector<Passage> passages) {
   std::ranges::sort(passages, {}, [](const Passage& p) { return std::tie(p.system_id, p.run, p.start); });
   std::vector<Hashed> joined;
   for (Passage& passage : passages) {
     if (joined.empty() || !joined.back().Extend(passage)) joined.push_back({std::move(passage)});
+  }
+  for (Hashed& passage : joined) {
+    passage.lacks_previous = passage.digest.previous == kUnknownHash;
+    if (passage.lacks_previous) FindSegment(passage, joined);
   }
   std::ranges::sort(joined, {},
                     [](const Hashed& p) { return std::tie(p.system_id, p.digest.previous, p.start); });

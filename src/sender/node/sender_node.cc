@@ -30,6 +30,7 @@ class PrimarySource final : public LogSource {
   WallTime clock_origin() const override { return primary_.clock_origin(); }
   Result<Slot> EnsureSlot() override { return primary_.EnsureSlot(); }
   Result<std::string> History(Timeline timeline) override { return primary_.History(timeline); }
+  Result<bool> HasWal(Timeline timeline, Lsn start) override { return primary_.HasWal(timeline, start); }
   Result<> ProveInService() override { return primary_.ProveInService(); }
   Result<> StartStreaming(Timeline timeline, Lsn start) override {
     return primary_.StartStreaming(timeline, start);
@@ -174,7 +175,13 @@ class SenderNode final : public Node {
       server_.Set(primary.server);
     }
     if (escort_) escort_->TakeUnsafe();
-    return std::make_unique<PrimarySource>(TRY(std::move(connected)));
+    Primary source = TRY(std::move(connected));
+    const Path& data_dir = config_.settings.data_dir;
+    const SlotOwner owner = SlotOwner::Load(RealDisk(), data_dir, sender_->yard().signer.ids());
+    std::ignore = owner.Save(RealDisk(),
+                             data_dir);  // The next connection tries again, and Maintain() reports the disk.
+    source.SetSlotOwner(owner);
+    return std::make_unique<PrimarySource>(std::move(source));
   }
 
   void NoteDoubt() {

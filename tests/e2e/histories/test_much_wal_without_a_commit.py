@@ -4,7 +4,7 @@ import pytest
 from small_labs import FOR_PLANT, bring_up
 from steps import brief, lsn_number, shows, state, within
 from story import commit, wait_for_copy, wait_for_row
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab.plant import PATIENCE
 
@@ -14,7 +14,6 @@ SLOT = "SELECT min(restart_lsn)::text FROM pg_replication_slots"
 
 
 @pytest.mark.long
-@open_bug("a crowded slot lets go of the last commit")
 def test_wal_that_the_slot_still_holds_is_no_gap(new_lab):
     settings = {"max_slot_wal_keep_size": "128MB", "max_wal_size": "1GB", "autovacuum": "off"}
     lab = new_lab(FOR_PLANT, primary_settings=settings)

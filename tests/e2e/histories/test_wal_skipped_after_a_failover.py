@@ -1,10 +1,10 @@
-"""Mirrors never get WAL that the plant, or a spare sender, still has."""
+"""Mirrors get the WAL that the plant, or a spare sender, still has."""
 
 from small_labs import FOR_PLANT, bring_up
-from steps import add_standby, brief, lsn_number, shows, within
-from story import commit, wait_for_copy, wait_for_row
+from steps import add_standby, brief, lsn_number, pgdiode, restart_cleanly, shows, state, within
+from story import commit, wait_for_cause, wait_for_copy, wait_for_row
 from test_signed_history import switch
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import plant
 from lab.disk import Snapshot
@@ -33,18 +33,27 @@ def switch_over_and_lose_the_sender(h, standby):
 
 
 def promise_arrival(h, row):
-    promise(within(15, lambda: shows(h.mirrors[0], row)), f"15 s later: {brief(h.mirrors[0])}")
+    mirror = h.mirrors[0]
+    within(PATIENCE, lambda: shows(mirror, row) or state(mirror).startswith("halted"))
+    promise(shows(mirror, row), brief(mirror))
 
 
-@open_bug("a new log spends the first segment that it can read on its digest")
+def assert_one_log(h):
+    """The earlier WAL joins the rest, for an auditor and for a mirror that reads its own again."""
+    restart_cleanly(h.mirrors[0])
+    wait_for_row(h.mirrors[0], commit(h))
+    for node in h.receivers[0], h.mirrors[0]:
+        pgdiode(node, "verify", "--keys", h.key_file("auditor"), node.home / "data")
+
+
 def test_an_empty_sender_ships_the_segment_of_the_promotion(new_lab):
     h, standby = start(new_lab)
     row = switch_over_and_lose_the_sender(h, standby)
     h.sender.start()
     promise_arrival(h, row)
+    assert_one_log(h)
 
 
-@open_bug("after a break in its log, a sender does not look back to the promotion")
 def test_a_sender_with_an_old_disk_ships_the_wal_since_the_promotion(new_lab):
     h, standby = start(new_lab, primary_settings={"wal_keep_size": "48MB"})
     h.sender.stop()
@@ -57,7 +66,6 @@ def test_a_sender_with_an_old_disk_ships_the_wal_since_the_promotion(new_lab):
     promise_arrival(h, row)
 
 
-@open_bug("a slot from after the promotion does not hold the segment that a new log spends on its digest")
 def test_a_new_spare_ships_what_its_partners_slot_holds(new_lab):
     h, standby = start(new_lab, senders=2)
     working, spare = h.wait_for_spare()
@@ -73,7 +81,6 @@ def test_a_new_spare_ships_what_its_partners_slot_holds(new_lab):
     promise_arrival(h, row)
 
 
-@open_bug("a spare stays silent until it can take the lead on a primary")
 def test_a_spare_repairs_from_its_spool_while_the_primary_is_down(new_lab):
     lab = new_lab(FOR_PLANT, senders=2)
     h = lab.historian
@@ -88,9 +95,13 @@ def test_a_spare_repairs_from_its_spool_while_the_primary_is_down(new_lab):
     h.mirrors[0].wait_for_state("stale")
     h.proxy.mend()
     promise_arrival(h, row)
+    wait_for_cause(h.mirrors[0], "stale", "plant_down", PATIENCE)
+    h.primary.start()
+    h.primary.wait_until_ready()
+    promise_arrival(h, commit(h))
+    h.mirrors[0].wait_for_state("live")
 
 
-@open_bug("an empty sender looks back only to the last promotion")
 def test_an_empty_sender_ships_what_was_unsent_before_the_promotion(new_lab):
     h, standby = start(new_lab, primary_settings={"wal_keep_size": "256MB"})
     wait_for_row(h.mirrors[0], commit(h))
