@@ -141,14 +141,24 @@ Result<ServerLife> PrimaryFinder::Choose(const std::vector<ServerProbe>& probes,
 Result<> PrimaryFinder::CheckGoingBack(const ServerLife& server, const std::vector<ServerProbe>& probes,
                                        const Shipped& shipped, const std::stop_token& stop) {
   if (shipped.lsn == 0 || probes.size() == 1 || server.address == chosen_.address ||
-      going_back_ == GoingBack::kAllowed || !shipped.IsNewerThan(TRY(HistoryOf(server, stop))))
+      going_back_ == GoingBack::kAllowed)
     return {};
-  for (const auto& [address, answer] : probes) {
-    if (answer && answer->writable) continue;
+  const ServerHistory history = TRY(HistoryOf(server, stop));
+  const bool older = shipped.IsNewerThan(history);
+  // A sender that has just started does not know whether a silent server took writes beside a drill.
+  if (!older && (chosen_.began != 0 || shipped.LiesOn(history))) return {};
+  for (const ServerProbe& probe : probes) {
+    const auto& [address, answer] = probe;
+    if (older ? answer && answer->writable : answer || probe.Refused()) continue;
     // A cluster manager starts a primary as a standby at first.
     if (answer && !shipped.LiesOn(TRY(ReadHistory(conninfo_, address, stop)))) continue;
     GoingBack not_asked = GoingBack::kNotAsked;
     going_back_.compare_exchange_strong(not_asked, GoingBack::kRefused);
+    if (!older) {
+      return Fail(fmt::format("waiting for {}, since {} lacks WAL that was shipped", Name(address),
+                              Name(server.address)),
+                  "if the plant has failed over there, run `pgdiode resend --copy`");
+    }
     const char* const besides =
         MayCommit(conninfo_, server, stop) ? "" : ", and its synchronous standby does not confirm new WAL";
     return Fail(fmt::format("waiting for {}, since {} has an older history than was shipped{}", Name(address),
