@@ -6,6 +6,8 @@
 #include "past/restore/past_rights.h"
 #include "past/restore/target.h"
 #include "standby/past_standby.h"
+#include "standby/process/own_session.h"
+#include "standby/process/running_standby.h"
 #include "standby/process/spell.h"
 
 namespace pgdiode {
@@ -18,6 +20,11 @@ constexpr Duration kPatienceAtStop = 30s;
 constexpr uint64_t kMostStarts = 10;  // Each raised limit and each library that does not load takes one.
 constexpr const char* kOtherTimeHint =
     "choose a time a little earlier or later, or restore this one with --out";
+
+// Replay holds the locks of the transactions that were open at the stop, and never releases them.
+constexpr const char* kDatabasesWithLockedCatalogs = R"(
+    SELECT datname FROM pg_database d WHERE datallowconn AND datconnlimit <> -2 AND d.oid IN (
+      SELECT database FROM pg_locks WHERE relation < 16384 AND mode = 'AccessExclusiveLock'))";
 
 std::string Obstacles(const StandbyStatus& status) {
   std::vector<std::string> all = status.warnings;
@@ -79,6 +86,14 @@ bool PastServer::IsRestored(const StandbyStatus& status) const {
   return status.consistent && status.replayed == plan_.stop && !status.adopting;
 }
 
+// The standby's own session proves nothing, since it may have logged in before replay locked a catalog.
+Result<> PastServer::TryLogins() const {
+  Connection session = TRY(OpenOwnSession(private_conninfo(), inventory_.Get().version / 10000, {}));
+  for (const Row& database : TRY(session.Query(kDatabasesWithLockedCatalogs)))
+    TRY(TRY(ConnectToRunningStandby(pgdata()))(database[0]));
+  return {};
+}
+
 void PastServer::Tend() {
   const std::lock_guard one_at_a_time(tend_mutex_);
   inventory_.With([&](const Inventory& inventory) { standby_->SetInventory(inventory); });
@@ -105,12 +120,17 @@ Result<> PastServer::AwaitRestored(const OnRestoreProgress& progress, const std:
     if (status.stuck) return fail(*status.stuck);
     if (status.starts > kMostStarts)
       return fail({"its server keeps restarting", "the warnings above say why"});
+    std::string obstacles = Obstacles(status);
     if (IsRestored(status)) {
-      Tend();
-      return {};
+      const Result<> admits = TryLogins();
+      if (admits) {
+        Tend();
+        return {};
+      }
+      obstacles = "no login works, as when a transaction has locked a catalog: " + admits.error().message;
     }
     at_stop.Set(feed_.exhausted() && std::exchange(replayed, status.replayed) == status.replayed);
-    if (at_stop.Over(kPatienceAtStop)) return fail({Obstacles(status), kOtherTimeHint});
+    if (at_stop.Over(kPatienceAtStop)) return fail({obstacles, kOtherTimeHint});
     if (status.replayed < plan_.stop) progress(std::max(status.replayed, start) - start, plan_.stop - start);
   }
   return fail({"it was interrupted"});

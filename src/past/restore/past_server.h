@@ -21,7 +21,7 @@ class PastServer {
     std::set<std::string> allowed;  // As for PlanPrivileges().
   };
 
-  // Returns once the server has replayed exactly to the plan's stop, and answers. If it cannot get there,
+  // Returns once the server has replayed exactly to the plan's stop, and a login works there. If it cannot,
   // this fails with the reason. `source` must outlive the result.
   static Result<std::unique_ptr<PastServer>> Restore(const RestorePlan& plan, RestoreSource& source,
                                                      Options options, const OnRestoreProgress& progress,
@@ -45,6 +45,7 @@ class PastServer {
   Result<int> LayOutFiles();
   void NoteLimit(const std::string& name, int64_t value);
   bool IsRestored(const StandbyStatus& status) const;
+  Result<> TryLogins() const;
   void Tend();
   Result<> AwaitRestored(const OnRestoreProgress& progress, const std::stop_token& stop);
 

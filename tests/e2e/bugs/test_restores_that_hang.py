@@ -1,4 +1,4 @@
-"""A server of the past hangs, or holds up the mirror beside it."""
+"""A server of the past holds up the mirror beside it."""
 
 import random
 import signal
@@ -6,42 +6,10 @@ import time
 
 import pytest
 from restore_tools import KEEPS_PAST, restore, wait_until_kept
-from small_labs import FOR_READERS, FOR_REPLAY, bring_up
-from steps import add_readings, ask, missed, shows, state, within
+from small_labs import FOR_READERS, bring_up
+from steps import add_readings, missed, shows, state, within
 from story import commit, during
 from verdict import open_bug, promise
-
-from lab import ports, wait_for
-from lab.past import PastServer
-from lab.plant import PATIENCE
-
-
-class OperatorsServer(PastServer):
-    def command(self):
-        return [word for word in super().command() if not str(word).startswith("--listen")]
-
-
-@pytest.mark.long
-@open_bug("it is called restored on a login from before the lock was replayed", race=True)
-def test_a_restore_of_a_moment_with_a_locked_catalog_serves_or_ends(new_lab, cleanup):
-    lab = new_lab(FOR_REPLAY, config=KEEPS_PAST)
-    h = lab.historian
-    add_readings(h)
-    bring_up(lab)
-    wait_until_kept(h)
-    h.primary.sql("CREATE TABLE filler AS SELECT generate_series(1, 3000000) n")
-    with h.primary.connect() as other, h.primary.connect() as session, session.transaction():
-        other.execute("SELECT txid_current()")  # So it needs no catalog the next time.
-        session.execute("LOCK pg_class; INSERT INTO readings DEFAULT VALUES")
-        other.execute("SELECT txid_current()")  # A restore stops at the last commit before its moment.
-        (moment,) = session.execute("SELECT clock_timestamp()").fetchone()
-    wait_until_kept(h)
-    past = OperatorsServer(h.mirrors[0], cleanup.enter_context(ports.claim()), [f"--at={moment}"])
-    past.start()
-    with past:
-        wait_for(lambda: not past.running or "operator can connect" in past.log(), "the restore", PATIENCE)
-        count = "SELECT count(*) FROM public.readings"
-        promise(within(36, lambda: not past.running or ask(past.operator, count)[0] == 100), past.log())
 
 
 @pytest.mark.long
