@@ -4,11 +4,30 @@
 
 #include "base/signals.h"
 #include "cli/progress.h"
+#include "cli/receivers.h"
 #include "ops/node/data_dir.h"
 #include "ops/node/past_settings.h"
 #include "past/restore/target.h"
 
 namespace pgdiode {
+namespace {
+
+// The receivers know how far the plant's clock is from this machine's.
+Result<WallTime> ReadPlantClock(const Path& config) {
+  if (config.empty()) return Fail("no --config names a receiver that hears it");
+  Receivers receivers = TRY(Receivers::Of(config));
+  const Duration max_skew = TRY(LoadMirrorConfig(config)).max_skew;
+  BeaconTracker tracker(receivers.verifier(), max_skew);
+  TRY(receivers.Listen(100ms, tracker));
+  const auto& heard = tracker.latest();
+  if (!heard) return WallNow() + tracker.offset().value;
+  const Duration ahead = heard->skew + heard->held_up;
+  if (!heard->timely && abs(ahead - tracker.offset().value) > max_skew)
+    return Fail("it differs from this machine's by more than has been accepted");
+  return WallNow() + ahead;
+}
+
+}  // namespace
 
 RestoreOptions::RestoreOptions(CLI::App& app)
     : config(AddConfigOption(app, "mirror's")->required(false)),
@@ -67,7 +86,13 @@ Result<RestoreSetup> RestoreOptions::Load() const {
 
 Result<PinnedMoment> RestoreOptions::Pin(const RestoreSetup& setup, Trust trust) const {
   std::optional<RestoreTarget> target;
-  if (*at) target = {TRY(ParseRestoreTarget(Value(at), WallNow())), *period_ ? period_->as<uint32_t>() : 0};
+  const auto plant_now = [&]() -> Result<WallTime> {
+    const Result<WallTime> now = ReadPlantClock(Value(config));
+    return now ? now
+               : Fail("that counts from the plant's clock, and " + now.error().message,
+                      "give the time itself, with its zone");
+  };
+  if (*at) target = {TRY(ParseRestoreTarget(Value(at), plant_now)), *period_ ? period_->as<uint32_t>() : 0};
   return PinMoment(setup.vault_directory, setup.keys, target, trust);
 }
 

@@ -56,10 +56,10 @@ std::optional<chrono::year_month_day> ExtractDate(std::string& text) {
   return date(year->at(0), month(day->at(0)), day->at(1));
 }
 
-// Since midnight. A date alone stands for its beginning.
-Result<Duration> ExtractTimeOfDay(std::string& text) {
+// Since midnight.
+Result<std::optional<Duration>> ExtractTimeOfDay(std::string& text) {
   const auto time = Extract(text, R"([ T_](\d\d?):(\d\d)(?::(\d\d)(?:[.,](\d+))?)?(?: *([ap])m\b)?)");
-  if (!time) return 0s;
+  if (!time) return std::nullopt;
   int64_t hour = Number(time->at(0));
   const std::string half = boost::to_lower_copy(time->at(4));
   if ((half.empty() ? hour > 23 : hour < 1 || hour > 12) || Number(time->at(1)) > 59 ||
@@ -99,10 +99,10 @@ Result<WallTime> InNamedZone(WallTime local, const std::string& name, const Zone
 }
 
 Result<WallTime> InZone(WallTime local, std::string zone) {
-  // Hours east. Those with several meanings, such as CST, IST and BST, are left out.
+  // Hours east. Those with several meanings, such as CST, CDT, PST, IST and BST, are left out.
   static const std::map<std::string, int> abbreviations = {
-      {"Z", 0},    {"UTC", 0},  {"GMT", 0},  {"EST", -5}, {"EDT", -4},  {"CDT", -5}, {"MST", -7},
-      {"MDT", -6}, {"PST", -8}, {"PDT", -7}, {"WET", 0},  {"WEST", 1},  {"CET", 1},  {"CEST", 2},
+      {"Z", 0},    {"UTC", 0},  {"GMT", 0},  {"EST", -5}, {"EDT", -4},  {"MST", -7}, {"MDT", -6},
+      {"PDT", -7}, {"WET", 0},  {"WEST", 1}, {"CET", 1},  {"CEST", 2},  {"MET", 1},  {"MEST", 2},
       {"EET", 2},  {"EEST", 3}, {"JST", 9},  {"KST", 9},  {"AEST", 10}, {"AEDT", 11}};
   if (zone.empty()) {
     return Fail("it has no time zone, and this machine's may not be the one that you mean",
@@ -124,32 +124,34 @@ Result<WallTime> InZone(WallTime local, std::string zone) {
               "give an offset such as -06 or +05:30, or a name such as America/Chicago");
 }
 
-Result<WallTime> ParseTime(std::string text, WallTime now) {
+Result<WallTime> ParseTime(std::string text, const PlantNow& plant_now) {
   static const std::map<char, Duration> units = {{'s', 1s}, {'m', 1min}, {'h', 1h}, {'d', 24h}};
   if (const auto ago =
           Extract(text, R"(^(\d{1,4}) *(s|secs?|seconds?|mins?|minutes?|m|h|hours?|d|days?) +ago$)"))
-    return chrono::floor<chrono::microseconds>(now) -
+    return chrono::floor<chrono::microseconds>(TRY(plant_now())) -
            Number(ago->at(0)) * units.at(boost::to_lower_copy(ago->at(1))[0]);
   if (const auto epoch = Extract(text, R"(^@?([1-3]\d{9})(?:\.(\d+))?$)"))
     return WallTime(Number(epoch->at(0)) * 1s + Fraction(epoch->at(1)));
   if (Extract(text, R"(^\d\d?[-/.]\d\d?[-/.]\d\d)"))
     return Fail("it may have the day or the month first", "put the year first, as in 2027-01-05");
 
-  const Duration time_of_day = TRY(ExtractTimeOfDay(text));
+  const std::optional<Duration> time_of_day = TRY(ExtractTimeOfDay(text));
   const std::optional<chrono::year_month_day> date = ExtractDate(text);
   if (!date) return Fail("it is neither a date and time nor a WAL position");
   if (!date->ok() || date->year() < 1971y || date->year() > 2099y)
     return Fail("there is no such date between 1971 and 2099");
-  return InZone(chrono::sys_days(*date) + time_of_day, text);
+  if (!time_of_day && (text.starts_with('-') || text.starts_with('+')))
+    return Fail("what follows the date may be a time of day or an offset");
+  return InZone(chrono::sys_days(*date) + time_of_day.value_or(0s), text);
 }
 
 }  // namespace
 
-Result<std::variant<WallTime, Lsn>> ParseRestoreTarget(std::string_view text, WallTime now) {
+Result<std::variant<WallTime, Lsn>> ParseRestoreTarget(std::string_view text, const PlantNow& plant_now) {
   if (text.size() > kMaxLength) return Fail("that is too long for a time or a WAL position", kExamples);
   const std::string trimmed = boost::trim_copy_if(std::string(text), AnyOf(" \t\r\n'\""));
   if (const Result<Lsn> position = ParseLsn(trimmed)) return *position;
-  const Result<WallTime> time = WithHint(ParseTime(trimmed, now), kExamples);
+  const Result<WallTime> time = WithHint(ParseTime(trimmed, plant_now), kExamples);
   if (time) return *time;
   return Fail(fmt::format("cannot restore {}: {}", Quoted(text), time.error().message), time.error().hint);
 }

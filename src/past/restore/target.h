@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string_view>
 #include <variant>
 
@@ -8,9 +9,12 @@
 
 namespace pgdiode {
 
+using PlantNow = std::function<Result<WallTime>()>;
+
 // Reads what a user gives for `--at`: a WAL position, or a time in one of the forms of docs/past.md. It
-// refuses a time that could mean two moments, or none, and then the hint says what to type.
-Result<std::variant<WallTime, Lsn>> ParseRestoreTarget(std::string_view text, WallTime now);
+// refuses a time that could mean two moments, or none, and then the hint says what to type. Only "ago" asks
+// for `plant_now`.
+Result<std::variant<WallTime, Lsn>> ParseRestoreTarget(std::string_view text, const PlantNow& plant_now);
 
 // As PostgreSQL prints it in UTC, with every microsecond: "2027-01-05 19:03:00.25+00".
 std::string FormatExactTime(WallTime time);

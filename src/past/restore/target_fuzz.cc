@@ -4,7 +4,7 @@
 using namespace pgdiode;
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  const WallTime now(1'800'000'000s);
+  const auto now = [] { return WallTime(1'800'000'000s); };
   const auto target = ParseRestoreTarget(AsText({data, size}), now);
   const WallTime* const time = target ? std::get_if<WallTime>(&*target) : nullptr;
   // An offset can lead out of the range of years.

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "base/disk.h"
+#include "primary/zone_rules.h"
+
 namespace pgdiode {
 namespace {
 
@@ -10,7 +13,7 @@ using testing::HasSubstr;
 
 // The time in UTC, the position, or the refusal. It is now 2027-01-05 20:03:00 UTC.
 std::string Read(std::string_view text) {
-  const auto target = ParseRestoreTarget(text, WallTime(1'799'179'380s));
+  const auto target = ParseRestoreTarget(text, [] { return WallTime(1'799'179'380s); });
   if (!target) return target.error().Text();
   const WallTime* const time = std::get_if<WallTime>(&*target);
   return time != nullptr ? FormatExactTime(*time) : FormatLsn(std::get<Lsn>(*target));
@@ -47,6 +50,7 @@ TEST(RestoreTarget, ReadsATimeAsPeopleAndProgramsWriteIt) {
   EXPECT_EQ(Read("2027-01-05 19:03:00,123456789+00:00"), "2027-01-05 19:03:00.123456+00");
   EXPECT_EQ(Read("2027-07-05 14:03 America/New_York"), "2027-07-05 18:03:00+00");
   EXPECT_EQ(Read("2027-01-05 Europe/Berlin"), "2027-01-04 23:00:00+00");
+  EXPECT_EQ(Read("2027-07-05 14:03 MET"), "2027-07-05 13:03:00+00");  // As PostgreSQL reads it.
   EXPECT_EQ(Read("2a/7F000000"), "2A/7F000000");
 }
 
@@ -56,8 +60,30 @@ TEST(RestoreTarget, RefusesWhatCouldMeanTwoMoments) {
   EXPECT_THAT(Read("2026-11-01 01:30 America/New_York"),
               AllOf(HasSubstr("occurred twice"), HasSubstr("01:30:00-04:00"), HasSubstr("01:30:00-05:00")));
   EXPECT_THAT(Read("01/05/2027 14:03 UTC"), HasSubstr("the day or the month first"));
-  for (const char* zone : {"CST", "IST", "UTC+2", "Mars/Olympus", "../../../etc/localtime", "+25"})
+  for (const char* text : {"2027-01-05-14:03", "2027-01-05+14:03", "2027-01-05-1403", "2027-01-05 -05"})
+    EXPECT_THAT(Read(text), HasSubstr("a time of day or an offset"));
+  for (const char* zone :
+       {"CST", "CDT", "PST", "IST", "UTC+2", "Mars/Olympus", "../../../etc/localtime", "+25"})
     EXPECT_THAT(Read(std::string("2027-01-05 14:03 ") + zone), HasSubstr("is not a time zone, or has more"));
+}
+
+TEST(RestoreTarget, TakesAnAbbreviationOnlyAsEveryZoneMeansIt) {
+  std::set<std::pair<std::string, int32_t>> meanings;
+  for (const auto& file : std::filesystem::recursive_directory_iterator("/usr/share/zoneinfo")) {
+    if (!file.is_regular_file()) continue;
+    const ZoneRules rules = ParseZoneFile(RealDisk().ReadFile(file).value_or("")).value_or(ZoneRules());
+    for (size_t at = 0; at < rules.size(); ++at) {
+      if (at + 1 == rules.size() || rules[at + 1].from > 1'750'000'000)  // No vault is older.
+        meanings.emplace(rules[at].abbreviation, rules[at].offset);
+    }
+  }
+  ASSERT_THAT(meanings, testing::Contains(testing::Pair("PST", 8 * 3600)));
+  for (const auto& [abbreviation, offset] : meanings) {
+    EXPECT_THAT(Read("2027-01-05 20:03 " + abbreviation),
+                testing::AnyOf(FormatExactTime(WallTime(1'799'179'380s - offset * 1s)),
+                               HasSubstr("more than one meaning")))
+        << abbreviation;
+  }
 }
 
 TEST(RestoreTarget, RefusesWhatMeansNoMoment) {

@@ -121,6 +121,29 @@ Result<StopPoint> StopAt(const Cover& cover, Lsn lsn) {
   return ScanBlock(cover, TRY(cover.wal->BlockHolding(lsn - 1)), lsn, WallTime::max());
 }
 
+// A transaction reads the clock after it has written its other records. So if one of those follows a commit
+// from after `time`, its own commit is from after `time` too, however slow it is, unless the clock went back.
+std::optional<Lsn> SecondOccurrence(const Cover& cover, WallTime time, Lsn first) {
+  WallTime latest;
+  std::set<uint32_t> wrote_later;
+  std::optional<Lsn> second;
+  const auto note = [&](const CommitScanner::Record& record) {
+    if (record.committed) {
+      if (*record.committed <= time && (second || wrote_later.contains(record.xid))) second = record.end;
+      latest = std::max(latest, *record.committed);
+    } else if (latest > time && record.xid != 0) {
+      wrote_later.insert(record.xid);
+    }
+  };
+  constexpr Lsn kStepBytes = 1 << 20;
+  CommitScanner scanner(cover.layout, first);
+  while (latest <= time + kDisorder && scanner.position() < cover.span.to_lsn) {
+    // Damage to later WAL must not take this moment with it.
+    if (!cover.wal->Scan(scanner, std::min(scanner.position() + kStepBytes, cover.span.to_lsn), note)) break;
+  }
+  return second;
+}
+
 Result<Lsn> EndOfLastTransaction(const Cover& cover, WallTime time, Lsn limit) {
   std::optional<Lsn> end;
   const auto note = [&](const CommitScanner::Record& record) {

@@ -35,6 +35,9 @@ struct StopPoint {
 // is.
 Result<StopPoint> StopAt(const Cover& cover, WallTime time);
 Result<StopPoint> StopAt(const Cover& cover, Lsn lsn);
+// A step back of under kDisorder begins no stretch. If the WAL after StopAt()'s `first` proves one that made
+// `time` occur again, this is the end of the last commit by its second occurrence.
+std::optional<Lsn> SecondOccurrence(const Cover& cover, WallTime time, Lsn first);
 // Where a restore of `time` stops, given StopAt()'s `limit`: at the end of the last transaction that had
 // ended by then. Later records may be from after that time, and some act before their commit, as those of
 // DROP DATABASE do. It is never before the cover's first snapshot is consistent.

@@ -5,8 +5,6 @@
 namespace pgdiode::vault {
 namespace {
 
-// A session reads the clock before it writes its commit record, so commits are a little out of order.
-constexpr Duration kDisorder = 1s;
 // A commit may wait this long for the plant's disk while beacons say that nothing was committed. It is also
 // the least step that counts as a leap forward.
 constexpr Duration kLongStall = 1min;
@@ -59,8 +57,8 @@ Result<> CommitScanner::Feed(ByteView wal, const std::function<void(const Record
     if (record.end <= record_end_) return;
     const RecordHeader header{.info = record.info, .rmid = record.rmid};
     const std::optional<WallTime> ended = EndTime(header, scanner_.bytes());
-    visit(
-        {std::exchange(record_end_, record.end), record.end, header.Commits() ? ended : std::nullopt, ended});
+    visit({std::exchange(record_end_, record.end), record.end, header.Commits() ? ended : std::nullopt, ended,
+           record.xid});
   });
 }
 

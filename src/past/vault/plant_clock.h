@@ -8,6 +8,9 @@
 
 namespace pgdiode::vault {
 
+// A session reads the clock before it writes its commit record, so commits are a little out of order.
+inline constexpr Duration kDisorder = 1s;
+
 // WAL in which the plant's clock was not set. It ends where the next one begins. A time that is unknown is
 // the epoch.
 struct ClockStretch {
@@ -36,6 +39,7 @@ class CommitScanner {
     Lsn end = 0;
     std::optional<WallTime> committed;
     std::optional<WallTime> ended;  // By a commit, an abort or PREPARE TRANSACTION.
+    uint32_t xid = 0;
   };
 
   // It reports the records after `record_end`, but must be fed from the first byte of that page.

@@ -188,6 +188,9 @@ class OpenVault final : public Vault {
     const Lsn limit = meanings.front().second.lsn;
     if constexpr (std::is_same_v<At, WallTime>) {
       for (auto& [cover, stop] : meanings) stop.lsn = TRY(EndOfLastTransaction(*cover, at, stop.lsn));
+      const Cover* const first = meanings.front().first;
+      if (const auto second = SecondOccurrence(*first, at, limit))
+        meanings.emplace_back(first, StopPoint{*second});
     }
     if (meanings.size() > 1) return RefuseAmbiguous(covers, at, meanings);
     const Cover& cover = *meanings.front().first;
