@@ -174,12 +174,14 @@ def test_a_random_moment_has_the_rows_that_were_recorded_then(new_lab, after_lab
     history.work("from the first copy")
     history.new_key()
     history.work("under a new key", snapshot=True)
+    plant.reload(h.primary, autovacuum="off")  # Its commits ignore a WrongClock, and so add steps.
     history.work("before the step", at_least=_STEP * 1.25)
     before_the_step = now(h)
     clock.set(-_STEP.seconds)
     repeated = before_the_step - _STEP, now(h) + _STEP  # The step lies between those two readings.
     history.work("after the step", at_least=_STEP * 1.25)
     clock.set(0)
+    plant.reload(h.primary, autovacuum="on")
     history.gap()
     history.work("after the gap", snapshot=True)
     history.fork()
