@@ -58,11 +58,11 @@ Result<Inventory> ReadServerFacts(Connection& sql) {
       SELECT name, setting FROM pg_settings WHERE name IN ('max_connections', 'max_worker_processes',
           'max_wal_senders', 'max_prepared_transactions', 'max_locks_per_transaction',
           'max_replication_slots', 'max_active_replication_origins'))"));
-  // The two that are left out are chosen at initdb, and travel with the data.
+  // The size of a segment travels with the WAL.
   inventory.architecture = TRY(ReadNumbers(sql, R"(
       SELECT key, CASE value WHEN 'true' THEN '1' WHEN 'false' THEN '0' ELSE value END
       FROM pg_control_init() facts, jsonb_each_text(to_jsonb(facts))
-      WHERE key NOT IN ('bytes_per_wal_segment', 'data_page_checksum_version'))"));
+      WHERE key <> 'bytes_per_wal_segment')"));
   inventory.tablespaces = TRY(
       ReadNumbers(sql, "SELECT spcname, oid FROM pg_tablespace WHERE spcname !~ '^pg_(default|global)$'"));
   return inventory;

@@ -1,10 +1,11 @@
 #include "past/plant/new_primary.h"
 
-#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include "pagestore/control_file.h"
 #include "pagestore/new_pgdata.h"
 #include "pagestore/piece_writer.h"
+#include "past/restore/stock_settings.h"
 #include "sender/handover.h"
 #include "sender/wal_stream.h"
 #include "standby/process/conf_files.h"
@@ -26,7 +27,10 @@ class PrimaryBuilder {
   Result<> Add(const Frame& frame) {
     const FrameHeader& header = frame.header();
     const Bytes bytes = TRY(chain_.Add(frame));
-    if (header.kind == FrameKind::kLog) return wal_->Put(header.timeline, header.end - bytes.size(), bytes);
+    if (header.kind == FrameKind::kLog) {
+      TRY(survey_->Feed(bytes));
+      return wal_->Put(header.timeline, header.end - bytes.size(), bytes);
+    }
     if (header.start == 0) {
       TRY(CheckPrograms());
       parser_ = {};
@@ -41,6 +45,8 @@ class PrimaryBuilder {
     if (!listing_ || listing_->files.erase(kControlFile) == 0)
       return Fail("the base copy lists no pg_control");
     wal_.emplace(pgdata_, chain_.branch().layout);
+    survey_.emplace(chain_.branch().layout, inventory_.version / 10000, header.mark,
+                    chain_.branch().pinned_until);
     return pieces_.Finish(*listing_);
   }
 
@@ -54,6 +60,7 @@ class PrimaryBuilder {
     TRY(Recover());
     TRY(Promote());
     TRY(WriteArchiveStatus());
+    TRY(MatchChecksums());
     return WriteConfiguration();
   }
 
@@ -111,9 +118,10 @@ class PrimaryBuilder {
   }
 
   // In single-user mode nobody can connect, and no background job or subscription runs.
-  Result<> RunServer(const std::string& sql) const {
+  Result<> RunServer(const std::string& sql, const RecoverySurvey* to_replay) const {
     const uint64_t keep_mb = ((chain_.end() - proof_start()) >> 20) + kSpareWalMb;
-    TRY(PutFile(pgdata_ / "postgresql.conf", RequiredSettings()));
+    TRY(PutFile(pgdata_ / "postgresql.conf", FormatSettings(TRY(RequiredSettings(
+                                                 pgdata_, chain_.branch().layout, inventory_, to_replay)))));
     TRY(RealDisk().ReplaceFile(pgdata_ / "postgresql.auto.conf",
                                fmt::format("wal_keep_size = '{}MB'\n", keep_mb)));
     const Path log = pgdata_ / kRecoveryLog;
@@ -136,7 +144,8 @@ class PrimaryBuilder {
   Result<> Recover() {
     TRY(SetRecoveryTimeline(pgdata_, chain_.branch().tip.point.timeline));
     TRY(RunServer(
-        fmt::format("SELECT pg_catalog.pg_create_physical_replication_slot('{}', true)", primary_.slot)));
+        fmt::format("SELECT pg_catalog.pg_create_physical_replication_slot('{}', true)", primary_.slot),
+        &*survey_));
     if (TRY(ReadControlFile(pgdata_)).redo < chain_.end())
       return Fail(
           fmt::format("PostgreSQL stopped before the end of the WAL, at {}", FormatLsn(chain_.end())));
@@ -146,7 +155,7 @@ class PrimaryBuilder {
   // The lost primary may have archived WAL beyond ours, so this one needs a timeline of its own.
   Result<> Promote() const {
     TRY(PutFile(pgdata_ / "recovery.signal", ""));
-    TRY(RunServer(""));
+    TRY(RunServer("", nullptr));
     const Branch& branch = chain_.branch();
     const FrameHeader& copy = *chain_.copy();
     const Handover handover{.log = {.system_id = branch.layout.system_id,
@@ -181,28 +190,38 @@ class PrimaryBuilder {
     return std::max(ProofStart(layout, chain_.hasher()), layout.SegmentStart(chain_.copy()->mark));
   }
 
-  std::string RequiredSettings() const {
-    std::string settings =
-        fmt::format("shared_preload_libraries = {}\n",
-                    QuoteForConf(fmt::to_string(fmt::join(inventory_.LibrariesToPreload(), ","))));
-    // A start without this would remove the times.
-    if (ParseControlFile(control_, std::nullopt).value_or(ControlFile()).keeps_commit_times)
-      settings += "track_commit_timestamp = on\n";
-    for (const auto& [name, value] : inventory_.limits) settings += fmt::format("{} = {}\n", name, value);
-    return settings;
+  // pg_checksums writes no WAL, so the plant may have run it since the base copy.
+  Result<> MatchChecksums() const {
+    const bool has = TRY(ReadControlFile(pgdata_)).has_checksums;
+    const auto plants = inventory_.architecture.find("data_page_checksum_version");
+    const bool wanted = plants == inventory_.architecture.end() ? has : plants->second != 0;
+    if (has != wanted)
+      TRY(RunProgram({programs_ / "pg_checksums", wanted ? "--enable" : "--disable", "-D", pgdata_}));
+    // Senders up to 0.5.0 never say, and later ones only some seconds after the plant's restart.
+    if (!wanted)
+      spdlog::warn("the plant is not known to have had data checksums. If it had, run pg_checksums --enable");
+    return {};
+  }
+
+  // The inventory joins three lists. Every session gets the libraries of the first two. The last is a setting
+  // that crosses by itself, and its libraries are in another directory.
+  std::string PreloadedLibraries() const {
+    std::string list = inventory_.preloaded_libraries;
+    const auto local = inventory_.settings.find("local_preload_libraries");
+    if (local != inventory_.settings.end() && list.ends_with(local->second))
+      list.resize(list.size() - local->second.size());
+    if (list.ends_with(',')) list.pop_back();
+    return list;
   }
 
   Result<> WriteConfiguration() const {
-    std::string settings =
+    SettingValues values = TRY(RequiredSettings(pgdata_, chain_.branch().layout, inventory_, nullptr));
+    values.merge(CrossedSettings(inventory_));
+    if (!inventory_.preloaded_libraries.empty()) values["shared_preload_libraries"] = PreloadedLibraries();
+    for (const std::string& lack : LackingSettings(inventory_)) spdlog::warn("{}", lack);
+    const std::string settings =
         "# The plant's own file never crosses the link. These are the settings that do.\n" +
-        RequiredSettings();
-    for (const SettingValues* values : {&inventory_.settings, &inventory_.restricted_settings}) {
-      for (const auto& [name, value] : *values) {
-        if (inventory_.changed_settings.contains(name))
-          settings += fmt::format("{} = {}\n", name, QuoteForConf(value));
-      }
-    }
-    settings += "\n# The sender needs a limit.\nmax_slot_wal_keep_size = '50GB'\n";
+        FormatSettings(values) + "\n# The sender needs a limit.\nmax_slot_wal_keep_size = '50GB'\n";
     TRY(RealDisk().ReplaceFile(pgdata_ / "pg_ident.conf", ""));
     TRY(RealDisk().ReplaceFile(pgdata_ / "pg_hba.conf", "local all all peer\n"));
     return RealDisk().ReplaceFile(pgdata_ / "postgresql.conf", settings);
@@ -221,6 +240,7 @@ class PrimaryBuilder {
   std::optional<CopyListing> listing_;
   Bytes control_;
   std::optional<WalDirectory> wal_;
+  std::optional<RecoverySurvey> survey_;
 };
 
 }  // namespace

@@ -1,12 +1,17 @@
 #include "past/restore/plain_directory.h"
 
-#include <fmt/ranges.h>
 #include <pwd.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/algorithm/string/split.hpp>
+#include <sstream>
 
 #include "pagestore/control_file.h"
 #include "pagestore/new_pgdata.h"
 #include "past/restore/snapshot_files.h"
+#include "past/restore/stock_settings.h"
 #include "past/restore/target.h"
+#include "standby/access/settings_choice.h"
 #include "standby/feed/wal_filter.h"
 #include "standby/process/conf_files.h"
 #include "standby/process/process.h"
@@ -18,16 +23,20 @@ namespace {
 
 // PostgreSQL does not start without this file, so it is written last.
 constexpr const char* kControlFile = "global/pg_control";
-// These decide how stored values are read and shown. They are valid in any installation, unlike a locale.
-constexpr std::array kPortableSettings = {"TimeZone", "DateStyle", "IntervalStyle", "search_path"};
 
 class PlainWriter {
  public:
-  PlainWriter(const RestorePlan& plan, RestoreSource& source, Path out, const OnRestoreProgress& progress,
-              std::stop_token stop)
-      : plan_(plan), source_(source), out_(std::move(out)), progress_(progress), stop_(std::move(stop)) {}
+  PlainWriter(const RestorePlan& plan, RestoreSource& source, Path out, const RootDirectory& root,
+              const OnRestoreProgress& progress, std::stop_token stop)
+      : plan_(plan),
+        source_(source),
+        out_(std::move(out)),
+        root_(root),
+        progress_(progress),
+        stop_(std::move(stop)) {}
 
-  Result<> Write(const Inventory& inventory, const RootDirectory& root, const Path& bin_dir) {
+  Result<> Write(const Inventory& inventory, const Path& postgres) {
+    const SettingValues for_sessions = TRY(ChooseSessionSettings(inventory, postgres));
     auto files = TRY(MakeSnapshotDirectories(source_, out_));
     const auto control = files.extract(kControlFile);
     if (!control) return Fail("the snapshot has no pg_control");
@@ -35,66 +44,84 @@ class PlainWriter {
     for (const auto& [name, size] : files) total_bytes_ += size;
     for (const auto& [name, size] : files)
       TRY(WriteSnapshotFile(source_, name, size, out_, std::bind_front(&PlainWriter::Count, this)));
-    const Lsn last_record = TRY(WriteWal(inventory.version / 10000));
-    TRY(WriteConfiguration(inventory, last_record));
+    const RecoverySurvey survey = TRY(WriteWal(inventory.version / 10000));
+    TRY(WriteLogins(inventory));
+    TRY(WriteTarget(survey.last_record()));
     TRY(wal_.Finish(plan_.histories));
     TRY(WriteSnapshotFile(source_, kControlFile, control.mapped(), out_));
-    return Recover(root, bin_dir);
+    TRY(WriteSettings(inventory, for_sessions, &survey));
+    TRY(Recover(postgres));
+    for (const std::string& lack : LackingSettings(inventory)) spdlog::warn("{}", lack);
+    return WriteSettings(inventory, for_sessions, nullptr);
   }
 
  private:
+  // Those that a mirror gives its readers. Fails if this machine refuses one, as it would a missing locale.
+  Result<SettingValues> ChooseSessionSettings(const Inventory& inventory, const Path& postgres) const {
+    std::map<std::string, SettingKind> kinds;
+    std::istringstream described(TRY(RunProgram({postgres, "--describe-config"}, root_)));
+    for (std::string line; std::getline(described, line);) {
+      std::vector<std::string> fields;
+      boost::split(fields, line, [](char c) { return c == '\t'; });
+      if (fields.size() >= 3) kinds[fields[0]] = {fields[1], fields[2]};
+    }
+    SettingValues settings = CrossedSettings(inventory);
+    std::erase_if(settings, [&](const auto& setting) {
+      // PostgreSQL does not describe the settings of extensions, nor a few of its own.
+      return IsServers(setting.first, kinds.try_emplace(setting.first, SettingKind{"user"}).first->second);
+    });
+    TRY(PutFile(out_ / "postgresql.conf", FormatSettings(settings)));
+    if (const auto tried = RunProgram({postgres, "-C", "port", "-D", out_}, root_, out_); !tried)
+      return Fail("this machine refuses one of the plant's settings: " + tried.error().message,
+                  kCureOfRejection);
+    TRY(RealDisk().Remove(out_ / "postgresql.conf"));
+    return settings;
+  }
+
   Result<> Count(uint64_t bytes) {
     progress_(done_bytes_ += bytes, total_bytes_);
     return stop_.stop_requested() ? Fail("it was interrupted") : Result<>();
   }
 
-  // Returns the start of the last record. The filter keeps new tablespaces within the data directory.
-  Result<Lsn> WriteWal(int major_version) {
+  // The filter keeps new tablespaces within the data directory.
+  Result<RecoverySurvey> WriteWal(int major_version) {
     const Lsn first = plan_.layout.SegmentStart(plan_.snapshot.start);
     WalFilter filter(plan_.layout, major_version, first, first);
-    Lsn last_record = 0;
-    bool too_new = false;  // See FileCopies.
-    const auto note = [&](const WalRecord& record, ByteView /*whole*/) {
-      last_record = record.start;
-      too_new |= CopiesFiles(record.rmid, record.info) && record.start >= plan_.snapshot.start &&
-                 record.start < plan_.snapshot.consistent_at;
-    };
+    RecoverySurvey survey(plan_.layout, major_version, plan_.snapshot.start, plan_.snapshot.consistent_at);
     while (const auto chunk = TRY(source_.ReadWal(filter.position()))) {
-      for (const WalFilter::Piece& piece : TRY(filter.Feed(chunk->bytes, note)))
+      TRY(survey.Feed(chunk->bytes));
+      for (const WalFilter::Piece& piece : TRY(filter.Feed(chunk->bytes)))
         TRY(wal_.Put(chunk->timeline, piece.start, piece.bytes));
-      if (too_new)
-        return Fail(
-            "the plant copied a database's files while this snapshot was taken, so replay would copy later "
-            "changes too");
       TRY(Count(chunk->bytes.size()));
     }
-    return last_record;
+    return survey;
   }
 
-  // The plant's configuration files never cross the link.
-  Result<> WriteConfiguration(const Inventory& inventory, Lsn last_record) const {
-    std::string settings = fmt::format(
-        "# The database as it was at {} (position {}), written by pgdiode restore.\n"
-        "listen_addresses = ''\nallow_in_place_tablespaces = on\nshared_preload_libraries = {}\n"
-        "# The plant's subscriptions must not run from here.\nmax_logical_replication_workers = 0\n",
-        FormatExactTime(plan_.time), FormatLsn(plan_.stop),
-        QuoteForConf(fmt::to_string(fmt::join(inventory.LibrariesToPreload(), ","))));
-    for (const auto& [name, value] : inventory.limits) settings += fmt::format("{} = {}\n", name, value);
-    for (const char* name : kPortableSettings) {
-      if (inventory.settings.contains(name))
-        settings += fmt::format("{} = {}\n", name, QuoteForConf(inventory.settings.at(name)));
-    }
-    TRY(PutFile(out_ / "postgresql.conf", settings));
+  Result<> WriteSettings(const Inventory& inventory, const SettingValues& for_sessions,
+                         const RecoverySurvey* to_replay) const {
+    return RealDisk().ReplaceFile(
+        out_ / "postgresql.conf",
+        fmt::format("# The database as it was at {} (position {}), written by pgdiode restore.\n"
+                    "listen_addresses = ''\nallow_in_place_tablespaces = on\n{}{}\n"
+                    "# The plant's scheduled jobs and subscriptions would change the rows. To run them, "
+                    "remove these.\n"
+                    "max_worker_processes = 0\nmax_logical_replication_workers = 0\n",
+                    FormatExactTime(plan_.time), FormatLsn(plan_.stop), FormatSettings(for_sessions),
+                    FormatSettings(TRY(RequiredSettings(out_, plan_.layout, inventory, to_replay)))));
+  }
 
+  Result<> WriteLogins(const Inventory& inventory) const {
     const passwd* const user = getpwuid(geteuid());  // NOLINT(concurrency-mt-unsafe): no other thread asks
     TRY(PutFile(out_ / "pg_ident.conf", user == nullptr
                                             ? ""
                                             : fmt::format("operator {} {}\n", QuoteForHba(user->pw_name),
                                                           QuoteForHba(inventory.superuser))));
-    TRY(PutFile(out_ / "pg_hba.conf",
-                "# The roles and passwords are those of the past, so only the operator is let in.\n"
-                "local all all peer map=operator\n"));
+    return PutFile(out_ / "pg_hba.conf",
+                   "# The roles and passwords are those of the past, so only the operator is let in.\n"
+                   "local all all peer map=operator\n");
+  }
 
+  Result<> WriteTarget(Lsn last_record) const {
     TRY(PutFile(out_ / "recovery.signal", ""));
     // PostgreSQL fails if its WAL ends before the target.
     return PutFile(
@@ -107,9 +134,8 @@ class PlainWriter {
 
   // In single-user mode no background job can change a row. The server recovers before it opens a database,
   // and shuts down cleanly even if the plant has dropped the one that is named.
-  Result<> Recover(const RootDirectory& root, const Path& bin_dir) const {
-    const Result<std::string> ran =
-        RunProgram({bin_dir / "postgres", "--single", "-D", out_, "template1"}, root, out_);
+  Result<> Recover(const Path& postgres) const {
+    const Result<std::string> ran = RunProgram({postgres, "--single", "-D", out_, "template1"}, root_, out_);
     const ControlFile control = TRY(ReadControlFile(out_));
     if (control.in_recovery || control.unstarted_copy || control.redo < plan_.stop)
       return Fail("PostgreSQL did not complete the recovery: " + (ran ? *ran : ran.error().message));
@@ -121,6 +147,7 @@ class PlainWriter {
   RestoreSource& source_;
   const Path out_;
   WalDirectory wal_{out_, plan_.layout};
+  const RootDirectory& root_;
   const OnRestoreProgress& progress_;
   const std::stop_token stop_;
   uint64_t done_bytes_ = 0;
@@ -137,8 +164,8 @@ Result<> WritePlainDirectory(const RestorePlan& plan, RestoreSource& source, con
   if (const auto objection = ObjectionOfSystem(inventory, inventory.version / 10000, CLibrary(standby.root)))
     return Fail(*objection);
   return FillNewPgdata(out, [&] {
-    return PlainWriter(plan, source, std::filesystem::absolute(out), progress, stop)
-        .Write(inventory, standby.root, programs);
+    return PlainWriter(plan, source, std::filesystem::absolute(out), standby.root, progress, stop)
+        .Write(inventory, programs / "postgres");
   });
 }
 

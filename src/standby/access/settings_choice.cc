@@ -21,7 +21,13 @@ constexpr std::array kServerSettings = {
     "extension_control_path",      "lc_messages",           "temp_tablespaces",
     "transaction_deferrable",      "transaction_isolation", "transaction_read_only"};
 
-// The file's syntax has no quotes for a name. One mistake in it would void every reload.
+bool IsOurs(std::string_view name) {
+  constexpr std::string_view kPrefix = "pgdiode.";
+  return std::ranges::equal(name.substr(0, kPrefix.size()), kPrefix, {}, [](char c) { return c | 0x20; });
+}
+
+}  // namespace
+
 bool IsWritableCustomName(std::string_view name) {
   const auto is_word = [](std::string_view word) {
     const auto is_digit = [](uint8_t c) { return c >= '0' && c <= '9'; };
@@ -32,13 +38,6 @@ bool IsWritableCustomName(std::string_view name) {
   const size_t dot = name.find('.');
   return dot != std::string_view::npos && is_word(name.substr(0, dot)) && is_word(name.substr(dot + 1));
 }
-
-bool IsOurs(std::string_view name) {
-  constexpr std::string_view kPrefix = "pgdiode.";
-  return std::ranges::equal(name.substr(0, kPrefix.size()), kPrefix, {}, [](char c) { return c | 0x20; });
-}
-
-}  // namespace
 
 bool IsServers(const std::string& name, const SettingKind& kind) {
   if (name == "application_name" || name == kClusterName) return false;  // Labels, which a policy may read.

@@ -24,6 +24,9 @@ inline constexpr const char* kCureOfRejection =
     "install that locale or time zone (on Debian: apt install locales-all tzdata), or the plant's release of "
     "PostgreSQL or the extension";
 
+// The file's syntax has no quotes for a name. One mistake in it would void every reload.
+bool IsWritableCustomName(std::string_view name);
+
 // Whether it is about running a server, and so changes no answer.
 bool IsServers(const std::string& name, const SettingKind& kind);
 

@@ -1,12 +1,14 @@
-"""`restore --out` and `restore --for-plant` run PostgreSQL with other settings than the plant's."""
+"""`restore --out` and `restore --for-plant` give PostgreSQL the settings that the plant's data needs."""
+
+import shutil
 
 import pytest
 from burnt_plant import Fire
 from restore_tools import KEEPS_PAST, stock_server, wait_until_kept
 from small_labs import FOR_READERS, bring_up
-from steps import add_readings, ask, within
+from steps import add_readings, ask
 from story import commit
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import plant, wait_for
 from lab.plant import PATIENCE
@@ -31,13 +33,12 @@ def written_out(lab):
 
 
 def rebuilt(lab):
-    """Returns the fire, and all that the restore has said."""
     wait_until_kept(lab.historian)
     fire = Fire(lab)
     fire.export()
     done = fire.restore(check=False)
     promise(done.returncode == 0, done.stderr)
-    return fire, done.stdout + done.stderr
+    return fire
 
 
 def out(lab, query):
@@ -46,7 +47,7 @@ def out(lab, query):
 
 
 def for_plant(lab, query):
-    rebuilt(lab)[0].start_primary()
+    rebuilt(lab).start_primary()
     return ask(lab.historian.primary, query, connect_timeout=PATIENCE)
 
 
@@ -56,16 +57,41 @@ def promise_the_plants_answer(lab, restored, query):
     promise(got == right, f"{error or got}, where the plant gave {right}")
 
 
-@open_bug("only four of the plant's settings are written")
-def test_a_text_search_in_a_directory_finds_what_it_found_on_the_plant(new_lab):
-    settings = {"default_text_search_config": "pg_catalog.english"}
-    lab, h = start(new_lab, primary_settings=settings)
+def test_a_directory_answers_by_the_plants_settings(new_lab):
+    settings = {
+        "default_text_search_config": "pg_catalog.english",
+        "default_transaction_isolation": "serializable",
+        "extra_float_digits": -3,
+        "transform_null_equals": "on",
+        "app.tenant": "north # 3",
+    }
+    lab, h = start(new_lab, primary_settings={**settings, "work_mem": "77MB"})
     h.primary.sql("CREATE TABLE shift_log AS SELECT to_tsvector('Breaker 7 tripped') AS words")
-    query = "SELECT count(*) FROM public.shift_log WHERE words @@ plainto_tsquery('tripped')"
-    promise_the_plants_answer(lab, out, query)
+    search = "SELECT count(*) FROM public.shift_log WHERE words @@ plainto_tsquery('tripped')"
+    with written_out(lab) as server:
+        for query in [search, *(f"SHOW {name}" for name in settings)]:
+            assert server.value(query) == h.primary.value(query), query
+        assert server.value("SHOW work_mem") == "4MB"
 
 
-@open_bug("the plant's libraries are preloaded with their workers on")
+def test_no_directory_is_written_without_a_locale_that_a_setting_names(new_lab, monkeypatch):
+    lab = new_lab(FOR_READERS, config=KEEPS_PAST)
+    h, directory = lab.historian, lab.site.home / "out"
+    lab.site.run(["localedef", "-i", "ja_JP", "-f", "UTF-8", lab.site.home / "plant.utf8"])
+    monkeypatch.setenv("LOCPATH", str(lab.site.home))
+    h.primary.configure({"lc_monetary": "plant.utf8"})
+    h.primary.restart()
+    h.primary.sql("CREATE TABLE costs AS SELECT 1200::money AS cost")
+    bring_up(lab)
+    promise_the_plants_answer(lab, out, "SELECT cost::numeric FROM public.costs")
+    shutil.rmtree(directory)
+
+    monkeypatch.delenv("LOCPATH")
+    done = h.mirrors[0].run("restore", f"--at={wait_until_kept(h)}", f"--out={directory}", check=False)
+    assert done.returncode == 1 and "lc_monetary" in done.stderr and "install that locale" in done.stderr
+    assert not list(directory.iterdir())
+
+
 def test_the_plants_scheduled_jobs_do_not_run_in_a_directory(new_lab):
     lab = new_lab(FOR_READERS, config=KEEPS_PAST, primary_settings={"shared_preload_libraries": "pg_cron"})
     h = lab.historian
@@ -77,11 +103,17 @@ def test_the_plants_scheduled_jobs_do_not_run_in_a_directory(new_lab):
     )
     bring_up(lab)
     with written_out(lab) as server:
-        changed = within(60, lambda: server.value(COUNT) != 100)
-        promise(not changed, f"{server.value(COUNT)} of 100 rows")
+        assert "pg_cron" in server.value("SHOW shared_preload_libraries")
+        assert "too many background workers" in (lab.site.home / "out/log").read_text()
+        assert server.value(COUNT) == 100
+
+    # The job does run once the operator asks for it.
+    conf = lab.site.home / "out/postgresql.conf"
+    conf.write_text(conf.read_text().replace("max_worker_processes = 0", ""))
+    with stock_server(h, conf.parent) as server:
+        wait_for(lambda: server.value(COUNT) == 10, "the job to run", PATIENCE)
 
 
-@open_bug("recovery runs without track_commit_timestamp, which removes the times")
 @pytest.mark.parametrize("restored", [out, for_plant])
 def test_commit_times_are_restored(new_lab, restored):
     lab, h = start(new_lab)
@@ -91,7 +123,6 @@ def test_commit_times_are_restored(new_lab, restored):
     promise_the_plants_answer(lab, restored, "SELECT pg_xact_commit_timestamp(xmin) FROM public.notes")
 
 
-@open_bug("min_wal_size stays at its default, which is less than two segments")
 @pytest.mark.parametrize("restored", [out, for_plant])
 def test_a_plant_with_large_wal_segments_is_restored(new_lab, restored):
     initdb_args = ["--wal-segsize=64"]
@@ -99,7 +130,6 @@ def test_a_plant_with_large_wal_segments_is_restored(new_lab, restored):
     promise_the_plants_answer(lab, restored, COUNT)
 
 
-@open_bug("recovery gets the limits of the WAL's end, and not the highest")
 @pytest.mark.parametrize("restored", [out, for_plant])
 def test_a_plant_that_has_lowered_a_limit_is_restored(new_lab, restored):
     lab, h = start(new_lab, primary_settings={"max_prepared_transactions": 10})
@@ -115,24 +145,21 @@ def test_a_plant_that_has_lowered_a_limit_is_restored(new_lab, restored):
     promise_the_plants_answer(lab, restored, COUNT)
 
 
-@open_bug("it gets the base copy's control file")
-def test_a_rebuilt_plant_has_checksums_that_were_enabled_later_or_is_told(new_lab):
-    lab, h = start(new_lab, checksums=False)
+@pytest.mark.parametrize("at_first, change, last", [(False, "--enable", "on"), (True, "--disable", "off")])
+def test_a_rebuilt_plant_has_checksums_if_the_lost_one_had_them_last(new_lab, at_first, change, last):
+    lab, h = start(new_lab, checksums=at_first)
     h.primary.stop()
-    lab.site.run([h.primary.bin_dir / "pg_checksums", "--enable", "-D", h.primary.home / "data"])
+    lab.site.run([h.primary.bin_dir / "pg_checksums", change, "-D", h.primary.home / "data"])
+    h.primary.configure({"timezone": "Asia/Tokyo"})
     plant.start(h.primary)
+    wait_for(lambda: ask(h.mirrors[0], "SHOW timezone")[0] == "Asia/Tokyo", "the settings to cross", PATIENCE)
     commit(h)
-    fire, said = rebuilt(lab)
-    fire.start_primary()
-    told = "checksum" in said.replace(str(lab.site.home), "").lower()
-    promise(told or h.primary.value("SHOW data_checksums") == "on", said)
+    rebuilt(lab).start_primary()
+    assert h.primary.value("SHOW data_checksums") == last
+    assert h.primary.value(COUNT) == 100
 
 
-@open_bug("it gets only the libraries that a mirror would preload")
-def test_a_rebuilt_plant_preloads_its_libraries_or_is_told(new_lab):
+def test_a_rebuilt_plant_preloads_all_its_libraries(new_lab):
     lab, h = start(new_lab, primary_settings={"shared_preload_libraries": "auto_explain"})
-    library = h.primary.value("SHOW shared_preload_libraries")
-    fire, said = rebuilt(lab)
-    show = [h.primary.bin_dir / "postgres", "-D", fire.pgdata, "-C", "shared_preload_libraries"]
-    preloaded = lab.site.run(show).stdout.strip()
-    promise(library in preloaded + said, f"it preloads {preloaded!r}: {said}")
+    show = [h.primary.bin_dir / "postgres", "-D", rebuilt(lab).pgdata, "-C", "shared_preload_libraries"]
+    assert lab.site.run(show).stdout.strip() == "auto_explain"
