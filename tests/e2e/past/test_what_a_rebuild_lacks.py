@@ -16,7 +16,9 @@ from lab.disk import used_bytes
 
 def holds_the_end(h):
     end = position(h.primary.lsn())
-    h.receivers[0].wait_until(lambda s: position(s["spool"]["wal"][-1][1]) >= end, "hold the last commit")
+    h.receivers[0].wait_until(
+        lambda s: any(position(held[1]) >= end for held in s["spool"]["wal"][-1:]), "hold the last commit"
+    )
 
 
 def test_the_printed_time_is_before_every_commit_that_is_lost(start_lab):
