@@ -2,12 +2,16 @@
 
 namespace pgdiode {
 
+bool ReceiversCopy::SuitsVault(const RunSummary& run, const Outlook& outlook) {
+  return run.facts.is_copy && run.facts.basis.pieces && !run.facts.is_patch() &&
+         outlook.plants != Plants::kTwo && !outlook.shunned.contains(run.run);
+}
+
 const RunSummary* ReceiversCopy::Newest(const Outlook& outlook, uint64_t system_id) {
   const RunSummary* newest = nullptr;
   for (const RunSummary& run : outlook.catalog.runs) {
     const RunFacts& facts = run.facts;
-    if (facts.is_copy && facts.basis.pieces && !facts.is_patch() && facts.system_id == system_id &&
-        outlook.plants != Plants::kTwo && !outlook.shunned.contains(run.run) &&
+    if (SuitsVault(run, outlook) && facts.system_id == system_id &&
         (newest == nullptr || facts.time > newest->facts.time) && HasAllPasses(run, outlook.catalog.runs)) {
       newest = &run;
     }
@@ -15,9 +19,9 @@ const RunSummary* ReceiversCopy::Newest(const Outlook& outlook, uint64_t system_
   return newest;
 }
 
-ReceiversCopy::ReceiversCopy(const MirrorConfig& config, const Outlook& outlook, RunSummary copy,
-                             const std::stop_token& stop)
-    : verifier_(config.keys.verifier), copy_(std::move(copy)), passes_{{copy_.run}} {
+ReceiversCopy::ReceiversCopy(const MirrorConfig& config, const VaultInbox& inbox, const Outlook& outlook,
+                             RunSummary copy, const std::stop_token& stop)
+    : inbox_(inbox), verifier_(config.keys.verifier), copy_(std::move(copy)), passes_{{copy_.run}} {
   for (const EarlierPass& pass : EarlierPasses(copy_, outlook.catalog.runs))
     passes_.insert(passes_.begin(), {pass.run, pass.bytes});
   for (const Endpoint& receiver : config.receivers)
@@ -25,6 +29,7 @@ ReceiversCopy::ReceiversCopy(const MirrorConfig& config, const Outlook& outlook,
 }
 
 Result<std::vector<Frame>> ReceiversCopy::Fetch(RunId run, uint64_t position, uint64_t until) {
+  if (inbox_.Has(run)) return inbox_.Read(position);
   for (size_t tried = 0; tried < receivers_.size(); ++tried) {
     auto frames = receivers_.front().Fetch({run, position, until});
     if (frames && !frames->empty()) {

@@ -104,12 +104,12 @@ void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std:
   }
   const std::lock_guard one_at_a_time(recorder_);
   state_.With([](State& state) { ++state.databases; });
-  VaultRecorder recorder(config_, store_, replica, stop);
+  VaultRecorder recorder(config_, store_, inbox_, replica, stop);
   const WalLayout layout = replica.follower().branch().layout;
   const auto step = [&]() -> Result<bool> {
     TRY(Open());
     TRY(space_.Check(kLeastRoom));
-    const bool caught_up = TRY(recorder.Step(sources.outlook(Now()), now()));
+    const bool caught_up = TRY(recorder.Step(inbox_.AddTo(sources.outlook(Now())), now()));
     if (const State before = state_.Get(); before.closes_done < before.closes_asked) {
       TRY(recorder.Close(now()));
       state_.With([&](State& state) { state.closes_done = before.closes_asked; });
@@ -177,7 +177,24 @@ void VaultKeeper::WatchDoubts(Replica& replica, const std::stop_token& stop) {
   }
 }
 
+// If this fails, the receivers may yet hold all of the copy.
+void VaultKeeper::CollectCopies(const Sources& sources, const std::stop_token& stop) {
+  const vault::StoppableDisk::Deadline deadline(stop);
+  while (!Open()) {
+    if (!Sleep(kBetweenSteps, stop)) return;
+  }
+  for (std::string last_failure; !stop.stop_requested();) {
+    const Result<bool> more = inbox_.Step(sources.outlook(Now()), stop);
+    if (!more && std::exchange(last_failure, more.error().message) != more.error().message)
+      spdlog::info("the vault cannot collect the base copy that is arriving: {}", last_failure);
+    if (!more.value_or(false)) Sleep(kBetweenSteps / 2, stop);
+  }
+}
+
 void VaultKeeper::Maintain(Lifecycle& lifecycle, const std::stop_token& stop) {
+  Threads collector;
+  collector.Start("vault-inbox",
+                  [&](const std::stop_token& /*own*/) { CollectCopies(lifecycle.context().sources, stop); });
   const vault::StoppableDisk::Deadline deadline(stop);
   Instant next_survey;
   Instant next_note;
@@ -202,7 +219,8 @@ void VaultKeeper::Maintain(Lifecycle& lifecycle, const std::stop_token& stop) {
     bool copy_waits = false;
     if (recording && Now() >= next_copy_) {
       const Instant began = Now();
-      const Result<bool> settled = StoreCopy(*recording, lifecycle.context().sources.outlook(began), stop);
+      const Result<bool> settled =
+          StoreCopy(*recording, inbox_.AddTo(lifecycle.context().sources.outlook(began)), stop);
       if (stop.stop_requested()) return;
       if (!troubles_.Note("the plant's base copy is not stored in the vault", settled)) {
         next_copy_ = Now() + kRetry + (Now() - began) * kRestPerFailure;
@@ -278,13 +296,14 @@ Result<bool> VaultKeeper::StoreCopy(const Recording& recording, const Outlook& o
   };
   if (std::ranges::none_of(TRY(period.Snapshots()), is_as_new)) {
     if (recording.end < newest->facts.log_start) return false;
-    ReceiversCopy copy(config_, outlook, *newest, stop);
+    ReceiversCopy copy(config_, inbox_, outlook, *newest, stop);
     const ReceiversCopy::Facts facts = TRY(copy.ReadFacts());
     if (recording.end < facts.consistent_at) return false;
     const auto wal = TRY(vault::PeriodWal::Open(period));
     if (ReachFrom(wal->held(), recording.layout.SegmentStart(facts.start)) >= facts.consistent_at &&
         TRY(wal->SharesHistory(facts.log_run, facts.consistent_at))) {
       TRY(Publish(recording, TRY(copy.Store(period, WriterOptions())), stop));
+      inbox_.Release(newest->run);
     }
   }
   judged_copy_ = {period.name(), newest->run};

@@ -2,6 +2,7 @@
 
 #include "base/text/json.h"
 #include "mirror/lifecycle.h"
+#include "mirror/node/vault_inbox.h"
 #include "mirror/node/vault_scrub_notes.h"
 #include "mirror/node/vault_sums.h"
 #include "mirror/node/vault_witness.h"
@@ -78,6 +79,7 @@ class VaultKeeper {
   vault::SnapshotWriter::Options WriterOptions() const;
   // Keeps restores from the snapshots that hold a page which the standby withholds.
   void WatchDoubts(Replica& replica, const std::stop_token& stop);
+  void CollectCopies(const Sources& sources, const std::stop_token& stop);
   Result<> Expire();
   Result<> Survey();
   // False while a copy waits for its WAL.
@@ -99,6 +101,7 @@ class VaultKeeper {
   vault::Space space_;
   VaultSums sums_;
   const vault::Store store_;
+  VaultInbox inbox_{config_, store_, space_};
   Troubles troubles_;
   std::mutex opening_;  // Guards the next three.
   VaultWitness witness_;

@@ -16,10 +16,11 @@ constexpr Duration kPatience = 3s, kPatienceWithSilentReceivers = 10min;
 
 }  // namespace
 
-VaultRecorder::VaultRecorder(const MirrorConfig& config, vault::Store store, Replica& replica,
-                             const std::stop_token& stop)
+VaultRecorder::VaultRecorder(const MirrorConfig& config, vault::Store store, const VaultInbox& inbox,
+                             Replica& replica, const std::stop_token& stop)
     : config_(config),
       store_(std::move(store)),
+      inbox_(inbox),
       replica_(replica),
       stop_(stop),
       feed_(config, replica.follower(), stop) {}
@@ -123,7 +124,7 @@ Result<> VaultRecorder::BeginPeriod(const Outlook& outlook, Lsn after, const vau
     const Lsn from = layout.SegmentStart(copy->facts.log_start);
     if (from > after && from < start &&
         ReachFrom(HeldLog(outlook.catalog.runs, layout.system_id), from) >= start && feed_.ReadFrame(from)) {
-      context.inventory = TRY(ReceiversCopy(config_, outlook, *copy, stop_).ReadFacts()).inventory;
+      context.inventory = TRY(ReceiversCopy(config_, inbox_, outlook, *copy, stop_).ReadFacts()).inventory;
       start = from;
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mirror/node/archive_feed.h"
+#include "mirror/node/vault_inbox.h"
 #include "mirror/replica.h"
 #include "mirror/sender_runs.h"
 #include "past/vault/wal_writer.h"
@@ -11,7 +12,7 @@ namespace pgdiode {
 // database is proven to continue that, and otherwise begins another. For one thread.
 class VaultRecorder {
  public:
-  VaultRecorder(const MirrorConfig& config, vault::Store store, Replica& replica,
+  VaultRecorder(const MirrorConfig& config, vault::Store store, const VaultInbox& inbox, Replica& replica,
                 const std::stop_token& stop);
 
   // Works for about a second at most, and makes that durable. Returns whether it has caught up.
@@ -36,6 +37,7 @@ class VaultRecorder {
 
   const MirrorConfig& config_;
   const vault::Store store_;
+  const VaultInbox& inbox_;
   Replica& replica_;
   const std::stop_token stop_;
   ArchiveFeed feed_;
