@@ -1,15 +1,24 @@
 """Steps that the tests of restores share."""
 
 import contextlib
+import re
 import shutil
 
 import psycopg
 
 from lab import wait_for
+from lab.build import CHECKOUT
 from lab.past import PastServer, Refused
 from lab.sql import Database
 
 KEEPS_PAST = {"mirror": {"past.keep_days": 1}}
+
+
+def manuals_commands(word):
+    """The indented block of docs/past.md that has `word`."""
+    blocks = re.findall(r"(?m)(?:^    .*\n)+", (CHECKOUT / "docs/past.md").read_text())
+    (block,) = (each for each in blocks if word in each)
+    return block
 
 
 def now(historian):

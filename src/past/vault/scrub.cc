@@ -124,10 +124,15 @@ class PeriodScrub {
       wal_end_ = UINT64_MAX;
       return Report(Fail(file.error()), present);
     }
-    if (!*file) return {};
+    if (!*file) {
+      next_wal_ = number;
+      return {};
+    }
     TRY(Report(ReadWalFile(**file, number), [&] { return present() || !(*file)->finished; }));
     const WalSummary summary = (*file)->summary();
-    wal_end_ = summary.end;
+    const Lsn last_end = std::exchange(wal_end_, summary.end);
+    if (follows && last_end != 0 && last_end != UINT64_MAX && last_end != summary.start)
+      return Report(period_.Damaged(WalName(number), "does not continue the file before it"), present);
     if (follows) return {};
     return Report(period_.Damaged(WalName(number - 1), "is missing"),
                   [&] { return NeedsWalBefore(summary.start); });

@@ -3,7 +3,7 @@
 import shutil
 
 from burnt_plant import Fire
-from restore_tools import KEEPS_PAST, restore, stock_server, wait_until_kept
+from restore_tools import KEEPS_PAST, manuals_commands, restore, stock_server, wait_until_kept
 from small_labs import FOR_READERS, bring_up
 from story import LOSSLESS
 from test_expiry_needs_proof import wait_for_warning
@@ -11,7 +11,6 @@ from test_vault import verify
 from verdict import promise
 
 from lab import plant, wait_for
-from lab.build import CHECKOUT
 
 _COUNT = "SELECT count(*) FROM public.marks"
 
@@ -70,7 +69,7 @@ def test_a_lost_vault_raises_an_alarm_and_its_copy_outlasts_the_next_copying(new
     (mirror,) = h.mirrors
     vault, backup = mirror.home / "data/vault", lab.site.home / "backup"
     lab.site.run(["mkdir", backup])
-    (line,) = (line for line in (CHECKOUT / "docs/past.md").read_text().splitlines() if "    rsync " in line)
+    line = manuals_commands("rsync")
     copying = ["sh", "-c", line.replace("/srv/vault", str(vault)).replace("backup:", f"{backup}/")]
     moment = wait_until_kept(h)
     assert "vault" not in " ".join(mirror.status()["warnings"])
