@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "past/vault/doubts.h"
 #include "past/vault/page_group.h"
 #include "tests/fakes/memory_disk.h"
 #include "tests/fixtures/vault_fixture.h"
@@ -74,6 +75,34 @@ TEST_F(SnapshotTest, OnlyPagesThatDifferFromTheSignedCopyAreStored) {
   const Snapshot snapshot = Take();
   EXPECT_THAT(StoredAgain(snapshot), testing::ElementsAre(7, 200));
   EXPECT_TRUE(Read(snapshot) == without_hint);
+}
+
+TEST_F(SnapshotTest, OnlyThoseWithAWithheldPageAreInDoubtUntilItProvesRight) {
+  MirrorPages mirror{{{kTestTable, Intervals(Interval(7, 8))}}, true, [&](const std::string&, uint64_t page) {
+                       return Copy(ByteView(table_).subspan(page * kPageBytes, kPageBytes));
+                     }};
+  const auto doubted = [&] {
+    EXPECT_TRUE(ReviewDoubts(period_, mirror));
+    return period_.DoubtedSnapshots().value();
+  };
+  const auto flip = [&](int bit) { EditPage(7, [&](MutableBytes page) { page[kRow + 24] ^= bit; }); };
+  plant_.SendCopy(period_).value();
+  Take();
+  EXPECT_THAT(doubted(), testing::IsEmpty()) << "the plant has signed that page";
+  flip(1);
+  Take();
+  flip(2);
+  Take();
+  Take();
+  const std::vector<SnapshotId> ids = period_.Snapshots().value();
+  EXPECT_THAT(doubted(), testing::ElementsAre(ids[3], ids[4]));
+  mirror.withheld.clear();
+  flip(2);
+  EXPECT_EQ(doubted().size(), 2) << "the mirror was repaired";
+  flip(2);
+  EXPECT_THAT(doubted(), testing::IsEmpty());
+  ASSERT_TRUE(DoubtFrom(period_, ids[2]));
+  EXPECT_EQ(doubted().size(), 3);
 }
 
 TEST_F(SnapshotTest, ATornPageDoesNotStandInForTheSoundOne) {
