@@ -3,6 +3,7 @@
 #include <boost/range/adaptor/reversed.hpp>
 
 #include "past/vault/snapshot_format.h"
+#include "pgformat/decoded_record.h"
 
 namespace pgdiode::vault {
 namespace {
@@ -46,11 +47,58 @@ WallTime TimeAfter(const Cover& cover, Lsn lsn) {
   return std::max(time, cover.clock.earliest);
 }
 
+bool IsOfSharedCatalog(ByteView record) {
+  DecodedRecord decoded;
+  const BlockReference* block = decoded.Decode(record, {}) ? decoded.Find(0) : nullptr;
+  return block != nullptr && block->relation[0] == pg::kGlobalTablespaceOid;
+}
+
+// Whether the first snapshot shows work that the plant did after its last commit. DROP DATABASE marks its row
+// in place, deletes it, and removes the files, all before it commits. A vacuum does only the first.
+Result<bool> BeginsWithinADrop(const Cover& cover) {
+  bool within = false;
+  bool marked = false;
+  const auto note = [&](const WalRecord& record, ByteView whole) {
+    const RecordHeader header{.info = record.info, .rmid = record.rmid};
+    if (header.Commits()) within = marked = false;
+    within |= record.rmid == pg::kRmDbaseId;
+    if (record.rmid != pg::kRmHeapId || !IsOfSharedCatalog(whole)) return;
+    const int operation = record.info & pg::kXlogHeapOpmask;
+    within |= marked && operation == pg::kXlogHeapDelete;
+    marked |= operation == pg::kXlogHeapInplace;
+    within |= marked && record.end == cover.consistent_at;
+  };
+  Lsn from = cover.consistent_at;
+  for (bool commits = false; !commits && from > cover.wal_from;) {
+    const Lsn until = from;
+    from = std::max(TRY(cover.wal->BlockHolding(until - 1)).record_end_before, cover.wal_from);
+    CommitScanner scanner(cover.layout, from);
+    TRY(cover.wal->Scan(scanner, until,
+                        [&](const auto& record) { commits |= record.committed.has_value(); }));
+  }
+  TRY(cover.wal->ForEachRecord(from, cover.consistent_at, note));
+  return within;
+}
+
+// Of the first commit after the first snapshot. WallTime::max() if there is none yet.
+Result<WallTime> TimeOfNextCommit(const Cover& cover) {
+  std::optional<WallTime> time;
+  for (CommitScanner scanner(cover.layout, cover.consistent_at);
+       !time && scanner.position() < cover.span.to_lsn;) {
+    TRY(cover.wal->Scan(scanner, std::min(scanner.position() + CopyPiece::kBytes, cover.span.to_lsn),
+                        [&](const auto& record) { time = time ? time : record.committed; }));
+  }
+  return time.value_or(WallTime::max());
+}
+
 // Narrows a cover, which has all but its times, to the stretch's times. False if none is left.
 bool SetTimes(Cover& cover, Lsn served_from, bool cut_short) {
   VaultSpan& span = cover.span;
   if (span.from_lsn > span.to_lsn || cover.clock.latest() == WallTime()) return false;
   span.from = TimeAfter(cover, span.from_lsn);
+  // A restore that needs damaged WAL will name it.
+  if (span.from_lsn == cover.consistent_at && BeginsWithinADrop(cover).value_or(false))
+    span.from = std::max(span.from, TimeOfNextCommit(cover).value_or(span.from));
   span.to = cut_short ? StopAt(cover, span.to_lsn).value_or(StopPoint()).last_commit : cover.clock.latest();
   cover.certain_from = served_from <= span.from_lsn ? span.from
                        : served_from <= span.to_lsn ? TimeAfter(cover, served_from)

@@ -1,5 +1,8 @@
 #include "past/vault/settings_gap.h"
 
+#include <fmt/ranges.h>
+
+#include "base/units.h"
 #include "pgformat/inventory.h"
 
 namespace pgdiode::vault {
@@ -25,6 +28,22 @@ std::vector<std::string> ChangedSettings(const Inventory& before, const Inventor
 }
 
 }  // namespace
+
+std::string SettingsGap::Text() const {
+  return fmt::format("the plant changed {} at an unknown time while the sender was not shipping",
+                     fmt::join(changed, ", "));
+}
+
+RestoreRefusal RefuseUnknownSettings(WallTime time, Lsn stop, const SettingsGap& gap) {
+  const WallTime after = std::chrono::ceil<std::chrono::milliseconds>(gap.until);
+  return {RestoreRefusal::kAmbiguous,
+          {fmt::format("{} cannot be restored with its settings: {}", FormatTime(time), gap.Text()),
+           fmt::format("position {} has the same rows, so restore that, and set those in your session. The "
+                       "settings are known again from {}",
+                       FormatLsn(stop), FormatTime(after))},
+          std::nullopt,
+          after};
+}
 
 // Each start of the sender begins a run. It may have taken several to ship the WAL of one absence.
 Result<std::optional<SettingsGap>> FindSettingsGap(PeriodWal& wal, Lsn stop, WallTime time) {

@@ -9,9 +9,12 @@ namespace pgdiode::vault {
 struct SettingsGap {
   std::vector<std::string> changed;  // Their names.
   WallTime until;                    // When the sender first gave their new values.
+
+  std::string Text() const;
 };
 
 // The gap in which a restore of `time` that stops at `stop` lies, if any.
 Result<std::optional<SettingsGap>> FindSettingsGap(PeriodWal& wal, Lsn stop, WallTime time);
+RestoreRefusal RefuseUnknownSettings(WallTime time, Lsn stop, const SettingsGap& gap);
 
 }  // namespace pgdiode::vault

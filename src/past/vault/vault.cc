@@ -6,6 +6,7 @@
 
 #include "past/vault/choice.h"
 #include "past/vault/data_files.h"
+#include "past/vault/settings_gap.h"
 
 namespace pgdiode {
 namespace vault {
@@ -197,6 +198,11 @@ class OpenVault final : public Vault {
     const StopPoint& stop = meanings.front().second;
     WallTime time = std::max(stop.last_commit, cover.span.from);
     if constexpr (std::is_same_v<At, WallTime>) time = at;
+    // Damage to earlier WAL must not take this moment with it.
+    if (const auto gap = FindSettingsGap(*cover.wal, stop.lsn, time).value_or(std::nullopt)) {
+      if constexpr (std::is_same_v<At, WallTime>) return RefuseUnknownSettings(at, stop.lsn, *gap);
+      spdlog::warn("{}, so this restore may have the wrong values", gap->Text());
+    }
     return TRY(MakePlan(cover, stop.lsn, limit, time, trust_));
   }
 

@@ -10,7 +10,7 @@ from small_labs import FOR_READERS, bring_up
 from steps import restart_cleanly
 from story import LOSSLESS, commit
 from test_vault import periods, take_snapshot, verify
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 from lab.past import Refused
@@ -96,9 +96,8 @@ def test_verify_faults_a_copy_that_lacks_the_last_wal(new_lab):
     promise(verify(lab, copy), "whether it finds a fault")
 
 
-@open_bug("replay must reach the end of the oldest snapshot", race=True)
 def test_the_first_moment_of_a_span_has_a_database_that_was_dropped_later(new_lab):
-    """If the sender commits a heartbeat during the drop, the span begins there, and the moment is refused."""
+    """The first snapshot cannot give that, so the span must begin with the next commit."""
     settings = {"autovacuum": "off", "track_commit_timestamp": "on"}
     lab = new_lab(FOR_READERS, diode_args=LOSSLESS, primary_settings=settings)
     h, mirror = lab.historian, lab.historian.mirrors[0]
@@ -122,9 +121,12 @@ def test_the_first_moment_of_a_span_has_a_database_that_was_dropped_later(new_la
             h.receivers[0].stop()  # So the vault begins with a snapshot, and not with the base copy.
             mirror.configure(KEEPS_PAST["mirror"])
             mirror.start()
-            mirror.wait_until(lambda status: status["past"]["until_ms"], "have a snapshot", PATIENCE)
+            mirror.wait_until(lambda status: status["past"]["snapshot_lsn"], "have a snapshot", PATIENCE)
         finally:
             checkpointer.resume()
+    h.receivers[0].start()
+    works = "SELECT count(*) FROM pg_database WHERE datname = 'works'"
+    assert past_answer(h, wait_until_kept(h), works) == 0
     try:
         with restore(h, moment) as past:
             got = answer(past.operator, "SELECT current_database()", database="works")

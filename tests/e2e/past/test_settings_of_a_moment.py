@@ -1,21 +1,24 @@
-"""A restore gives the settings of another moment than the one that was asked for."""
+"""A restore has the settings of its moment, or is refused."""
 
+import re
 import time
 
-from restore_tools import KEEPS_PAST, now, past_answer, wait_until_kept
+import pytest
+from restore_tools import KEEPS_PAST, now, past_answer, restore, wait_until_kept
 from small_labs import FOR_READERS, bring_up
+from steps import ask
 from story import commit
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import plant, wait_for
+from lab.past import Refused
 
 
-@open_bug("WAL is labelled with the settings that the sender knows when it ships it")
 def test_a_moment_at_which_the_sender_was_stopped_has_the_time_zone_of_then(new_lab):
     lab = new_lab(FOR_READERS, config=KEEPS_PAST, primary_settings={"timezone": "UTC"})
     h, day = lab.historian, "SELECT (timestamptz '2027-01-05 20:00+00')::date::text"
     bring_up(lab)
-    wait_until_kept(h)
+    before = wait_until_kept(h)
 
     def moment_between_commits():
         time.sleep(3)  # A running sender would notice a change meanwhile.
@@ -31,6 +34,20 @@ def test_a_moment_at_which_the_sender_was_stopped_has_the_time_zone_of_then(new_
     wait_for(lambda: h.primary.value(day) == "2027-01-06", "the plant to reload")
     moments["2027-01-06"] = moment_between_commits()
     h.sender.start()
-    wait_until_kept(h)
+    wait_for(lambda: ask(h.mirrors[0], day)[0] == "2027-01-06", "the new settings to cross", plant.PATIENCE)
+    commit(h)
+    after = wait_until_kept(h)
     got = {right: past_answer(h, moment, day) for right, moment in moments.items()}
     promise(all(got[right] in (right, "refused") for right in got), f"by the plant's answer: {got}")
+
+    with pytest.raises(Refused, match="changed .*TimeZone") as refusal:
+        restore(h, moments["2027-01-06"])
+    position = re.search(r"position (\S+) has the same rows", str(refusal.value))[1]
+    assert past_answer(h, position, "SELECT count(*) FROM public.notes") == 3
+
+    h.sender.stop()
+    unchanged = moment_between_commits()
+    h.sender.start()
+    wait_until_kept(h)
+    got = [past_answer(h, moment, day) for moment in (before, after, unchanged)]
+    assert got == ["2027-01-05", "2027-01-06", "2027-01-06"]
