@@ -1,5 +1,6 @@
 """A vault loses no moment that can still come, serves no page that was found wrong, and is scrubbed."""
 
+import json
 import shutil
 import time
 
@@ -8,7 +9,7 @@ from files_tools import PAGE, file_of, flip
 from forged_pages import forge_first_page
 from restore_tools import KEEPS_PAST, now, past_answer, wait_until_kept
 from small_labs import FOR_READERS, bring_up
-from steps import ask, missed, noise, restart_cleanly, serving, within
+from steps import ask, noise, restart_cleanly, serving, within
 from story import commit
 from test_vault import take_snapshot, verify
 from verdict import promise
@@ -91,22 +92,24 @@ def test_a_vault_stores_wal_that_a_receiver_gets_again(new_lab):
 
 
 def test_a_mirror_that_often_restarts_scrubs_its_vault(new_lab):
-    _, _, mirror = start(new_lab)
-    period = 12
+    _, h, mirror = start(new_lab)
     mirror.stop()
-    mirror.configure({"postgres.scrub_hours": period / 3600})
+    mirror.configure({"postgres.scrub_hours": 24})
     flip(max(mirror.home.glob("vault/0*/data/*.data"), key=lambda file: file.stat().st_size), 100_000)
 
-    def found_in_one_run():
-        began = time.monotonic()
+    def start_13_hours_later():
+        file = mirror.data_dir / "vault.scrub"
+        notes = json.loads(file.read_text())
+        notes["rested_since_ms"] -= 13 * 3_600_000
+        file.write_text(json.dumps(notes))
         mirror.start()
-        found = within(period / 2, lambda: mirror.status().get("past", {}).get("damaged_files"))
-        if found and time.monotonic() - began >= period:
-            missed("one run lasted a whole period")
-        mirror.stop()
-        return found
 
-    promise(within(2 * period, found_in_one_run), "whether it has found the damage in two periods")
+    start_13_hours_later()
+    wait_until_kept(h)
+    assert mirror.status()["past"]["scrubbed_seconds_ago"] is None
+    mirror.stop()
+    start_13_hours_later()
+    mirror.wait_until(lambda status: status["past"]["damaged_files"], "find the damage", PATIENCE)
 
 
 def test_a_copy_of_the_vault_from_just_after_a_snapshot_is_sound(new_lab):
