@@ -10,6 +10,6 @@
 
 **Cost.** One callback for each transaction on a mirror.
 
-**What failed.** A transaction's own callbacks come too early: they run before `SET LOCAL` or a rollback is undone.
+**What failed.** A transaction's own callbacks come too early: they run before `SET LOCAL` or a rollback is undone. And a trial showed that a procedure's `COMMIT AND CHAIN` passes no hook. So a default that a procedure has set does not count before it returns, which can end its session for nothing.
 
 **Test.** `test_cancel_that_a_handler_hides.py` and `test_read_only_default_in_a_handler.py` in `tests/e2e/serving`.

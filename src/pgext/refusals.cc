@@ -22,6 +22,7 @@ extern "C" {
 #include <miscadmin.h>
 #include <nodes/parsenodes.h>
 #include <storage/ipc.h>
+#include <tcop/pquery.h>
 #include <utils/memutils.h>
 }
 
@@ -156,7 +157,8 @@ void NoteDefaultModeAtEnd() {
   static bool registered = false;
   static MemoryContextCallback note{.func = [](void*) {
     registered = false;
-    refusal.began_read_only = DefaultXactReadOnly;
+    // Nothing shows whether a procedure's COMMIT has AND CHAIN.
+    refusal.began_read_only = DefaultXactReadOnly && (refusal.began_read_only || ActivePortal == nullptr);
   }};
   if (TopTransactionContext != nullptr && !std::exchange(registered, true))
     MemoryContextRegisterResetCallback(TopTransactionContext, &note);

@@ -196,15 +196,21 @@ Result<UdpInlet> UdpInlet::Open(const Endpoint& listen, bool may_be_absent) {
   return inlet;
 }
 
-// A membership belongs to one interface, and does not follow the route to another.
+// A membership belongs to one interface, and does not follow the route to another. Earlier ones are kept
+// while their interfaces exist, since a port that goes down and up loses its route.
 bool UdpInlet::FollowGroup() {
   const auto routed = static_cast<uint32_t>(InterfaceFor(*group_));
-  if (routed != 0 && routed == joined_on_) return true;
-  const int level = group_->storage.ss_family == AF_INET6 ? IPPROTO_IPV6 : IPPROTO_IP;
-  if (joined_on_ != 0)
-    SetOption(socket_, level, MCAST_LEAVE_GROUP, group_req{std::exchange(joined_on_, 0), group_->storage});
-  if (!SetOption(socket_, level, MCAST_JOIN_GROUP, group_req{routed, group_->storage})) return false;
-  joined_on_ = routed;
+  if (joined_on_.contains(routed)) return true;
+  const auto change = [&](int option, uint32_t port) {
+    const int level = group_->storage.ss_family == AF_INET6 ? IPPROTO_IPV6 : IPPROTO_IP;
+    return SetOption(socket_, level, option, group_req{port, group_->storage});
+  };
+  std::erase_if(joined_on_, [&](uint32_t port) {
+    std::array<char, IF_NAMESIZE> name{};
+    return if_indextoname(port, name.data()) == nullptr && errno == ENXIO && change(MCAST_LEAVE_GROUP, port);
+  });
+  if (!change(MCAST_JOIN_GROUP, routed)) return false;
+  joined_on_.insert(routed);
   return true;
 }
 

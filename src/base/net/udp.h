@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 
 #include "base/bytes.h"
 #include "base/clock.h"
@@ -71,7 +72,7 @@ class UdpInlet {
 
   Fd socket_;
   std::optional<Address> group_;
-  uint32_t joined_on_ = 0;  // An interface's index.
+  std::set<uint32_t> joined_on_;  // Interfaces, by index.
   uint32_t overflows_before_ = 0;
   Bytes buffer_ = Bytes(65536);
 };

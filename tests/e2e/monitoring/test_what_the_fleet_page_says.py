@@ -84,11 +84,22 @@ def test_a_slow_server_is_not_called_lost(page):
     browser.run(f"location.hash = '{SITE}'")
     browser.wait_for(".title .badge", "live")
     browser.driver.set_network_conditions(offline=False, latency=2100, throughput=10**7)
-
-    def calm():  # For several answers in a row. A busy machine can make any one of them truly late.
-        return not within(12, lambda: browser.texts("#lost:not(:empty)"))
-
-    promise(within(90, calm), "whether the page was ever without its alert for 12 s")
+    # On a busy machine, an answer can be truly late, or the page itself can stall.
+    browser.run(
+        """let ticked = performance.now(), upset = ticked;
+        window.judged = {calm: 0, alerts: 0};
+        performance.setResourceTimingBufferSize(10000);
+        setInterval(() => {
+          const now = performance.now();
+          const views = performance.getEntriesByType('resource').filter((e) => e.name.includes('/view/'));
+          const late = views.slice(-2).some((e) => e.responseStatus !== 200 || e.duration > 3000);
+          if (late || now - ticked > 700 || now - views.at(-1).responseEnd > 3000) upset = now;
+          ticked = now;
+          if (now - upset > 6000) judged[document.querySelector('#lost:empty') ? 'calm' : 'alerts']++;
+        }, 100)"""
+    )
+    wait_for(lambda: sum(browser.run("return judged").values()) > 200, "20 s of timely answers", 240, 0.5)
+    promise(browser.run("return judged.alerts") == 0, browser.run("return judged"))
 
 
 def test_the_header_and_the_title_show_that_a_hub_is_down(lab):

@@ -21,7 +21,7 @@ def plug_in(plant, corporate):
         machine.run(f"ip route add {GROUP} dev eth1")
 
 
-@pytest.mark.parametrize("fault", ["start_while_down", "new_port"])
+@pytest.mark.parametrize("fault", ["start_while_down", "new_port", "route_lost"])
 def test_the_log_flows_again_once_the_port_is_back(after_labs, new_lab, fault):
     """A port is new after its driver has been loaded again."""
     plant, corporate = Machine(after_labs), Machine(after_labs)
@@ -49,6 +49,8 @@ def test_the_log_flows_again_once_the_port_is_back(after_labs, new_lab, fault):
             receiver.wait_for_state()
     if fault == "new_port":
         plug_in(plant, corporate)
+    elif fault == "route_lost":
+        corporate.run("ip link set eth1 up")
     else:
         corporate.run(f"ip link set eth1 up; ip route add {GROUP} dev eth1")
     with corporate:
