@@ -166,6 +166,7 @@ void Attempt::Send() {
       SendIfIncluded(Step::kState, state_sql) &&
       (Includes(Step::kStateSync) ? PQpipelineSync(to) : PQsendFlushRequest(to)) == 1 &&
       SendIfIncluded(Step::kBegin, "BEGIN ISOLATION LEVEL REPEATABLE READ") &&
+      SendIfIncluded(Step::kSettings, question_->settings.sql) &&
       SendIfIncluded(Step::kSavepoint, "SAVEPOINT scan") && SendDescribe(to, question_->columns_sql) &&
       SendStatement(to, question_->rows_sql, question_->parameters) &&
       SendStatement(to, question_->labels_sql) && SendStatement(to, question_->absence_sql) && SendEnding();
@@ -227,6 +228,8 @@ bool Attempt::Includes(Step step) const {
     case Step::kStateSync:
     case Step::kBegin:
       return first && question_->keeps_snapshot;
+    case Step::kSettings:
+      return question_->settings.sql != nullptr && question_->rows_sql != nullptr;
     case Step::kParse:
     case Step::kColumns:
       return question_->columns_sql != nullptr;
@@ -268,6 +271,8 @@ void Attempt::Take(const PGresult* result) {
   switch (step_) {
     case Step::kState:
       return TakeState(result);
+    case Step::kSettings:
+      return TakeSettings(result);
     case Step::kColumns:
       return TakeColumns(result);
     case Step::kRows:
@@ -327,6 +332,15 @@ void Attempt::TakeState(const PGresult* result) {
     answer_.other_history = true;
     Fail(Outcome::kBehind, "its history is not known to continue the one that this session has seen");
   }
+}
+
+void Attempt::TakeSettings(const PGresult* result) {
+  const char* const difference = question_->settings.Difference(result);
+  if (difference == nullptr) return;
+  // An older session on the mirror has the settings of its login, so the next attempt opens a new one.
+  if (keys_tried_ == 0) return Fail(Outcome::kInterrupted, difference);
+  answer_.sqlstate = ERRCODE_FDW_ERROR;
+  Fail(Outcome::kError, difference);
 }
 
 void Attempt::TakeColumns(const PGresult* result) {
@@ -399,6 +413,8 @@ void Attempt::TakeError(const PGresult* result) {
   if (IsOneOf(pnstrdup(code, 2), {"08", "40", "53", "57", "58", "XX"}) || IsOneOf(code, {"25P03", "25P04"}))
     return Fail(Outcome::kInterrupted, message);
   if (step_ == Step::kState) return Fail(Outcome::kUnreachable, psprintf("it is no mirror: %s", message));
+  if (step_ == Step::kSettings)
+    answer_.sqlstate = ERRCODE_FDW_ERROR;  // No handler may take it for the query's.
   FailScan(Outcome::kError, message);
 }
 

@@ -36,6 +36,7 @@ class Attempt {
     kState,
     kStateSync,
     kBegin,
+    kSettings,
     kSavepoint,
     kParse,
     kColumns,
@@ -66,6 +67,7 @@ class Attempt {
   void EndStatement();
   void Take(const PGresult* result);
   void TakeState(const PGresult* result);
+  void TakeSettings(const PGresult* result);
   void TakeColumns(const PGresult* result);
   void TakeRows(const PGresult* result);
   void TakeLabels(const PGresult* result);

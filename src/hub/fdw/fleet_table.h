@@ -18,6 +18,8 @@ class FleetTable {
   // Asks for `SELECT select_list FROM (the table) t clauses`. A null `historian` is one that lacks nothing.
   Question QuestionFor(Historian* historian, const char* select_list, const char* clauses) const;
 
+  const char* schema() const { return schema_; }
+  const char* name() const { return name_; }
   PlantEncodings encodings() const { return encodings_; }
 
  private:

@@ -142,10 +142,11 @@ void GuardConfiguration(PlannedStmt* statement, const char* text, bool read_only
             errmsg("a hub does not allow DROP OWNED or REASSIGN OWNED"));
   }
   RefuseDump(statement->utilityStmt);
-  RunCommand(*command, [&] {
+  const auto run = [&] {
     standard_ProcessUtility(statement, text, read_only_tree, context, parameters, environment, destination,
                             completion);
-  });
+  };
+  RunCommand(*command, [&] { CheckCodeOfCommand(*command, run); });
 }
 
 }  // namespace
@@ -200,6 +201,12 @@ Datum pgdiode_refuse_opaque(FunctionCallInfo /*fcinfo*/) {
   ereport(ERROR, errcode(ERRCODE_UNDEFINED_FUNCTION),
           errmsg("a value of type pgdiode.opaque can only be read, since the hub lacks the plant's type"),
           errhint("Cast it to text to use it as text."));
+}
+
+PG_FUNCTION_INFO_V1(pgdiode_plain_spelling);
+Datum pgdiode_plain_spelling(PG_FUNCTION_ARGS) {
+  return CStringGetTextDatum(pgdiode::hub::PlainSpelling(TextDatumGetCString(PG_GETARG_DATUM(0)),
+                                                         TextDatumGetCString(PG_GETARG_DATUM(1))));
 }
 
 PG_FUNCTION_INFO_V1(pgdiode_widest_type);

@@ -32,12 +32,9 @@ END
 $$;
 
 -- Two values of a setting mean the same if this gives the same for both.
-CREATE FUNCTION pgdiode.plain_spelling(name text, value text) RETURNS text LANGUAGE sql IMMUTABLE RETURN
-  CASE WHEN name = 'TimeZone' AND value COLLATE "C" ~* '^(Etc/)?(UTC|UCT|Universal|Zulu|GMT)$' THEN 'UTC'
-       WHEN starts_with(name, 'lc_') THEN replace(regexp_replace(value, '\.[^@]*', ''), 'POSIX', 'C')
-       WHEN name = 'default_text_search_config' THEN replace(value, 'pg_catalog.', '')
-       WHEN name = 'search_path' THEN replace(replace(value, ', ', ','), '"$user",', '')
-       ELSE value END;
+CREATE FUNCTION pgdiode.plain_spelling(name text, value text) RETURNS text
+  LANGUAGE c IMMUTABLE STRICT AS 'pgdiode_hub', 'pgdiode_plain_spelling';
+REVOKE ALL ON FUNCTION pgdiode.plain_spelling FROM PUBLIC;
 
 -- Whether the hub's PostgreSQL takes the value. The session's own stays as it is.
 CREATE FUNCTION pgdiode.accepts_setting(name text, value text) RETURNS boolean LANGUAGE plpgsql AS $$
@@ -91,7 +88,9 @@ CREATE PROCEDURE pgdiode.derive_settings() LANGUAGE sql BEGIN ATOMIC
                 THEN format('the plants find %I in different schemas', pgdiode.ambiguous_name(value))
                 WHEN NOT pgdiode.accepts_setting(key, value) THEN format('the hub lacks the plants'' %L', value)
                 ELSE '' END
-    FROM (SELECT key, min(value COLLATE "C") AS value, count(DISTINCT pgdiode.plain_spelling(key, value)) AS meanings,
+    FROM (SELECT key, min(value COLLATE "C") AS value,
+                 count(DISTINCT CASE key WHEN 'search_path' THEN replace(replace(value, ', ', ','), '"$user",', '')
+                                         ELSE pgdiode.plain_spelling(key, value) END) AS meanings,
                  string_agg(DISTINCT quote_literal(value) COLLATE "C", ' or ') AS all_values
           FROM pgdiode.found_settings WHERE key = ANY (pgdiode.followed_settings()) GROUP BY key) s
     -- If no two tables on these paths share a name, the wrong search path finds no table, and never the wrong one.

@@ -1,11 +1,14 @@
 #include "hub/fdw/plant_rules.h"
 
-#include "hub/fdw/query_tree.h"
+#include <utility>
+
 #include "hub/fdw/setting_check.h"
 #include "hub/fdw/text_check.h"
 #include "hub/fdw/widening_check.h"
 
 extern "C" {
+#include <catalog/pg_language.h>
+#include <catalog/pg_proc.h>
 #include <optimizer/planner.h>
 }
 
@@ -14,20 +17,58 @@ namespace {
 
 planner_hook_type planner_after_rules = nullptr;
 
-// The planner's other arguments differ between versions.
-template <typename... Others>
-PlannedStmt* CheckRulesAndPlan(Query* query, Others... others) {
+// "Code" is a DO, or a function of the operator's or a reader's. Its variables carry values between the
+// plants' rows and queries that name no plant's table.
+int running_code = 0;
+SettingSet settings_of_code = 0;  // Of all that the session has planned, since code keeps its plans.
+SettingSet settings_of_query = 0;
+
+// The supervisor's own functions and the SQL files must run whatever the plants have.
+bool IsReadersSession() { return !superuser_arg(GetSessionUserId()); }
+
+// The function's row of pg_proc if it is code, or else null.
+const FormData_pg_proc* CodeOf(Oid function) {
+  if (function < FirstNormalObjectId) return nullptr;
+  HeapTuple row = SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(function));
+  if (row == nullptr) return nullptr;
+  const auto* const code = As<FormData_pg_proc>(GETSTRUCT(row));
+  return code->prolang == ClanguageId || code->prolang == INTERNALlanguageId ? nullptr : code;
+}
+
+// PostgreSQL inlines no function that is watched, so its body then comes to the planner as a query.
+bool MustWatch(Oid function) {
+  const FormData_pg_proc* const code = CodeOf(function);
+  if (code == nullptr || !IsReadersSession()) return false;
+  if (code->prolang != SQLlanguageId) return true;
+  const bool is_visited = code->proretset && !code->proisstrict && code->provolatile != PROVOLATILE_VOLATILE;
+  return !is_visited && (UnchosenSettings() & ~kSettingsOfSyntax) != 0;
+}
+
+// Returns the settings that the query may depend on.
+SettingSet CheckRules(Query* query) {
   List* tables = NIL;
+  bool has_code = running_code > 0;
   VisitQuery(query, [&](Node* node, const QueryScope& /*scope*/) {
     if (IsA(node, RangeTblEntry) && IsPlantTable(*As<RangeTblEntry>(node)))
       tables = list_append_unique_oid(tables, As<RangeTblEntry>(node)->relid);
+    has_code = has_code || CodeOf(FunctionUse::Of(node).function) != nullptr;
   });
-  if (tables != NIL) {
-    RequirePlantsTextRules(query, tables);
-    RequireSameMeaningOfWidened(query, tables);
-    RequireChosenSettings(query);
-  }
-  return planner_after_rules(query, others...);
+  if (tables == NIL && !(has_code && IsReadersSession())) return 0;
+  RequirePlantsTextRules(query, tables);
+  RequireSameMeaningOfWidened(query, tables);
+  const SettingSet used = SettingsOfValues(query) | (tables == NIL ? 0 : kSettingsOfSyntax);
+  RequireChosenSettings(used);
+  if (has_code) settings_of_code |= used;
+  return used;
+}
+
+// The planner's other arguments differ between versions.
+template <typename... Others>
+PlannedStmt* CheckRulesAndPlan(Query* query, Others... others) {
+  const SettingSet outer = std::exchange(settings_of_query, CheckRules(query));
+  PlannedStmt* plan = nullptr;
+  Finally([&] { plan = planner_after_rules(query, others...); }, [&] { settings_of_query = outer; });
+  return plan;
 }
 
 }  // namespace
@@ -35,6 +76,24 @@ PlannedStmt* CheckRulesAndPlan(Query* query, Others... others) {
 void InstallPlantRules() {
   planner_after_rules = planner_hook != nullptr ? planner_hook : standard_planner;
   planner_hook = CheckRulesAndPlan;
+  needs_fmgr_hook = MustWatch;
+  fmgr_hook = [](FmgrHookEventType event, FmgrInfo*, Datum*) {
+    running_code += event == FHET_START ? 1 : -1;
+  };
+  InstallDateOrderWatch();
+}
+
+void CheckCodeOfCommand(const Node& command, Callback<> run) {
+  if (!IsA(&command, DoStmt)) return run();
+  ++running_code;
+  Finally(run, [] { --running_code; });
+}
+
+SettingSet SettingsOfPlannedQuery() { return settings_of_query; }
+
+// A plan's invalItems list the functions that are not built in.
+SettingSet SettingsOfCodeAround(const PlannedStmt& plan) {
+  return running_code > 0 || plan.invalItems != NIL ? settings_of_code : 0;
 }
 
 }  // namespace pgdiode::hub

@@ -208,6 +208,14 @@ void VisitQuery(Query* query, Callback<Node*, const QueryScope&> visit) {
   VisitNode(As(query), {query, nullptr}, visit);
 }
 
+bool IsPassedOn(Node* node, const QueryScope& scope) {
+  if (!IsA(node, Var) || As<Var>(node)->varattno == 0 || scope.outer == nullptr) return false;
+  for (const TargetEntry* output : Each<TargetEntry>(scope.query->targetList)) {
+    if (As(output->expr) == node) return true;
+  }
+  return false;
+}
+
 void VisitSources(Node* value, const QueryScope& scope, Callback<const PlantColumn&> visit,
                   bool (*hides)(Node*)) {
   SourceFinder(visit, hides).InValue(value, scope, true);

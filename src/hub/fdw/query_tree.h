@@ -36,6 +36,10 @@ bool IsPlantTable(const RangeTblEntry& entry);
 // Visits each Query, RangeTblEntry and expression, also in the SQL functions that the planner will inline.
 void VisitQuery(Query* query, Callback<Node*, const QueryScope&> visit);
 
+// Whether `node` is a column that a subquery only passes on. A view names all its columns, whichever are
+// used.
+bool IsPassedOn(Node* node, const QueryScope& scope);
+
 struct PlantColumn {
   Oid table;
   AttrNumber number;

@@ -4,6 +4,7 @@
 #include "hub/fdw/enums.h"
 #include "hub/fdw/historians.h"
 #include "hub/fdw/scan_log.h"
+#include "hub/fdw/session_settings.h"
 #include "hub/fdw/types.h"
 
 namespace pgdiode::hub {
@@ -44,6 +45,7 @@ struct Question {
 
   Historian* historian = nullptr;
   const char* table = "";  // For messages.
+  MirrorSettings settings;
   // Returns the name of anything that the hub believes this plant to lack, and that it has.
   const char* absence_sql = nullptr;
   const char* lacks = nullptr;  // Those things, in words.

@@ -2,6 +2,7 @@
 
 #include "hub/fdw/fleet_table.h"
 #include "hub/fdw/join_keys.h"
+#include "hub/fdw/plant_rules.h"
 #include "hub/fdw/readings.h"
 #include "hub/fdw/report.h"
 #include "hub/fdw/settings.h"
@@ -133,12 +134,16 @@ class FleetScan {
         statement_.keys == NIL
             ? nullptr
             : New<JoinKeys>(outerPlanState(node_), statement_.keys, historians, table_.encodings());
+    const MirrorSettings on_mirrors =
+        MirrorSettings::For(statement_.settings | SettingsOfCodeAround(*node_->ss.ps.state->es_plannedstmt),
+                            table_.schema(), table_.name());
     const auto questions = NewArray<Question>(historians.size());
     size_t count = 0;
     for (size_t i = 0; i < historians.size(); ++i) {
       if (keys != nullptr && !keys->SetParameters(i, parameters)) continue;
       parameters.Set(kHistorianParameter, TEXTOID, historians[i]->name_as_text, false);
       questions[count] = table_.QuestionFor(historians[i], statement_.select_list, statement_.clauses);
+      questions[count].settings = on_mirrors;
       questions[count].has_infinite_interval = has_infinite_interval;
       questions[count++].parameters = parameters.Copy();
     }

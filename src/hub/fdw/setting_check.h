@@ -1,11 +1,22 @@
-// Refuses a query whose answer may depend on a setting in which the hub cannot follow the plants.
+// Finds the settings that a query's answer may depend on, and refuses it if the hub cannot follow the plants
+// in one.
 #pragma once
 
-#include "hub/fdw/server.h"
+#include "hub/fdw/session_settings.h"
 
 namespace pgdiode::hub {
 
-// The settings in question are those of pgdiode.unchosen_settings that the session has not set itself.
-void RequireChosenSettings(Query* query);
+// These decide how any query is read, whatever its values are.
+constexpr SettingSet kSettingsOfSyntax =
+    SettingsNamed({"array_nulls", "quote_all_identifiers", "search_path", "standard_conforming_strings",
+                   "transform_null_equals"});
+
+// The settings that can change how one of the query's values is read, written or worked out.
+SettingSet SettingsOfValues(Query* query);
+
+// Those of pgdiode.unchosen_settings that the session has not chosen either.
+SettingSet UnchosenSettings();
+
+void RequireChosenSettings(SettingSet used);
 
 }  // namespace pgdiode::hub

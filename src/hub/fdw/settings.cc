@@ -36,6 +36,9 @@ void DefineSettings() {
   DefineCustomStringVariable("pgdiode.followed_settings",
                              "Settings to read on the plants, with commas between them.", nullptr,
                              &settings.followed_settings, "", PGC_SIGHUP, 0, nullptr, nullptr, nullptr);
+  DefineCustomStringVariable("pgdiode.chosen_settings",
+                             "Settings that the operator decides, with commas between them.", nullptr,
+                             &settings.chosen_settings, "", PGC_SIGHUP, 0, nullptr, nullptr, nullptr);
   const auto check_plans_again = [](const char* value, void* /*extra*/) {
     if (*value != '\0') ResetPlanCache();
   };

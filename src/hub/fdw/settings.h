@@ -12,6 +12,7 @@ struct Settings {
   char* unhealthy_mirrors = nullptr;
   bool locale_chosen = false;
   char* followed_settings = nullptr;
+  char* chosen_settings = nullptr;
   char* unchosen_settings = nullptr;
 };
 

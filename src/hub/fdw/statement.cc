@@ -1,6 +1,7 @@
 #include "hub/fdw/statement.h"
 
 #include "hub/fdw/fleet_table.h"
+#include "hub/fdw/plant_rules.h"
 
 extern "C" {
 #include <access/sysattr.h>
@@ -22,9 +23,9 @@ bool DependsOnlyOnHistorian(Node* node, const FleetRelation& relation) {
 
 List* Statement::ToNodes() const {
   List* nodes = NIL;
-  for (void* node : std::initializer_list<void*>{makeString(pstrdup(select_list)),
-                                                 makeString(pstrdup(clauses)), lappend_oid(NIL, table), zones,
-                                                 columns, targets, conversions, keys, makeBoolean(only)}) {
+  for (void* node : std::initializer_list<void*>{
+           makeString(pstrdup(select_list)), makeString(pstrdup(clauses)), lappend_oid(NIL, table), zones,
+           columns, targets, conversions, keys, makeBoolean(only), makeInteger(static_cast<int>(settings))}) {
     nodes = lappend(nodes, node);
   }
   return nodes;
@@ -40,7 +41,8 @@ Statement Statement::FromNodes(const List* nodes) {
           list(5),
           list(6),
           list(7),
-          boolVal(list_nth(nodes, 8))};
+          boolVal(list_nth(nodes, 8)),
+          static_cast<SettingSet>(intVal(list_nth(nodes, 9)))};
 }
 
 StatementWriter::StatementWriter(const FleetRelation& relation)
@@ -148,6 +150,7 @@ PlannedStatement* StatementWriter::Finish() {
   if (list_length(statement_.targets) >= MaxTupleAttributeNumber) return nullptr;  // RowStore adds a column.
   statement_.table = relation_.table;
   statement_.only = relation_.only;
+  statement_.settings = SettingsOfPlannedQuery();
   statement_.zones = deparser_.zones();
   statement_.columns = deparser_.columns();
   return New<PlannedStatement>(

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "hub/fdw/aggregates.h"
+#include "hub/fdw/session_settings.h"
 
 extern "C" {
 #include <nodes/pathnodes.h>
@@ -43,6 +44,7 @@ struct Statement {
   List* conversions = NIL;  // For each item, its Conversion.
   List* keys = NIL;         // For each column of the scan's outer plan, the parameter that lists its values.
   bool only = false;        // As FleetRelation::only.
+  SettingSet settings = 0;  // Those that the whole query may depend on.
 };
 
 // A finished statement, with what else a plan needs. It is the only item of a ForeignPath's fdw_private.

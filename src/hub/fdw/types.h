@@ -1,7 +1,6 @@
 // Which types cross between a mirror and the hub, and how.
 //
-// Values cross in PostgreSQL's binary form. It depends on no setting, so a mirror's session keeps the plant's
-// DateStyle, TimeZone and extra_float_digits, which its views and policies may depend on.
+// Values cross in PostgreSQL's binary form. It depends on no setting.
 #pragma once
 
 #include "hub/fdw/server.h"

@@ -8,6 +8,7 @@
 #include "hub/fdw/lease_file.h"
 #include "hub/node/declarations.h"
 #include "hub/node/hub_settings.h"
+#include "hub/node/plant_defaults.h"
 #include "ops/keys/key_file.h"
 #include "standby/process/certificate_fault.h"
 #include "standby/process/conf_files.h"
@@ -57,6 +58,9 @@ std::string Settings(const HubConfig& config) {
   text += fmt::format("include '{}'\n", HubFiles::kPlantSettings);
   if (!config.timezone.empty()) set("timezone", config.timezone);
   set("pgdiode.followed_settings", fmt::join(FollowedSettings(), ","));
+  std::vector<std::string> chosen = FollowedSettings();
+  std::erase_if(chosen, [&](const std::string& name) { return !IsChosen(config, name); });
+  set("pgdiode.chosen_settings", fmt::join(chosen, ","));
   set("pgdiode.locale_chosen", !config.locale.empty());
   set("temp_file_limit", fmt::format("{}MB", 4096 + config.max_pull_mb));
   set("client_connection_check_interval", "5s");

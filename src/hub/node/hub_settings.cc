@@ -1,5 +1,7 @@
 #include "hub/node/hub_settings.h"
 
+#include "hub/fdw/followed_settings.h"
+
 namespace pgdiode {
 
 using setting::Addresses, setting::Choice, setting::Number, setting::Required, setting::Text, setting::Unset,
@@ -40,23 +42,7 @@ const SettingList& HubSettingList() {
 }
 
 const std::vector<std::string>& FollowedSettings() {
-  static const std::vector<std::string> names = {"DateStyle",
-                                                 "IntervalStyle",
-                                                 "TimeZone",
-                                                 "array_nulls",
-                                                 "bytea_output",
-                                                 "default_text_search_config",
-                                                 "extra_float_digits",
-                                                 "lc_monetary",
-                                                 "lc_numeric",
-                                                 "lc_time",
-                                                 "quote_all_identifiers",
-                                                 "search_path",
-                                                 "standard_conforming_strings",
-                                                 "timezone_abbreviations",
-                                                 "transform_null_equals",
-                                                 "xmlbinary",
-                                                 "xmloption"};
+  static const std::vector<std::string> names(hub::kFollowedSettings.begin(), hub::kFollowedSettings.end());
   return names;
 }
 

@@ -28,13 +28,13 @@ std::string CharactersIn(const std::vector<SqlFile>& files) {
   return fmt::format("\\x{:02x}", fmt::join(AsBytes(text), ""));
 }
 
+}  // namespace
+
 bool IsChosen(const HubConfig& config, const std::string& name) {
   return (name == "TimeZone" && !config.timezone.empty()) ||
          std::ranges::any_of(config.settings,
                              [&](const auto& own) { return boost::iequals(own.first, name); });
 }
-
-}  // namespace
 
 bool NamesNeedUtf8(const HubConfig& config, const Declarations& declared) {
   const Json names = Json::array({config.database, declared.roles, declared.mappings, declared.servers});

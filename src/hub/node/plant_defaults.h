@@ -5,6 +5,9 @@
 
 namespace pgdiode {
 
+// Whether the configuration decides that setting of PostgreSQL's.
+bool IsChosen(const HubConfig& config, const std::string& name);
+
 // PostgreSQL does not convert the names in a login, which clients send in UTF-8.
 bool NamesNeedUtf8(const HubConfig& config, const Declarations& declared);
 

@@ -142,6 +142,13 @@ CREATE TABLE samples (id int, one sample, many sample[]);
 INSERT INTO samples VALUES (1, ('2026-03-04Z', 10.125, 'é'), '{"(,9,)",NULL}'), (2, (NULL, NULL, NULL), '{}'),
   (3, NULL, NULL), (4, ('2026-03-04Z', 9, NULL), '{"(2026-01-02Z,0.125,a)"}')"""
 
+# What the plants' view and policy show goes by each session's settings, so the union cannot hold a copy.
+_VIEWS_OF_UNION = """
+CREATE VIEW recent AS
+  SELECT r.* FROM readings r JOIN (SELECT historian, max(day) FROM readings GROUP BY 1) n USING (historian)
+  WHERE day > max - 150 AND ts::text NOT LIKE '1%';
+CREATE VIEW guarded AS SELECT * FROM readings WHERE extract(hour FROM ts) BETWEEN 6 AND 17"""
+
 _LOCAL = """
 CREATE TABLE assets (historian text, tag int, kind text, label varchar);
 INSERT INTO assets VALUES ('north', 1, 'pump', 'a'), ('north', 2, 'valve', 'B'),
@@ -171,9 +178,7 @@ def labs(create_plant):
 
 def _copy_union(labs, union):
     """Fills tables with what each plant itself shows the reader."""
-    tables = dict.fromkeys(("readings", "recent", "guarded"), _COLUMNS.format(**_ON_HUB)) | {
-        "setpoints": "tag int"
-    }
+    tables = {"readings": _COLUMNS.format(**_ON_HUB), "setpoints": "tag int"}
     union.execute("CREATE TYPE mode AS ENUM ('manual', 'auto')")
     for table, columns in tables.items():
         union.execute(f"CREATE TABLE {table} (historian text, {columns})")
@@ -205,7 +210,7 @@ def hub(request, labs):
         hub.admin.sql("CREATE DATABASE local")
         with hub.admin.connect(dbname="local") as union:
             _copy_union(labs, union)
-            union.execute(f"{_TYPED}; {_INSTANTS}; {_COMPOSITES}; {_LOCAL}")
+            union.execute(f"{_TYPED}; {_INSTANTS}; {_COMPOSITES}; {_VIEWS_OF_UNION}; {_LOCAL}")
         yield hub
 
 

@@ -1,9 +1,10 @@
 """A hub's sessions have the settings on which its plants agree. Where they differ, somebody must choose."""
 
+import contextlib
 import re
 
 import pytest
-from hub_tools import BY_AGE, HUB_SERVERS, change, fails, hub_over, needs_hub, rows
+from hub_tools import BY_AGE, HUB_SERVERS, change, fails, hub_over, needs_hub, outcome, rows
 from steps import ask
 from verdict import open_bug, promise
 
@@ -17,6 +18,9 @@ GRANT USAGE ON SCHEMA shifts TO PUBLIC;
 CREATE TABLE shifts.log AS
   SELECT n, date '2026-01-01' + n AS day, 'Breaker tripped' AS note FROM generate_series(0, 364) n;
 GRANT SELECT ON shifts.log TO PUBLIC;
+CREATE SCHEMA nights CREATE VIEW log AS SELECT 7 AS n;
+GRANT USAGE ON SCHEMA nights TO PUBLIC;
+GRANT SELECT ON nights.log TO PUBLIC;
 ALTER DATABASE postgres SET datestyle = 'iso, dmy';
 ALTER DATABASE postgres SET default_text_search_config = english;
 ALTER DATABASE postgres SET timezone = 'America/New_York';
@@ -137,18 +141,46 @@ def test_plants_that_agree_need_no_choice(hub, labs):
     assert hub.sql(query) == [(lab.historian.mirrors[0].value(query),) for lab in labs.values()]
 
 
-@open_bug("everybody gets the settings of the role in the last mapping")
-def test_a_person_has_the_settings_of_the_role_that_they_read_as(hub, labs):
-    for lab in labs.values():
-        change(lab, "CREATE USER crew PASSWORD 'crew' IN ROLE pgdiode_readers")
-        change(lab, "ALTER ROLE crew SET datestyle = 'iso, mdy'")
-    with hub.also(person=[hub.person("bea")], mapping=[{"for": ["bea"], "role": "crew"}]):
-        with hub.session("bea") as bea:
-            days = rows(bea, _DECEMBER.replace("log", "shifts.log"))
+@pytest.fixture
+def bea_with(hub, labs):
+    """`bea_with(setting)` is the session of a person whose role, which is not the last mapping's, has it."""
+    with contextlib.ExitStack() as stack:
+
+        def connect(setting):
+            for lab in labs.values():
+                change(lab, "CREATE USER crew PASSWORD 'crew' IN ROLE pgdiode_readers")
+                stack.callback(change, lab, "DROP USER crew")
+                change(lab, f"ALTER ROLE crew SET {setting}")
+            stack.enter_context(
+                hub.also(person=[hub.person("bea")], mapping=[{"for": ["bea"], "role": "crew"}])
+            )
+            return stack.enter_context(hub.session("bea"))
+
+        yield connect
+
+
+def test_a_person_is_not_answered_by_another_roles_settings(bea_with):
+    bea = bea_with("datestyle = 'iso, mdy'")
+    assert rows(bea, "SELECT max(n) FROM shifts.log") == [(364,)]
+    with fails("HV000", "DateStyle, which is 'ISO, MDY' for this reader on the plant and 'ISO, DMY' in this"):
+        bea.execute(_DECEMBER)
+    bea.execute("SET datestyle = mdy")
+    assert rows(bea, _DECEMBER) == [(354,)]
+
+
+def test_a_person_is_not_answered_by_another_roles_search_path(bea_with):
+    bea = bea_with("search_path = nights")
+    with fails("HV000", """finds the table's name in "nights" on the plant, and in "shifts" in this"""):
+        bea.execute("SELECT max(n) FROM log")
+    assert rows(bea, "SELECT max(n) FROM nights.log") == [(7,)]
+
+
+@open_bug("sessions begin with the settings of the role in the last mapping, so the query fails")
+def test_a_person_has_the_settings_of_the_role_that_they_read_as(bea_with):
+    days = outcome(bea_with("datestyle = 'iso, mdy'"), _DECEMBER.replace("log", "shifts.log"))
     promise(days == [(354,)], f"{days} days from 12 January")
 
 
-@open_bug("the hub reads the plants' settings only every 10 s", race=True)
 def test_a_new_session_has_the_time_zone_that_the_mirrors_have(hub, set_zones):
     set_zones("Asia/Tokyo", "Asia/Tokyo")
     zone, error = ask(hub, "SELECT current_setting('timezone') FROM log WHERE day < now()")

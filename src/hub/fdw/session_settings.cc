@@ -1,0 +1,188 @@
+#include "hub/fdw/session_settings.h"
+
+#include <bit>
+#include <utility>
+
+#include "hub/fdw/settings.h"
+#include "hub/fdw/sql_text.h"
+
+extern "C" {
+#include <catalog/namespace.h>
+#include <catalog/pg_class.h>
+#include <utils/guc_tables.h>
+#include <utils/varlena.h>
+}
+
+namespace pgdiode::hub {
+namespace {
+
+constexpr SettingSet kDateStyle = SettingsNamed({"DateStyle"});
+constexpr SettingSet kSearchPath = SettingsNamed({"search_path"});
+
+std::span<config_generic*> EverySetting() {
+#if PG_VERSION_NUM >= 160000
+  int count = 0;
+  config_generic** const all = get_guc_variables(&count);
+  return {all, static_cast<size_t>(count)};
+#else
+  return {get_guc_variables(), static_cast<size_t>(GetNumConfigOptions())};
+#endif
+}
+
+config_generic* FindSetting(const char* name) {
+  for (config_generic* setting : EverySetting()) {
+    if (strcmp(setting->name, name) == 0) return setting;
+  }
+  elog(ERROR, "there is no setting %s", name);
+}
+
+// Calls `visit` with each setting of `set`, as a set of one.
+template <typename Visit>
+void ForEachSetting(SettingSet set, const Visit& visit) {
+  for (; set != 0; set &= set - 1) visit(set & -set);
+}
+
+bool IsSetBySession(SettingSet one) {
+  static std::array<const config_generic*, kFollowedSettings.size()> found{};
+  const config_generic*& setting = found[std::countr_zero(one)];
+  if (setting == nullptr) setting = FindSetting(FirstSetting(one));
+  return setting->source >= PGC_S_CLIENT;
+}
+
+const char* HubsValue(SettingSet one) { return GetConfigOption(FirstSetting(one), false, false); }
+
+// PostgreSQL completes "ISO", which JDBC and ODBC always send, to "ISO, MDY". So the values whose order the
+// session has named are known by their addresses, which RESET and ROLLBACK bring back with them.
+List* styles_with_order = NIL;
+GucStringCheckHook complete_date_style = nullptr;
+
+bool HasChosenDateOrder() { return list_member_ptr(styles_with_order, HubsValue(kDateStyle)); }
+
+bool NoteDateOrder(char** value, void** extra, GucSource source) {
+  bool chosen = HasChosenDateOrder();
+  for (const char* order : {"DMY", "MDY", "YMD", "Euro", "US", "German"})
+    chosen |= strcasestr(*value, order) != nullptr;
+  if (!complete_date_style(value, extra, source)) return false;
+  MemoryContext caller = MemoryContextSwitchTo(TopMemoryContext);
+  styles_with_order = list_delete_ptr(styles_with_order, *value);
+  if (chosen && source >= PGC_S_CLIENT) styles_with_order = lappend(styles_with_order, *value);
+  MemoryContextSwitchTo(caller);
+  return true;
+}
+
+// The hub's path may name only its own schemas, so the plant's path follows it, for the plant's functions.
+const char* SearchPathSql(const char* path) {
+  return psprintf(
+      "pg_catalog.btrim(pg_catalog.concat(%s, ',', pg_catalog.set_config('search_path', NULL, true)), ', ')",
+      quote_literal_cstr(path));
+}
+
+// The session's own settings, such as app.units. The mirror refuses any that the plant's role may not set.
+void AddCustomSettings(SqlList& calls) {
+  constexpr std::string_view kOurs = "pgdiode.";
+  for (const config_generic* setting : EverySetting()) {
+    if ((setting->flags & GUC_CUSTOM_PLACEHOLDER) == 0 ||
+        pg_strncasecmp(setting->name, kOurs.data(), kOurs.size()) == 0)
+      continue;
+    calls.Add(psprintf("pg_catalog.set_config(%s, %s, true)", quote_literal_cstr(setting->name),
+                       setting->source >= PGC_S_CLIENT
+                           ? quote_literal_cstr(GetConfigOption(setting->name, false, false))
+                           : "NULL"));
+  }
+}
+
+}  // namespace
+
+SettingSet SettingsIn(const char* names) {
+  List* listed = NIL;
+  SplitGUCList(pstrdup(names), ',', &listed);
+  SettingSet set = 0;
+  ForEachSetting(kAllSettings, [&](SettingSet one) { set |= IsOneOf(FirstSetting(one), listed) ? one : 0; });
+  return set;
+}
+
+const char* FirstSetting(SettingSet set) { return kFollowedSettings[std::countr_zero(set)]; }
+
+void InstallDateOrderWatch() {
+#if PG_VERSION_NUM >= 190000
+  config_string* const setting = &FindSetting("DateStyle")->_string;
+#else
+  auto* const setting = As<config_string>(FindSetting("DateStyle"));
+#endif
+  complete_date_style = std::exchange(setting->check_hook, NoteDateOrder);
+}
+
+SettingSet ChosenBySession(SettingSet among) {
+  SettingSet chosen = 0;
+  ForEachSetting(among, [&](SettingSet one) {
+    if (one == kDateStyle ? HasChosenDateOrder() : IsSetBySession(one)) chosen |= one;
+  });
+  return chosen;
+}
+
+const char* PlainSpelling(const char* name, const char* value) {
+  const auto without = [&](std::string_view prefix) {
+    return std::string_view(value).starts_with(prefix) ? value + prefix.size() : value;
+  };
+  if (IsOneOf(name, {"TimeZone"}))
+    return IsOneOf(without("Etc/"), {"UTC", "UCT", "Universal", "Zulu", "GMT"}) ? "UTC" : value;
+  if (IsOneOf(name, {"default_text_search_config"})) return without("pg_catalog.");
+  if (!std::string_view(name).starts_with("lc_")) return value;
+  if (IsOneOf(value, {"POSIX"})) return "C";
+  return psprintf("%s%s", pnstrdup(value, strcspn(value, ".@")), value + strcspn(value, "@"));
+}
+
+MirrorSettings MirrorSettings::For(SettingSet used, const char* schema, const char* table) {
+  // An earlier scan in the mirror's transaction may have set these, from a function with a SET clause.
+  static SettingSet ever_passed = 0;
+  const SettingSet chosen = ChosenBySession(kAllSettings) | SettingsIn(settings.chosen_settings);
+  const SettingSet compared = used & ~chosen;
+  SqlList calls;
+  ForEachSetting(kAllSettings, [&](SettingSet one) {
+    const char* value_sql = nullptr;
+    if ((chosen & one) != 0) {
+      value_sql = one == kSearchPath ? SearchPathSql(HubsValue(one)) : quote_literal_cstr(HubsValue(one));
+    } else if (one == kDateStyle && IsSetBySession(one)) {
+      value_sql = quote_literal_cstr(pnstrdup(HubsValue(one), strcspn(HubsValue(one), ",")));
+    }
+    if (value_sql != nullptr) ever_passed |= one;
+    if (((ever_passed | (compared & ~kSearchPath)) & one) == 0) return;
+    calls.Add(psprintf(one == kSearchPath ? "pg_catalog.set_config('%s', %s, true)"
+                                          : R"(pg_catalog.set_config('%1$s', %2$s, true) AS "%1$s")",
+                       FirstSetting(one),
+                       value_sql == nullptr ? "NULL" : value_sql));  // Null stands for the plant's value.
+  });
+  // The hub's search path is not the plant's text, so what counts is where each finds the table's bare name.
+  if ((compared & kSearchPath) != 0 &&
+      get_rel_namespace(RelnameGetRelid(table)) == get_namespace_oid(schema, true)) {
+    calls.Add(
+        psprintf("(pg_catalog.pg_identify_object_as_address(%d, pg_catalog.to_regclass(%s), "
+                 "0)).object_names[1] AS search_path",
+                 RelationRelationId, quote_literal_cstr(Quoted(table))));
+  }
+  AddCustomSettings(calls);
+  return {calls.empty() ? nullptr : psprintf("SELECT %s", calls.sql()), compared, schema};
+}
+
+const char* MirrorSettings::Difference(const PGresult* result) const {
+  for (int i = 0; i < PQnfields(result) && PQntuples(result) == 1; ++i) {
+    const char* const name = PQfname(result, i);
+    const SettingSet one = SettingsIn(name) & compared;
+    if (one == 0) continue;
+    const char* const plants = PQgetvalue(result, 0, i);
+    if (one == kSearchPath) {
+      if (IsOneOf(plants, {"", schema})) continue;
+      return psprintf(R"(this reader's search_path finds the table's name in "%s" on the plant, )"
+                      R"(and in "%s" in this session. SET search_path)",
+                      plants, schema);
+    }
+    if (strcmp(PlainSpelling(name, plants), PlainSpelling(name, HubsValue(one))) == 0) continue;
+    return psprintf(
+        "the answer may depend on %s, which is '%s' for this reader on the plant and '%s' in this session. "
+        "SET it, or connect again if the plant has just changed it",
+        name, plants, HubsValue(one));
+  }
+  return nullptr;
+}
+
+}  // namespace pgdiode::hub

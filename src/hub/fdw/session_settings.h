@@ -1,0 +1,54 @@
+// Gives a session one set of settings, on the hub and on the mirrors.
+//
+// A setting that the session or the operator has chosen is passed on to the mirrors. Of any other, a mirror
+// keeps the plant's value, and the hub must have the same if the query uses it.
+#pragma once
+
+#include <string_view>
+
+#include "hub/fdw/followed_settings.h"
+#include "hub/fdw/server.h"
+
+namespace pgdiode::hub {
+
+// A bit for each of kFollowedSettings.
+using SettingSet = uint32;
+constexpr SettingSet kAllSettings = (1U << kFollowedSettings.size()) - 1;
+
+consteval SettingSet SettingsNamed(std::initializer_list<std::string_view> names) {
+  SettingSet set = 0;
+  for (const std::string_view name : names) {
+    size_t place = 0;
+    while (kFollowedSettings.at(place) != name) ++place;
+    set |= 1U << place;
+  }
+  return set;
+}
+
+// `names` has commas between them.
+SettingSet SettingsIn(const char* names);
+// The first one's name. `set` must not be empty.
+const char* FirstSetting(SettingSet set);
+
+// Watches whether a session that sets DateStyle names an order of day and month.
+void InstallDateOrderWatch();
+
+// Those of `among` that the session has set itself. DateStyle counts only with an order.
+SettingSet ChosenBySession(SettingSet among);
+
+// Two values of a setting mean the same if this gives the same for both.
+const char* PlainSpelling(const char* name, const char* value);
+
+// The statement that comes before a scan on a mirror. Its effect ends with the mirror's transaction.
+struct MirrorSettings {
+  // For the session as it is now, and a scan of that table by a query in which the hub goes by `used`.
+  static MirrorSettings For(SettingSet used, const char* schema, const char* table);
+  // Given the statement's result, why the hub would not answer as the plant does. Null if it would.
+  const char* Difference(const PGresult* result) const;
+
+  const char* sql = nullptr;
+  SettingSet compared = 0;
+  const char* schema = nullptr;
+};
+
+}  // namespace pgdiode::hub
