@@ -1,4 +1,4 @@
--- Installs the wrapper in an empty database. A superuser runs this, then survey.sql, definitions.sql and sync.sql.
+-- Installs the wrapper in an empty database. A superuser runs this, and then the others of HubScripts().
 -- The server must find the library as pgdiode_hub. docs/internals/hub.md describes the interface.
 
 CREATE SCHEMA pgdiode;

@@ -63,6 +63,10 @@ List* TextList(Datum array) {
   return texts;
 }
 
+List* TextListOf(const char* literal) {
+  return TextList(OidInputFunctionCall(F_ARRAY_IN, pstrdup(literal), TEXTOID, -1));
+}
+
 const char* TextOption(const List* options, const char* name) {
   for (DefElem* option : Each<DefElem>(options)) {
     if (strcmp(option->defname, name) == 0) return defGetString(option);
@@ -72,8 +76,7 @@ const char* TextOption(const List* options, const char* name) {
 
 List* ListOption(const List* options, const char* name) {
   const char* const literal = TextOption(options, name);
-  if (literal == nullptr) return NIL;
-  return TextList(OidInputFunctionCall(F_ARRAY_IN, pstrdup(literal), TEXTOID, -1));
+  return literal == nullptr ? NIL : TextListOf(literal);
 }
 
 List* MirrorsOption(const List* options, const char* name) {

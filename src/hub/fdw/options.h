@@ -12,6 +12,7 @@ struct MirrorAddress {
 
 // The C strings of a text array, which must have no null.
 List* TextList(Datum array);
+List* TextListOf(const char* literal);
 
 // Each takes a list of DefElem. An option that is not there is null or empty.
 const char* TextOption(const List* options, const char* name);

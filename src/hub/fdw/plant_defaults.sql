@@ -77,7 +77,21 @@ CREATE FUNCTION pgdiode.ambiguous_name(path text) RETURNS text LANGUAGE sql STAB
 CREATE TABLE pgdiode.plant_settings (name text, value text, fault text);
 GRANT SELECT ON pgdiode.plant_settings TO PUBLIC;
 
+CREATE FUNCTION pgdiode.own_searches() RETURNS SETOF text LANGUAGE plpgsql
+  AS 'BEGIN RETURN QUERY EXECUTE pgdiode.searches_sql(); END';
+
+-- The settings that tell the wrapper of the plants' catalogs and versions, as of the last sync_tables().
+CREATE TABLE pgdiode.wrapper_settings (name text, value text);
+
 CREATE PROCEDURE pgdiode.derive_settings() LANGUAGE sql BEGIN ATOMIC
+  DELETE FROM pgdiode.wrapper_settings;
+  INSERT INTO pgdiode.wrapper_settings VALUES
+    ('oldest_plant', (SELECT coalesce(min((database -> 'major')::int), 0)::text FROM pgdiode.surveyed)),
+    ('newest_plant', (SELECT coalesce(max((database -> 'major')::int), 0)::text FROM pgdiode.surveyed)),
+    ('plant_overloads', ARRAY(SELECT DISTINCT overload::text[]
+                              FROM pgdiode.surveyed, jsonb_array_elements_text(database -> 'overloads') overload ORDER BY 1)::text),
+    ('unlike_searches', ARRAY(SELECT DISTINCT split_part(search, ' ', 1) FROM pgdiode.own_searches() search, pgdiode.surveyed
+                              WHERE NOT database -> 'searches' ? search ORDER BY 1)::text);
   DELETE FROM pgdiode.plant_settings;
   INSERT INTO pgdiode.plant_settings
     -- The operator's shared views may be in the schema public.

@@ -2,8 +2,10 @@
 
 #include <utility>
 
+#include "hub/fdw/catalog_check.h"
 #include "hub/fdw/setting_check.h"
 #include "hub/fdw/text_check.h"
+#include "hub/fdw/version_check.h"
 #include "hub/fdw/widening_check.h"
 
 extern "C" {
@@ -45,7 +47,7 @@ bool MustWatch(Oid function) {
 }
 
 // Returns the settings that the query may depend on.
-SettingSet CheckRules(Query* query) {
+SettingSet CheckRules(Query* query, const char* text) {
   List* tables = NIL;
   bool has_code = running_code > 0;
   VisitQuery(query, [&](Node* node, const QueryScope& /*scope*/) {
@@ -58,16 +60,18 @@ SettingSet CheckRules(Query* query) {
   RequireSameMeaningOfWidened(query, tables);
   const SettingSet used = SettingsOfValues(query) | (tables == NIL ? 0 : kSettingsOfSyntax);
   RequireChosenSettings(used);
+  RequirePlantsDefinitions(query);
+  RequireSameMeaningInVersions(query, text, used);
   if (has_code) settings_of_code |= used;
   return used;
 }
 
 // The planner's other arguments differ between versions.
 template <typename... Others>
-PlannedStmt* CheckRulesAndPlan(Query* query, Others... others) {
-  const SettingSet outer = std::exchange(settings_of_query, CheckRules(query));
+PlannedStmt* CheckRulesAndPlan(Query* query, const char* text, Others... others) {
+  const SettingSet outer = std::exchange(settings_of_query, CheckRules(query, text));
   PlannedStmt* plan = nullptr;
-  Finally([&] { plan = planner_after_rules(query, others...); }, [&] { settings_of_query = outer; });
+  Finally([&] { plan = planner_after_rules(query, text, others...); }, [&] { settings_of_query = outer; });
   return plan;
 }
 

@@ -216,6 +216,12 @@ bool IsPassedOn(Node* node, const QueryScope& scope) {
   return false;
 }
 
+bool MakesValue(Node* node) {
+  return OidIsValid(FunctionUse::Of(node).function) || IsA(node, Var) || IsA(node, Const) ||
+         IsA(node, Param) || IsA(node, CoerceViaIO) || IsA(node, RelabelType) ||
+         IsA(node, SQLValueFunction) || IsA(node, SubLink) || IsA(node, XmlExpr);
+}
+
 void VisitSources(Node* value, const QueryScope& scope, Callback<const PlantColumn&> visit,
                   bool (*hides)(Node*)) {
   SourceFinder(visit, hides).InValue(value, scope, true);

@@ -40,6 +40,9 @@ void VisitQuery(Query* query, Callback<Node*, const QueryScope&> visit);
 // used.
 bool IsPassedOn(Node* node, const QueryScope& scope);
 
+// Whether `node` is an expression whose type need not be that of any of its parts.
+bool MakesValue(Node* node);
+
 struct PlantColumn {
   Oid table;
   AttrNumber number;

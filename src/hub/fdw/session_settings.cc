@@ -42,11 +42,14 @@ void ForEachSetting(SettingSet set, const Visit& visit) {
   for (; set != 0; set &= set - 1) visit(set & -set);
 }
 
+// By ALTER ROLE, at the login or by SET.
+bool IsReaders(GucSource source) { return source >= PGC_S_USER; }
+
 bool IsSetBySession(SettingSet one) {
   static std::array<const config_generic*, kFollowedSettings.size()> found{};
   const config_generic*& setting = found[std::countr_zero(one)];
   if (setting == nullptr) setting = FindSetting(FirstSetting(one));
-  return setting->source >= PGC_S_CLIENT;
+  return IsReaders(setting->source);
 }
 
 const char* HubsValue(SettingSet one) { return GetConfigOption(FirstSetting(one), false, false); }
@@ -65,7 +68,7 @@ bool NoteDateOrder(char** value, void** extra, GucSource source) {
   if (!complete_date_style(value, extra, source)) return false;
   MemoryContext caller = MemoryContextSwitchTo(TopMemoryContext);
   styles_with_order = list_delete_ptr(styles_with_order, *value);
-  if (chosen && source >= PGC_S_CLIENT) styles_with_order = lappend(styles_with_order, *value);
+  if (chosen && IsReaders(source)) styles_with_order = lappend(styles_with_order, *value);
   MemoryContextSwitchTo(caller);
   return true;
 }
@@ -85,7 +88,7 @@ void AddCustomSettings(SqlList& calls) {
         pg_strncasecmp(setting->name, kOurs.data(), kOurs.size()) == 0)
       continue;
     calls.Add(psprintf("pg_catalog.set_config(%s, %s, true)", quote_literal_cstr(setting->name),
-                       setting->source >= PGC_S_CLIENT
+                       IsReaders(setting->source)
                            ? quote_literal_cstr(GetConfigOption(setting->name, false, false))
                            : "NULL"));
   }

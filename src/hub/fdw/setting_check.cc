@@ -85,9 +85,7 @@ SettingSet SettingsOfValues(Query* query) {
     if (IsPassedOn(node, scope)) return;
     const FunctionUse use = FunctionUse::Of(node);
     used |= SettingsOfNewRecord(node, scope) | SettingsOfFunction(use);
-    if (OidIsValid(use.function) || IsA(node, Var) || IsA(node, Const) || IsA(node, Param) ||
-        IsA(node, CoerceViaIO) || IsA(node, SQLValueFunction) || IsA(node, SubLink) || IsA(node, XmlExpr))
-      types = list_append_unique_oid(types, exprType(node));
+    if (MakesValue(node)) types = list_append_unique_oid(types, exprType(node));
   });
   for (int i = 0; i < list_length(types); ++i) used |= SettingsOfType(list_nth_oid(types, i));
   return used;

@@ -46,6 +46,22 @@ void DefineSettings() {
       "pgdiode.unchosen_settings",
       "Settings that neither the plants nor the operator decide, with commas between them.", nullptr,
       &settings.unchosen_settings, "", PGC_SIGHUP, 0, nullptr, check_plans_again, nullptr);
+  const auto define_array = [](const char* name, const char* description, char** value) {
+    DefineCustomStringVariable(
+        name, description, nullptr, value, "{}", PGC_SIGHUP, 0, nullptr,
+        [](const char*, void*) { ResetPlanCache(); }, nullptr);
+  };
+  const auto define_major = [](const char* name, const char* description, int* value) {
+    DefineCustomIntVariable(
+        name, description, nullptr, value, 0, 0, PG_INT32_MAX, PGC_SIGHUP, 0, nullptr,
+        [](int, void*) { ResetPlanCache(); }, nullptr);
+  };
+  define_array("pgdiode.unlike_searches", "Text search configurations that differ on some plant.",
+               &settings.unlike_searches);
+  define_array("pgdiode.plant_overloads", "The plants' functions and operators with built-in names.",
+               &settings.plant_overloads);
+  define_major("pgdiode.oldest_plant", "The lowest of the plants' major versions.", &settings.oldest_plant);
+  define_major("pgdiode.newest_plant", "The highest of the plants' major versions.", &settings.newest_plant);
   MarkGUCPrefixReserved("pgdiode");
 }
 

@@ -14,6 +14,10 @@ struct Settings {
   char* followed_settings = nullptr;
   char* chosen_settings = nullptr;
   char* unchosen_settings = nullptr;
+  char* unlike_searches = nullptr;
+  char* plant_overloads = nullptr;
+  int oldest_plant = 0;
+  int newest_plant = 0;
 };
 
 inline Settings settings;

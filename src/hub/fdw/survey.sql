@@ -95,11 +95,13 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql IMMUTABLE RETURN 
     'encoding', getdatabaseencoding(),
     'collated', (SELECT description FROM collations WHERE oid = '"default"'::regcollation),
     'collations', (SELECT jsonb_object_agg(description, options ORDER BY oid DESC) FROM collations),
-    -- The settings below are those of a session that may have begun before these changed. A plant may hide this
-    -- catalog, and a query that names it then fails even in an unused branch. So ts_stat() runs that part.
-    'login_settings', CASE WHEN has_table_privilege('pg_db_role_setting', 'SELECT') THEN (SELECT word FROM ts_stat($digest$
-      SELECT encode(sha256(convert_to(string_agg(s::text, '' ORDER BY setdatabase, setrole), 'SQL_ASCII')), 'hex')::tsvector
-      FROM pg_db_role_setting s WHERE setrole = 0 OR pg_get_userbyid(setrole) = session_user$digest$)) ELSE 'hidden' END,
+    'major', current_setting('server_version_num')::int / 10000,
+    'searches', ARRAY($$ || pgdiode.searches_sql() || $$),
+    'overloads', ARRAY($$ || pgdiode.overloads_sql() || $$),
+    -- The settings below are those of a session that may have begun before these changed.
+    'login_settings', coalesce(($$ || pgdiode.unless_hidden_sql('{pg_db_role_setting}', $$
+      SELECT encode(sha256(convert_to(concat(string_agg(s::text, '' ORDER BY setdatabase, setrole)), 'SQL_ASCII')), 'hex')
+      FROM pg_db_role_setting s WHERE setrole = 0 OR pg_get_userbyid(setrole) = session_user$$) || $$), 'hidden'),
     -- A plant may hide pg_settings too. The session's own search path shows while it is reset.
     'settings', (SELECT jsonb_object_agg(name, CASE name WHEN 'search_path'
                    THEN (ARRAY[set_config(name, NULL, true), set_config(name, 'pg_catalog', true)])[1]

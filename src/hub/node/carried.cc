@@ -3,6 +3,7 @@
 #include "base/embed.h"
 
 EMBED(kInstallSql, HUB_SOURCE "/fdw/install.sql")
+EMBED(kPlantCatalogsSql, HUB_SOURCE "/fdw/plant_catalogs.sql")
 EMBED(kSurveySql, HUB_SOURCE "/fdw/survey.sql")
 EMBED(kCollationsSql, HUB_SOURCE "/fdw/collations.sql")
 EMBED(kPlantDefaultsSql, HUB_SOURCE "/fdw/plant_defaults.sql")
@@ -29,9 +30,9 @@ std::map<int, std::string_view> WrapperLibraries() {
 }
 
 std::vector<std::string_view> HubScripts() {
-  return {BYTES_OF(kInstallSql),       BYTES_OF(kSurveySql),      BYTES_OF(kCollationsSql),
-          BYTES_OF(kPlantDefaultsSql), BYTES_OF(kDefinitionsSql), BYTES_OF(kSyncSql),
-          BYTES_OF(kConfigureSql),     BYTES_OF(kSqlFilesSql)};
+  return {BYTES_OF(kInstallSql),    BYTES_OF(kPlantCatalogsSql), BYTES_OF(kSurveySql),
+          BYTES_OF(kCollationsSql), BYTES_OF(kPlantDefaultsSql), BYTES_OF(kDefinitionsSql),
+          BYTES_OF(kSyncSql),       BYTES_OF(kConfigureSql),     BYTES_OF(kSqlFilesSql)};
 }
 
 }  // namespace pgdiode

@@ -63,6 +63,8 @@ Result<PlantDefaults> PlantDefaults::Read(const HubConfig& config, bool needs_ut
     }
   }
   defaults.settings += fmt::format("pgdiode.unchosen_settings = '{}'\n", fmt::join(unchosen, ","));
+  for (const Row& row : TRY(query("TABLE pgdiode.wrapper_settings ORDER BY 1", {})))
+    defaults.settings += fmt::format("pgdiode.{} = {}\n", row[0], QuoteForConf(row[1]));
   // Where a plant hides them, they count as changed every minute.
   defaults.login_settings =
       TRY(query("SELECT replace(string_agg(database ->> 'login_settings', '' ORDER BY historian), 'hidden', "

@@ -4,11 +4,12 @@ import contextlib
 import re
 
 import pytest
-from hub_tools import BY_AGE, HUB_SERVERS, change, fails, hub_over, needs_hub, outcome, rows
+from hub_tools import HUB_SERVERS, change, fails, hub_over, needs_hub, outcome, rows
 from steps import ask
 from verdict import open_bug, promise
 
 from lab import wait_for
+from lab.hub import major_of
 
 pytestmark = needs_hub
 
@@ -30,7 +31,12 @@ _DECEMBER = "SELECT count(*) FROM log WHERE historian = 'north' AND day >= '01/1
 
 @pytest.fixture(scope="module")
 def labs(create_plant):
-    labs = {"north": create_plant(pg_bin=BY_AGE[0]), "south": create_plant(pg_bin=BY_AGE[-1])}
+    """They have two versions of PostgreSQL, if another has the stems of the hub's."""
+    alike = [each for each in HUB_SERVERS if max(major_of(each), major_of(HUB_SERVERS[0])) < 18]
+    labs = {
+        "north": create_plant(pg_bin=HUB_SERVERS[0]),
+        "south": create_plant(pg_bin=[HUB_SERVERS[0], *alike][-1]),
+    }
     for lab in labs.values():
         lab.historian.primary.sql(_PLANT)
     return labs

@@ -1,9 +1,9 @@
 """A hub orders, matches and measures text as its plants do, or fails and says why."""
 
 import pytest
-from hub_tools import HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows
+from hub_tools import HUB_SERVERS, change, fails, hub_over, is_refusal, last_query, needs_hub, outcome, rows
 from steps import ask
-from verdict import promise
+from verdict import open_bug, promise
 
 from lab.hub import major_of
 
@@ -233,6 +233,18 @@ def test_another_version_of_icu_does_not_pass_for_the_plants(english):
             require_same(hub, english, queries)
         else:
             require_refused(hub, queries, "cannot order.*plants have icu en-u")
+
+
+@open_bug("a collation that the query names has the hub's version of ICU")
+def test_a_named_collation_has_the_plants_version_of_icu_or_fails(english):
+    # Unicode 16 gave this letter a capital.
+    query = """SELECT upper(name || 'ɤ' COLLATE "en-x-icu") FROM {} WHERE name = 'Zone'"""
+    with hub_over({"north": english}, HUB_SERVERS[-1], allow_stale=True) as hub, hub.session() as alice:
+        right = english.historian.primary.sql(query.format("places"))
+        if rows(alice, query.format("(VALUES ('Zone')) v (name)")) == right:
+            pytest.skip("it needs two versions of ICU, from before and after Unicode 16")
+        got = outcome(alice, query.format("places"))
+    promise(got == right or is_refusal(got), f"the hub gives {got} for the plant's {right}")
 
 
 def test_a_hub_that_has_the_plants_locale_already_is_not_made_again(plant_with):

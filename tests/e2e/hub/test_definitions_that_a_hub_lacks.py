@@ -1,0 +1,106 @@
+"""A hub does not work a query out by its own catalogs where the plant's would give another answer."""
+
+import pytest
+from hub_tools import HUB_SERVERS, change, fails, hub_over, needs_hub, outcome
+from verdict import promise
+
+from lab import wait_for
+
+pytestmark = needs_hub
+
+_PLANT = """
+CREATE TABLE notes (note text);
+INSERT INTO notes VALUES ('Pump is down'), ('Pump is up'), ('Arrêt du générateur'), ('Pumpen defekt');
+ALTER TEXT SEARCH DICTIONARY english_stem (StopWords);
+CREATE EXTENSION unaccent;
+ALTER TEXT SEARCH CONFIGURATION french ALTER MAPPING FOR hword, hword_part, word WITH unaccent, french_stem;
+
+CREATE TABLE setpoints (value real);
+INSERT INTO setpoints VALUES (2.5);
+CREATE FUNCTION round(real) RETURNS int LANGUAGE sql IMMUTABLE RETURN round($1::numeric);
+
+CREATE TABLE logged_actions (relid oid, userid oid);
+INSERT INTO logged_actions VALUES ('setpoints'::regclass, 'postgres'::regrole);
+
+CREATE FUNCTION halve(real, int) RETURNS real LANGUAGE sql RETURN 0;
+CREATE OPERATOR / (LEFTARG = real, RIGHTARG = int, FUNCTION = halve);
+CREATE FUNCTION sign(real, zero int DEFAULT 0) RETURNS int LANGUAGE sql RETURN zero;
+CREATE FUNCTION abs(real) RETURNS int LANGUAGE sql RETURN 0;
+CREATE SCHEMA unused;
+CREATE FUNCTION unused.ceil(real) RETURNS int LANGUAGE sql RETURN 0;
+CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE EXTENSION intarray; CREATE EXTENSION pg_trgm;
+CREATE EXTENSION pgcrypto; CREATE EXTENSION btree_gist; CREATE EXTENSION ltree"""
+_FINDS = "SELECT count(*) FROM notes WHERE to_tsvector({0}note) @@ plainto_tsquery({0}'{1}')"
+
+
+@pytest.fixture(scope="module")
+def lab(create_plant):
+    lab = create_plant(pg_bin=HUB_SERVERS[0], primary_settings={"default_text_search_config": "english"})
+    lab.historian.primary.sql(_PLANT)
+    return lab
+
+
+@pytest.fixture(scope="module")
+def shared_hub(lab):
+    with hub_over({"north": lab}, HUB_SERVERS[0], allow_stale=True) as hub:
+        yield hub
+
+
+@pytest.mark.parametrize(
+    "query, reason",
+    [
+        (_FINDS.format("", "pump down"), '"english" is not that of all plants'),
+        (_FINDS.format("'french', ", "arret"), '"french" is not that of all plants'),
+        ("SELECT count(*) FROM notes WHERE note @@ 'pump down'::text", '"english" is not that'),
+        ("SELECT round(value) FROM setpoints", "its own public.round(real)"),
+        ("SELECT sign(value) FROM setpoints", "its own public.sign(real)"),
+        ("SELECT value / 2 FROM setpoints", "its own public./(real, integer)"),
+        ("SELECT count(*) FROM logged_actions WHERE relid = 'setpoints'::regclass", "a plant's OIDs"),
+        ("SELECT pg_get_userbyid(userid) FROM logged_actions", "a plant's OIDs"),
+        ("SELECT relid::regclass FROM logged_actions", "a plant's OIDs"),
+        ("SELECT relname FROM logged_actions JOIN pg_class ON oid = relid", "a plant's OIDs"),
+        ("SELECT relname FROM pg_class WHERE oid IN (SELECT relid FROM logged_actions)", "a plant's OIDs"),
+    ],
+)
+def test_a_hub_gives_the_plants_answer_or_fails(lab, hub, query, reason):
+    right = lab.historian.primary.sql(query)
+    with hub.session() as alice:
+        got = outcome(alice, query)
+    promise(reason in str(got) or got == right, f"the hub gives {got} for the plant's {right}")
+
+
+def test_what_the_plant_has_not_changed_works(lab, hub):
+    for query in (
+        _FINDS.format("'german', ", "defekte"),
+        "SELECT ceil(value), abs(value), round(value::float8), value / 2::float8, value * 2 FROM setpoints",
+        "SELECT ARRAY[value::int] @> '{2}', value::int % 2, 7 / 2 FROM setpoints",
+        "SELECT max(note), min(replace(note, 'P', 'p') || strpos(note::varchar, 'u')) FROM notes",
+        "SELECT relid, userid = 10, pg_typeof(relid) FROM logged_actions",
+        "SELECT relname, value FROM setpoints, pg_class WHERE oid = 'notes'::regclass",
+    ):
+        assert hub.sql(query) == lab.historian.primary.sql(query), query
+
+
+def test_an_sql_file_can_give_the_hub_the_plants_definitions(hub):
+    (hub.sql_dir / "a.sql").write_text(
+        """CREATE FUNCTION round(real) RETURNS int LANGUAGE sql IMMUTABLE RETURN round($1::numeric);
+        CREATE TEXT SEARCH DICTIONARY stems (TEMPLATE = snowball, language = english);
+        CREATE TEXT SEARCH CONFIGURATION own (COPY = english);
+        ALTER TEXT SEARCH CONFIGURATION own ALTER MAPPING REPLACE english_stem WITH stems"""
+    )
+    hub.reload()
+    assert hub.value("SELECT round(value) FROM setpoints") == 3
+    assert hub.value(_FINDS.format("'own', ", "pump down")) == 1
+
+
+def test_a_plant_may_hide_those_catalogs(lab, hub):
+    change(lab, "REVOKE SELECT ON pg_proc, pg_ts_dict FROM PUBLIC; CREATE TABLE more AS SELECT 7")
+    try:
+        hub.reload()
+        assert hub.value("SELECT count(*) FROM more") == 1
+        wait_for(lambda: "german" in hub.value("SHOW pgdiode.unlike_searches"), "the hub to follow")
+        with fails("0A000", '"german" is not that of all plants'):
+            hub.sql(_FINDS.format("'german', ", "defekte"))
+    finally:
+        change(lab, "GRANT SELECT ON pg_proc, pg_ts_dict TO PUBLIC; DROP TABLE more")
+        wait_for(lambda: "german" not in hub.value("SHOW pgdiode.unlike_searches"), "the hub to follow")
