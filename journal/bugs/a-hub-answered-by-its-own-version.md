@@ -1,0 +1,17 @@
+# A hub answered by its own version of PostgreSQL
+
+**Found by** a model-run test of clients and connectors.
+
+**It showed** with a plant on 18 in Shanghai and a hub on 15. A time in `CST` was 14 hours off, "add" did not find "added", and `risk ^ 8` was 0.
+
+**Cause.** Nothing compared the versions.
+
+**Fix.** The hub knows its plants' oldest and newest versions, and refuses what is known to have changed between them and its own: stems, a zone's own abbreviations, powers of `numeric`, fractions of years, and an interval's quarter.
+Stems count as the same only within one version, or within 15 to 17.
+
+**Still open.** That is a list of known changes, and no proof of the rest. A list of all that is the same would have to cover some 3,000 functions, and refusing every other version would shut out plants on 14.
+Literals are values by the time that a hook sees them, so the hub goes by the query's words, and misses those in parameters, columns and shared views.
+
+**Cost.** Those queries fail on a site of mixed versions. Text search there needs `simple`, or a configuration from an SQL file.
+
+**Test.** `tests/e2e/hub/test_hub_of_another_version.py`.
