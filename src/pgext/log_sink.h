@@ -3,22 +3,31 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <climits>
+#include <cstdint>
+#include <cstdlib>
 #include <string_view>
 
 namespace pgdiode {
+
+// Has the descriptor of a file that outlives the server, for the lines that the log refuses.
+inline constexpr const char* kLogBacklogVariable = "PGDIODE_LOG_BACKLOG";
 
 // The postmaster makes it, and all its children share it. Each line has at most PIPE_BUF bytes with its end.
 class LogSink {
  public:
   LogSink() = default;
-  explicit LogSink(int log) : log_(log), backlog_(memfd_create("pgdiode-log-backlog", MFD_CLOEXEC)) {}
+  explicit LogSink(int log) : log_(log) {
+    const char* const given = secure_getenv(kLogBacklogVariable);
+    backlog_ = given != nullptr ? static_cast<int>(strtol(given, nullptr, 10)) : -1;
+    Reserve();
+  }
 
   // Waits for the log to take the line. False, with errno set, if that refuses.
   bool Write(std::string_view line) const {
@@ -26,12 +35,16 @@ class LogSink {
     return BacklogBytes() == 0 && WriteAll(line);
   }
 
-  // Holds a line in memory until the log takes lines again. False if there is no room.
+  // Keeps a line on disk until the log takes lines again. False if there is no room, or no such file.
   bool Defer(std::string_view line) const {
+    if (backlog_ < 0) return false;
     Lock(F_WRLCK);
-    const off_t end = BacklogBytes();
+    const off_t size = BacklogBytes();
     const bool kept =
-        end < kMostBacklogBytes && pwrite(backlog_, line.data(), line.size(), end) == std::ssize(line);
+        size < kMostBacklogBytes &&
+        pwrite(backlog_, line.data(), line.size(), std::max(size, kFirstLine)) == std::ssize(line) &&
+        fdatasync(backlog_) == 0;
+    if (!kept) CutBacklog(size);
     Lock(F_UNLCK);
     return kept;
   }
@@ -40,21 +53,35 @@ class LogSink {
   void WriteBacklog() const {
     if (BacklogBytes() == 0) return;
     Lock(F_WRLCK);
-    // The log may end in a part of the line that it refused. The backlog's file offset is at that line.
+    off_t next = 0;
+    if (pread(backlog_, &next, sizeof next, 0) != sizeof next || next < kFirstLine || next > BacklogBytes())
+      next = kFirstLine;
+    // The log may end in a part of the line that it refused.
     for (bool taken = WriteAll("\n"); taken;) {
       std::array<char, PIPE_BUF> bytes{};
-      const ssize_t size = pread(backlog_, bytes.data(), bytes.size(), lseek(backlog_, 0, SEEK_CUR));
-      if (size == 0 && ftruncate(backlog_, 0) == 0) lseek(backlog_, 0, SEEK_SET);
+      const ssize_t size = pread(backlog_, bytes.data(), bytes.size(), next);
+      if (size == 0) CutBacklog(0);
       if (size <= 0) break;
-      const size_t length = std::string_view(bytes.data(), size).find('\n') + 1;
-      taken = length > 0 && WriteAll({bytes.data(), length});
-      if (taken) lseek(backlog_, static_cast<off_t>(length), SEEK_CUR);
+      // A power cut can leave a line without its end.
+      const size_t whole = std::string_view(bytes.data(), size).find('\n') + 1;
+      const std::string_view line(bytes.data(), whole > 0 ? whole : size);
+      next += std::ssize(line);
+      taken = WriteAll(line) && (whole > 0 || WriteAll("\n")) && pwrite(backlog_, &next, sizeof next, 0) > 0;
     }
     Lock(F_UNLCK);
   }
 
  private:
+  static constexpr off_t kFirstLine =
+      sizeof(off_t);  // Before it is the offset of the next line to write, or 0.
   static constexpr off_t kMostBacklogBytes = 16 << 20;  // About 70,000 logins.
+  static constexpr off_t kReservedBytes = 1 << 20;      // The file may be on the log's own disk.
+
+  void Reserve() const { fallocate(backlog_, FALLOC_FL_KEEP_SIZE, 0, kReservedBytes); }
+
+  void CutBacklog(off_t size) const {
+    if (ftruncate(backlog_, size) == 0) Reserve();
+  }
 
   bool WriteAll(std::string_view text) const {
     while (!text.empty()) {

@@ -18,12 +18,16 @@ extern "C" {
 #include <access/xact.h>
 #include <access/xlog.h>
 #include <catalog/namespace.h>
+#include <commands/prepare.h>
+#include <executor/executor.h>
 #include <fmgr.h>
 #include <libpq/libpq-be.h>
 #include <mb/pg_wchar.h>
 #include <miscadmin.h>
 #include <storage/proc.h>
+#include <tcop/pquery.h>
 #include <tcop/tcopprot.h>
+#include <tcop/utility.h>
 #include <utils/guc.h>
 #include <utils/memutils.h>
 #if PG_VERSION_NUM >= 150000
@@ -41,6 +45,8 @@ struct {
   int level = kLogLogins;
   char* node = nullptr;
   emit_log_hook_type previous_hook = nullptr;
+  ProcessUtility_hook_type run_command = standard_ProcessUtility;
+  ExecutorStart_hook_type start_query = standard_ExecutorStart;
 
   // Of this session.
   bool login_ended = false;  // Its record has been written, or could not be.
@@ -252,6 +258,42 @@ void RecordMessage(ErrorData* message) {
   if (reader_log.previous_hook != nullptr) reader_log.previous_hook(message);
 }
 
+Node* InnerCommand(Node* command) {
+  if (IsA(command, Query)) return castNode(Query, command)->utilityStmt;
+  if (IsA(command, ExplainStmt)) return castNode(ExplainStmt, command)->query;
+  return IsA(command, CreateTableAsStmt) ? castNode(CreateTableAsStmt, command)->query : nullptr;
+}
+
+// SQL's EXECUTE can run a statement that the protocol prepared, whose text no record has had.
+void RecordPrepared(Node* command) {
+  while (command != nullptr && !IsA(command, ExecuteStmt)) command = InnerCommand(command);
+  if (command == nullptr) return;
+  if (const PreparedStatement* found = FetchPreparedStatement(castNode(ExecuteStmt, command)->name, false))
+    WriteRecordOrEnd({"prepared", found->plansource->query_string});
+}
+
+void RecordCommand(PlannedStmt* statement, const char* text, bool read_only_tree,
+                   ProcessUtilityContext context, ParamListInfo parameters, QueryEnvironment* environment,
+                   DestReceiver* destination, QueryCompletion* completion) {
+  if (LogsStatements()) RecordPrepared(statement->utilityStmt);
+  reader_log.run_command(statement, text, read_only_tree, context, parameters, environment, destination,
+                         completion);
+}
+
+// So can FETCH, or a function, once the protocol has bound it to a portal with a name. That portal has a copy
+// of the client's text, as does one from DECLARE, which alone asks for a fast plan.
+void RecordPortal(QueryDesc* query, int flags) {
+  if (LogsStatements() && ActivePortal != nullptr && ActivePortal->status == PORTAL_DEFINED &&
+      query->sourceText == ActivePortal->sourceText && ActivePortal->name[0] != 0 &&
+      (ActivePortal->cursorOptions & CURSOR_OPT_FAST_PLAN) == 0 && debug_query_string != nullptr &&
+      strcmp(debug_query_string, query->sourceText) == 0) {
+    WriteRecordOrEnd({"prepared", query->sourceText});
+    if (query->params != nullptr)
+      WriteRecordOrEnd({"parameters", BuildParamLogString(query->params, nullptr, -1)});
+  }
+  reader_log.start_query(query, flags);
+}
+
 }  // namespace
 
 void StartReaderLog(int descriptor) {
@@ -265,6 +307,8 @@ void StartReaderLog(int descriptor) {
                              &reader_log.node, "", PGC_SIGHUP, GUC_NO_SHOW_ALL, nullptr, nullptr, nullptr);
   RegisterXactCallback(RecordLogin, nullptr);
   reader_log.previous_hook = std::exchange(emit_log_hook, RecordMessage);
+  if (const auto before = std::exchange(ProcessUtility_hook, RecordCommand)) reader_log.run_command = before;
+  if (const auto before = std::exchange(ExecutorStart_hook, RecordPortal)) reader_log.start_query = before;
 }
 
 void WriteDeferredRecords() { reader_log.sink.WriteBacklog(); }

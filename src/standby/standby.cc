@@ -177,9 +177,9 @@ class SupervisedStandby final : public Standby {
     TRY(libc.Version());  // An update during a long recovery must not pass for the server's version.
     directory_.bulletin().ExpectServer();
 
-    const std::shared_ptr<Postmaster> server =
-        TRY(Postmaster::Start(config_.root, directory_.bin_dir(), directory_.path(), extension,
-                              verifier_.page_map(), directory_.bulletin(), storage->descriptors()));
+    const std::shared_ptr<Postmaster> server = TRY(Postmaster::Start(
+        config_.root, directory_.bin_dir(), directory_.path(), extension, verifier_.page_map(),
+        directory_.bulletin(), storage->descriptors(), config_.log_backlog));
     shared_.With([&](Shared& now) { now.server = server; });
     starts_ = admission_.With(std::mem_fn(&AdmissionPolicy::NoteStart));
     verifier_.Guard();

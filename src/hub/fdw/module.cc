@@ -157,7 +157,8 @@ extern "C" {
 
 PG_MODULE_MAGIC;
 
-void _PG_init() {  // NOLINT(bugprone-reserved-identifier)
+void _PG_init() {                                          // NOLINT(bugprone-reserved-identifier)
+  ProcessUtility_hook = pgdiode::hub::GuardConfiguration;  // A hub loads no other library.
   pgdiode::StartReaderLog(STDOUT_FILENO);
   pgdiode::DefineReaderMemory();
   pgdiode::LimitReaderMemory();  // Every process inherits it from the postmaster.
@@ -166,7 +167,6 @@ void _PG_init() {  // NOLINT(bugprone-reserved-identifier)
   pgdiode::hub::InstallPlantRules();
   pgdiode::hub::InstallPlantViews();
   pgdiode::hub::InstallReadings();
-  ProcessUtility_hook = pgdiode::hub::GuardConfiguration;  // A hub loads no other library.
   pgdiode::hub::InstallSqlFileHooks();
   pgdiode::hub::InstallLease();
 }

@@ -105,8 +105,9 @@ Result<> HubServer::Start() {
   Sandbox sandbox(programs_.bin_dir, pgdata_, Sandbox::Network::kAllowed);
   sandbox.AddVariable("LDAPCONF", pgdata_ / HubFiles::kLdapSettings);
   sandbox.AddVariable("KRB5RCACHEDIR", pgdata_);
-  postmaster_ = TRY(
-      Postmaster::StartPlain(programs_.bin_dir, pgdata_, sandbox, WrapperLibraries().at(programs_.major)));
+  postmaster_ =
+      TRY(Postmaster::StartPlain(programs_.bin_dir, pgdata_, sandbox, WrapperLibraries().at(programs_.major),
+                                 pgdata_.parent_path() / "log-backlog"));
   for (const Instant deadline = Now() + kStartPatience; !IsServerReady(pgdata_);) {
     if (postmaster_->Ended() || Now() > deadline) {
       postmaster_->Stop(SIGQUIT);  // Also waits for the last of its log.

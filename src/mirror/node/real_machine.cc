@@ -55,6 +55,7 @@ Result<std::unique_ptr<Standby>> RealMachine::StartStandby(const Path& pgdata, c
   if (!for_readers) config.port = 0;
   if (for_readers) {
     config.peers = &siblings_;
+    config.log_backlog = config_.data_dir / "log-backlog";
     config.wal_ahead = [this, system_id = branch.layout.system_id,
                         notes = pgdata.parent_path() / "revocations"](const std::stop_token& stop) {
       return std::make_unique<ReceiversWal>(config_, context_->sources, system_id, notes, stop);

@@ -37,7 +37,8 @@ struct StandbyConfig {
   KeyRing channel_keys{std::vector<Secret>()};   // A hub's keys are derived from these.
   std::string log_readers = "logins";            // Or "statements", or "none".
   std::string node_name;                         // For those records.
-  std::map<std::string, std::string> settings;   // Each has passed CheckOperatorSetting().
+  Path log_backlog;  // Where they wait while the log is full. Empty: logins then fail.
+  std::map<std::string, std::string> settings;  // Each has passed CheckOperatorSetting().
   uint64_t shared_buffers_mb = 1024;
   uint64_t reader_memory_mb = 0;  // 0: an eighth of the machine's.
   int max_connections = 500;      // For readers.

@@ -16,6 +16,7 @@
 #include <fstream>
 
 #include "pagestore/shared_page_map.h"
+#include "pgext/log_sink.h"
 #include "pgext/shared/board.h"
 #include "pgext/shared/bulletin_page.h"
 #include "primary/watchdog.h"
@@ -65,12 +66,21 @@ Result<Pipe> MakePipe() {
 // A tool, which has no `sandbox`, gets SIGKILL, or initdb would remove the next hub's directory as it ends.
 Result<Child> Spawn(std::vector<std::string> command, const RootMounts& mounts, const Path& directory,
                     const Sandbox* sandbox, const std::vector<std::string_view>& libraries = {},
-                    const std::vector<int>& shared = {}, int standard_output = -1) {
+                    std::vector<int> shared = {}, const Path& log_backlog = {}, int standard_output = -1) {
   std::vector<std::string> environment = {"LC_ALL=C"};  // No PG* variable of ours may reach it.
   for (const char* name : kLibraryVariables) {
     if (const char* value = secure_getenv(name)) environment.push_back(fmt::format("{}={}", name, value));
   }
   if (sandbox != nullptr) std::ranges::copy(sandbox->variables(), std::back_inserter(environment));
+  Fd backlog;
+  if (!log_backlog.empty()) {
+    // Without it the server starts all the same, and refuses each login that it cannot record.
+    backlog = Fd(open(log_backlog.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  }
+  if (backlog) {
+    environment.push_back(fmt::format("{}={}", kLogBacklogVariable, PageLedger::kFd + shared.size()));
+    shared.push_back(backlog.get());
+  }
   // The child finds the libraries as its first descriptors after the standard ones. The loader is given
   // the first, and the second is at kExtensionPath.
   constexpr int kFirstInherited = 3;
@@ -254,21 +264,23 @@ void Terminate(const Termination& session) {
 Result<std::shared_ptr<Postmaster>> Postmaster::Start(const RootDirectory& root, const Path& bin_dir,
                                                       const Path& pgdata, std::string_view extension,
                                                       int page_map, const Bulletin& bulletin,
-                                                      const std::vector<int>& shared) {
+                                                      const std::vector<int>& shared,
+                                                      const Path& log_backlog) {
   const RootMounts mounts = TRY(RootMounts::Plan(root, pgdata));
   const Sandbox sandbox(bin_dir, pgdata, Sandbox::Network::kDenied, root);
   static_assert(BulletinPage::kFd == PageLedger::kFd + 1 && StandbyBoard::kFd == BulletinPage::kFd + 1);
   std::vector<int> descriptors = {page_map, bulletin.descriptor()};
   descriptors.insert(descriptors.end(), shared.begin(), shared.end());
   Child child = TRY(Spawn({bin_dir / "postgres", "-D", pgdata}, mounts, pgdata, &sandbox,
-                          {ShimLibrary(), extension}, descriptors));
+                          {ShimLibrary(), extension}, descriptors, log_backlog));
   return Adopt(child.pid, pgdata, &bulletin.page(), std::move(child.errors), std::move(child.output));
 }
 
 Result<std::shared_ptr<Postmaster>> Postmaster::StartPlain(const Path& bin_dir, const Path& pgdata,
-                                                           const Sandbox& sandbox, std::string_view library) {
+                                                           const Sandbox& sandbox, std::string_view library,
+                                                           const Path& log_backlog) {
   Child child = TRY(Spawn({bin_dir / "postgres", "-D", pgdata}, {}, pgdata, &sandbox,
-                          {HubShimLibrary(), library}, {}, STDERR_FILENO));
+                          {HubShimLibrary(), library}, {}, log_backlog, STDERR_FILENO));
   return Adopt(child.pid, pgdata, nullptr, std::move(child.errors), std::move(child.output));
 }
 

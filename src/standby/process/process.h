@@ -50,15 +50,16 @@ void Terminate(const Termination& session);
 class Postmaster {
  public:
   // `extension` is from ExtensionLibrary(), `page_map` from its Custody, and
-  // `shared` from its Storage.
+  // `shared` from its Storage. Records that the log refuses wait in `log_backlog`, unless that is empty.
   static Result<std::shared_ptr<Postmaster>> Start(const RootDirectory& root, const Path& bin_dir,
                                                    const Path& pgdata, std::string_view extension,
                                                    int page_map, const Bulletin& bulletin,
-                                                   const std::vector<int>& shared);
+                                                   const std::vector<int>& shared, const Path& log_backlog);
   // A server that is no standby, and has no shim. It finds `library` at kExtensionPath, and its standard
   // output is our standard error.
   static Result<std::shared_ptr<Postmaster>> StartPlain(const Path& bin_dir, const Path& pgdata,
-                                                        const Sandbox& sandbox, std::string_view library);
+                                                        const Sandbox& sandbox, std::string_view library,
+                                                        const Path& log_backlog);
 
   // Safe from any thread, and at any time.
   void Send(int signal);
