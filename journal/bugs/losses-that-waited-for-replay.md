@@ -13,7 +13,7 @@
 **Open.**
 
 - While a catalog is locked the standby is not asked, or every `VACUUM FULL` would end all sessions. A grant to `PUBLIC` at such a moment still takes up to 2 s.
-- Among over 1,000 large objects, a new owner waits for replay (`one_of_many`, expected to fail). Reporting the most recently written would sort millions of rows at each reading, which delays all other
+- Among over 1,000 large objects, a new owner waits for replay (until [a later fix](rows-hidden-without-a-revoke.md)). Reporting the most recently written would sort millions of rows at each reading, which delays all other
   revocations, and a mirror behind an audit would keep an entry for each new object. A count for each owner would take a deletion for a loss. Neither was built.
 - A setting that is added to a role, or changed for a whole database, is no loss.
 - With very many tables the sender still rests 20 times as long as it read, to spare the plant.

@@ -1,5 +1,6 @@
 #include "pgformat/commit_record.h"
 
+#include "pgformat/changed_relations.h"
 #include "pgformat/native.h"
 
 namespace pgdiode {
@@ -53,6 +54,29 @@ std::optional<uint32_t> ChangedDatabase(const WalLayout& layout, const WalRecord
   if (data.size() < kLeastCatalogCommit || !(LoadNative<uint32_t>(data, 8) & pg::kXactXinfoHasInvals))
     return std::nullopt;
   return LoadNative<uint32_t>(data, 12);
+}
+
+void AddRelations(std::set<uint32_t>& relations, const std::set<uint32_t>& more) {
+  constexpr size_t kMostRelations = 2000;
+  relations.insert(more.begin(), more.end());
+  if (relations.size() > kMostRelations || relations.contains(kAnyRelation)) relations = {kAnyRelation};
+}
+
+std::optional<CommitScope> ScopeOfCommit(const WalLayout& layout, int major, const WalRecord& record,
+                                         Lsn from, ByteView wal) {
+  const std::optional<uint32_t> database = ChangedDatabase(layout, record, from, wal);
+  if (!database) return std::nullopt;
+  CommitScope scope{.xid = record.xid, .database = *database};
+  if (major == 0 || *database == kAnyDatabase) return scope;
+  const Bytes whole = Gather(layout, record, from, wal);
+  const auto end = ParseTransactionEnd(record.info, MainData(whole), pg::FormatOf(major));
+  if (!end) return scope;
+  if (end->prepared != 0) scope.xid = end->prepared;
+  scope.relations.clear();
+  for (const pg::SharedInvalidationMessage message : end->invalidations) {
+    if (message.id == pg::kSharedInvalRelcacheId) AddRelations(scope.relations, {message.key});
+  }
+  return scope;
 }
 
 std::optional<Lsn> RedoPoint(const WalLayout& layout, const WalRecord& record, Lsn from, ByteView wal) {

@@ -25,12 +25,13 @@ struct Securable {
     kSchema = 'n',
     kFunction = 'f',
     kLargeObject = 'L',
-    // In the shared catalogs. For the first five, `oid` is the database's.
+    // In the shared catalogs. For the first six, `oid` is the database's.
     kConnect = 'c',
     kOwner = 'd',
     kEntry = 'e',     // Held by each role that owns or has been granted something there by name.
     kOutline = 'u',   // Who has any privilege on which object: all that shows of a database from outside.
     kSettings = 's',  // The custom ones of each role there, which a policy may read. `part` is a hash of one.
+    kAllSettings = 'S',  // The same, with those that it gets from the database or as one of all roles.
     kLogin = 'l',
     kMemberships = 'm',  // Of the role `oid`.
     kAltered = 'a',      // Only in a mirror's own notes: a commit has changed the role whose hash is `oid`.
@@ -66,6 +67,10 @@ struct Right {
     // No right. A sender of 0.4.0 hashes a policy with the columns of the tables that it reads. `part` is
     // that hash, and `role` is the hash without them.
     kWording = 'w',
+    // No rights either, and senders up to 0.5.0 give none of them.
+    kDefinition = 'q',  // `part` is a hash of what a view or function does, or 0 for any other object.
+    kParent = 'h',      // The table's rows show in the table `part`.
+    kDropped = 'd',     // The column `part` is reported as open to all only because it has been dropped.
   };
 
   Kind kind = kUse;
@@ -87,6 +92,17 @@ struct Holders {
   bool RestrictsByName() const {
     return std::ranges::any_of(
         rights, [](const Right& right) { return right.kind == Right::kRestrict && right.role != kPublic; });
+  }
+
+  // A drop is no grant, so a dropped column keeps the holders that an earlier entry gave it.
+  void KeepDroppedColumns(const Holders& earlier) {
+    for (const Right& mark : std::set(rights)) {
+      if (mark.kind != Right::kDropped || rights.erase({Right::kUse, mark.part, kPublic}) == 0) continue;
+      for (const Right& right : earlier.rights) {
+        if (right.kind == Right::kUse && (right.part == mark.part || right.part == 0))
+          rights.insert({Right::kUse, mark.part, right.role});
+      }
+    }
   }
 
   bool operator==(const Holders&) const = default;

@@ -26,47 +26,66 @@ constexpr const char* kShared = R"(
   UNION ALL SELECT oid, 'u', oid, (
     SELECT string_agg(concat(CASE deptype WHEN 'o' THEN ' o ' ELSE ' r ' END, objid, ' ', refobjid), '')
     FROM named WHERE db = oid) FROM pg_database WHERE oid = ANY ('{{{}}}')
-  UNION ALL SELECT oid, 's', oid, (SELECT string_agg(concat(' r ', hashtext(item) & 4294967295, ' ', setrole), '') FROM (
-    SELECT DISTINCT ON (setrole, name) setrole, item FROM pg_db_role_setting, unnest(setconfig) stored,
-      encode(textsend(stored), 'escape') item, lower(split_part(item, '=', 1) COLLATE "C") name
-    WHERE setdatabase IN (0, d.oid) AND setrole IN (SELECT oid FROM pg_roles WHERE rolcanlogin) AND name LIKE '%.%' AND {}
-    ORDER BY setrole, name, setdatabase DESC) s) FROM pg_database d
+  UNION ALL SELECT oid, kind, oid, (SELECT string_agg(concat(' r ', hashtext(item) & 4294967295, ' ', oid), '') FROM (
+    SELECT DISTINCT ON (r.oid, name) r.oid, item FROM pg_db_role_setting, unnest(setconfig) stored,
+      encode(textsend(stored), 'escape') item, lower(split_part(item, '=', 1) COLLATE "C") name, pg_roles r
+    WHERE setdatabase IN (0, d.oid) AND (setrole = r.oid OR setrole = 0 AND kind = 'S') AND rolcanlogin
+      AND name LIKE '%.%' AND CASE kind WHEN 's' THEN {} ELSE {} END
+    ORDER BY r.oid, name, setrole DESC, setdatabase DESC) s) FROM pg_database d, (VALUES ('s'), ('S')) k (kind)
   UNION ALL SELECT 0, 'l', 0, string_agg(concat(' r ', oid, ' ', oid), '') FROM pg_roles WHERE rolcanlogin
   UNION ALL SELECT 0, 'm', oid, (SELECT string_agg(concat(' ', kind, ' ', roleid, ' ', member), '')
     FROM pg_auth_members m, to_jsonb(m) j,
       LATERAL (VALUES ('m', true), ('i', (j->'inherit_option')::bool), ('s', (j->'set_option')::bool)) o (kind, held)
     WHERE member = r.oid AND held) FROM pg_roles r)";
 
-// A policy's stored form tells where each word stood in the command, and which columns the tables that it
-// reads then had. Neither is part of its meaning, so neither is hashed.
+// The stored form of a policy or a view tells where each word stood in the command, and which columns the
+// tables that it reads then had. Neither is part of its meaning, so neither is hashed.
+std::string HashOfForm(const char* column) {
+  return fmt::format(R"(hashtext(regexp_replace(concat({}) COLLATE "C",
+    ':(?:\w*location|list_start|list_end|stmt_len) -?\d+|:colnames \((?:\\.|[^\\)])*\)', '', 'g')))",
+                     column);
+}
+
 // The plant reports a dropped column as open to all, so that nobody loses it: version 18 clears its grants.
 constexpr const char* kObjects = R"(
-  SELECT {}, kind, oid, concat(more, users, (SELECT string_agg(' r 0 ' || grantee, '')
+  SELECT {database}, kind, oid, concat(more, users, (SELECT string_agg(' r 0 ' || grantee, '')
     FROM aclexplode(coalesce(acl, acldefault(kind::"char", owner))) WHERE privilege_type = privilege))
   FROM (
-    SELECT 'r', oid, relnamespace, relacl, relowner, 'SELECT', concat(columns,
+    SELECT 'r', oid, relnamespace, relacl, relowner, 'SELECT', concat(columns, parents, ' q ', CASE WHEN relkind = 'v' AND oid >= 16384 THEN (
+        SELECT hashtext(concat({view}, ' ', relowner, ARRAY(SELECT o FROM unnest(reloptions) o WHERE o ^@ 'security_' ORDER BY 1)))
+        FROM pg_rewrite WHERE ev_class = pg_class.oid AND ev_type = '1') & 4294967295 ELSE 0 END, ' 0',
       CASE WHEN relrowsecurity THEN concat(' x 0 0', CASE WHEN NOT relforcerowsecurity THEN ' p 0 ' || relowner END, policies) END)
     FROM pg_class LEFT JOIN (
-      SELECT attrelid, string_agg(concat(' r ', attnum & 65535, ' ', grantee), '') FROM (
-        SELECT attrelid, attnum, grantee FROM pg_attribute, aclexplode(attacl)
-        WHERE attacl IS NOT NULL AND privilege_type = 'SELECT'
-        UNION ALL SELECT attrelid, attnum, 0 FROM pg_attribute WHERE attisdropped AND {}) c GROUP BY 1) a (oid, columns) USING (oid)
+      SELECT attrelid, string_agg(concat(kind, attnum & 65535, ' ', grantee), '') FROM (
+        SELECT attrelid, ' r ' kind, attnum, grantee FROM pg_attribute, aclexplode(attacl)
+        WHERE attrelid {relations} AND attacl IS NOT NULL AND privilege_type = 'SELECT'
+        UNION ALL SELECT attrelid, unnest(ARRAY[' r ', ' d ']), attnum, 0 FROM pg_attribute
+        WHERE attrelid {relations} AND attisdropped AND {plant}) c GROUP BY 1) a (oid, columns) USING (oid)
+    LEFT JOIN (
+      SELECT inhrelid, string_agg(concat(' h ', inhparent, ' 0'), '') FROM pg_inherits WHERE NOT inhdetachpending
+      GROUP BY 1) i (oid, parents) USING (oid)
     LEFT JOIN (
       SELECT polrelid, string_agg(concat(CASE WHEN polpermissive THEN ' p ' ELSE ' x ' END, hash & 4294967295, ' ', role), '')
-      FROM pg_policy, regexp_replace(concat(polqual), ':(\w*location|list_start|list_end|stmt_len) -?\d+', '', 'g') form,
-        hashtext(regexp_replace(form, ':colnames \((\\.|[^\\)])*\)', '', 'g') COLLATE "C") hash, unnest(polroles) role
+      FROM pg_policy, {policy} hash, unnest(polroles) role
       WHERE polcmd IN ('r', '*') GROUP BY 1) p (oid, policies) USING (oid)
-    WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersistence <> 't'
+    WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersistence <> 't' AND oid {relations}
     UNION ALL SELECT 'n', oid, 0, nspacl, nspowner, 'USAGE', '' FROM pg_namespace
-    UNION ALL SELECT 'f', oid, pronamespace, proacl, proowner, 'EXECUTE', '' FROM pg_proc
+    UNION ALL SELECT 'f', oid, pronamespace, proacl, proowner, 'EXECUTE', CASE WHEN oid >= 16384 THEN concat(' q ',
+      hashtext(concat(prosrc, {body}, proconfig, CASE WHEN prosecdef THEN proowner END)) & 4294967295, ' 0') END FROM pg_proc
     UNION ALL SELECT 'L', oid, 0, lomacl, lomowner, 'SELECT', '' FROM pg_largeobject_metadata
   ) objects (kind, oid, schema, acl, owner, privilege, more) LEFT JOIN (
     SELECT oid, string_agg(' n 0 ' || grantee, '') FROM pg_namespace, aclexplode(coalesce(nspacl, acldefault('n', nspowner)))
     WHERE privilege_type = 'USAGE' GROUP BY 1) s (schema, users) USING (schema)
-  WHERE {})";
+  WHERE {which})";
 
+// Large objects can be millions. One that has just got a new owner is among the last written, and either was
+// written after one with a higher OID or is its owner's highest there. Few of those that are merely new are.
 constexpr const char* kWorthReporting = R"(acl IS NOT NULL OR CASE WHEN kind <> 'L' THEN oid >= 16384
-    ELSE NOT EXISTS (SELECT FROM pg_largeobject_metadata OFFSET 1000) END)";
+    ELSE oid IN (SELECT oid FROM (
+      SELECT oid, count(*) OVER () <= 1000 OR age < max(age) OVER (ORDER BY oid DESC)
+        OR oid = max(oid) OVER (PARTITION BY lomowner) AS wanted
+      FROM (SELECT oid, lomowner, age(xmin) & 4294967295 AS age FROM pg_largeobject_metadata ORDER BY 3 LIMIT 1001) latest
+    ) judged WHERE wanted) END)";
 
 // Only a plant is known by its life. A mirror needs no pieces, and may have no disk for them.
 Result<RightsReport> Read(Connection& sql, const std::string& query) {
@@ -84,21 +103,44 @@ Result<RightsReport> Read(Connection& sql, const std::string& query) {
   return report;
 }
 
+std::string OidArray(const std::set<Oid>& oids) {
+  return fmt::format("'{{{}}}'::oid[]", fmt::join(oids, ","));
+}
+
+Result<RightsReport> ReadObjects(Connection& sql, Oid database, const std::string& which,
+                                 const std::string& relations) {
+  return Read(
+      sql, fmt::format(kObjects, fmt::arg("database", database), fmt::arg("plant", sql.life() != 0),
+                       fmt::arg("view", HashOfForm("ev_action")), fmt::arg("policy", HashOfForm("polqual")),
+                       fmt::arg("body", HashOfForm("prosqlbody")), fmt::arg("which", which),
+                       fmt::arg("relations", relations)));
+}
+
 }  // namespace
 
 Result<RightsReport> ReadSharedRights(Connection& sql, const std::set<Oid>& outlined) {
   // A library's settings hide no rows. The plant lists all, since a mirror may lack a library.
   // pg_settings lacks those of the libraries that PostgreSQL loads only on demand.
-  constexpr const char* kCustom = R"(name NOT IN (SELECT lower(s.name) FROM pg_settings s) AND
-    split_part(name, '.', 1) NOT IN ('plpgsql', 'plperl', 'pltcl', 'auto_explain', 'pg_trgm', 'postgres_fdw'))";
-  const char* which = sql.life() != 0 ? "true" : kCustom;
-  return Read(sql, fmt::format(kShared, fmt::join(outlined, ","), which));
+  const std::string no_library =
+      "split_part(name, '.', 1) NOT IN ('plpgsql', 'plperl', 'pltcl', 'auto_explain', 'pg_trgm', "
+      "'postgres_fdw')";
+  const std::string own =
+      sql.life() != 0 ? "true" : "name NOT IN (SELECT lower(s.name) FROM pg_settings s) AND " + no_library;
+  return Read(sql, fmt::format(kShared, fmt::join(outlined, ","), own, no_library));
 }
 
 Result<RightsReport> ReadObjectRights(Connection& sql, Oid database, const std::set<Oid>& only) {
-  const std::string which =
-      only.empty() ? kWorthReporting : fmt::format("oid = ANY ('{{{}}}')", fmt::join(only, ","));
-  return Read(sql, fmt::format(kObjects, database, sql.life() != 0, which));
+  return ReadObjects(sql, database,
+                     only.empty() ? kWorthReporting : fmt::format("oid = ANY ({})", OidArray(only)),
+                     "IS NOT NULL");
+}
+
+// The first commit of a DETACH CONCURRENTLY names only the parent.
+Result<RightsReport> ReadChangedRights(Connection& sql, Oid database, const std::set<Oid>& relations) {
+  return ReadObjects(
+      sql, database, kWorthReporting,
+      fmt::format("= ANY ({} || ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhdetachpending))",
+                  OidArray(relations)));
 }
 
 bool IsInOwnDatabase(Securable::Kind kind) {

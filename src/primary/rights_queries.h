@@ -10,9 +10,12 @@ namespace pgdiode {
 Result<RightsReport> ReadSharedRights(Connection& sql, const std::set<Oid>& outlined);
 
 // What the session's own database, which is `database`, holds. Without `only`, it leaves out built-in
-// objects on which nothing was ever granted or revoked, and such large objects if there are over 1,000 in
-// all.
+// objects on which nothing was ever granted or revoked, and most such large objects if there are over 1,000
+// in all.
 Result<RightsReport> ReadObjectRights(Connection& sql, Oid database, const std::set<Oid>& only = {});
+
+// The same without `only`, but it may leave out the relations that are not among `relations`.
+Result<RightsReport> ReadChangedRights(Connection& sql, Oid database, const std::set<Oid>& relations);
 
 // Whether ReadObjectRights() gives such an entry.
 bool IsInOwnDatabase(Securable::Kind kind);

@@ -16,6 +16,8 @@ constexpr Duration kUntilVisible = 50ms;
 // other trouble may end at any moment, so the wait is a small share of how long it has lasted.
 constexpr std::array<Duration, 3> kRetries = {2s, 1min, 10min};
 constexpr int kRetryShare = 20;
+// Retention often detaches a partition just before it drops it, which must end no audit.
+constexpr Duration kUntilDropped = 5s;
 
 // No reader can enter a database in which no role is named. A limit of -2 marks an interrupted DROP DATABASE.
 constexpr const char* kDatabases = R"(
@@ -24,7 +26,9 @@ constexpr const char* kDatabases = R"(
     SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END FROM pg_shdepend))";
 
 // A transaction holds this lock until its commit is visible, also while it waits for a synchronous standby.
-constexpr const char* kInProgress = "SELECT transactionid FROM pg_locks WHERE locktype = 'transactionid'";
+constexpr const char* kInProgress = R"(
+  SELECT unnest(ARRAY[transactionid, CASE WHEN pid IS NULL THEN '0' ELSE transactionid END])
+  FROM pg_locks WHERE locktype = 'transactionid')";
 
 // A wait in a reading that succeeds counts as the plant's work, and so puts off the next.
 ConnectOptions Impatient(ConnectOptions options) {
@@ -52,30 +56,71 @@ bool RightsSurvey::due() const {
          });
 }
 
-Result<RightsReport> RightsSurvey::Enter(Oid oid, const std::string& name, Connection& peer) const {
+// Afterwards `relations` are those that were looked for.
+Result<RightsReport> RightsSurvey::ReadInside(Connection& sql, Oid oid, std::set<Oid>& relations) const {
+  for (const Securable& securable : fresh_) {
+    if (securable.database == oid && securable.kind == Securable::kRelation)
+      AddRelations(relations, {securable.oid});
+  }
+  if (!relations.contains(kAnyRelation)) {
+    RightsReport report = TRY(ReadChangedRights(sql, oid, relations));
+    // Each relation's entry says who may use its schema.
+    const auto changes_schema = [&](const auto& entry) {
+      return entry.first.kind == Securable::kSchema && known_.contains(entry.first) &&
+             known_.at(entry.first).rights != entry.second.rights;
+    };
+    if (std::ranges::none_of(report, changes_schema)) return report;
+    relations = {kAnyRelation};
+  }
+  return ReadObjectRights(sql, oid);
+}
+
+Result<RightsReport> RightsSurvey::Enter(Oid oid, const std::string& name, Connection& peer,
+                                         std::set<Oid>& relations) const {
   RightsReport report;
   const auto read = [&](Connection& sql) -> Result<> {
-    report = TRY(ReadObjectRights(sql, oid));
+    report = TRY(ReadInside(sql, oid, relations));
     return {};
   };
   TRY(Visit(conninfo_, peer, oid, Impatient(VisitBeside(peer, name)), read, stop_));
   return report;
 }
 
+void RightsSurvey::ReadAgain(const Securable& relation) {
+  fresh_.insert(relation);
+  databases_[relation.database].changed = true;
+  repeating_ = true;
+}
+
 // A mirror forgets an entry once it has replayed that far, but needs these to judge a new membership.
 void RightsSurvey::RepeatRestrictions() {
   for (const auto& [securable, holders] : known_) {
-    if (!holders.RestrictsByName()) continue;
-    fresh_.insert(securable);
-    databases_[securable.database].changed = true;
-    repeating_ = true;
+    if (holders.RestrictsByName()) ReadAgain(securable);
   }
 }
 
-Result<RightsReport> RightsSurvey::Read(const std::set<Oid>& changed) {
-  for (auto& [oid, database] : databases_)
-    database.changed |= changed.contains(oid) || changed.contains(kAnyDatabase);
+void RightsSurvey::PutOffDetachment(const Securable& table, const Holders& before, Holders& now) {
+  bool put_off = false;
+  for (const Right& right : before.rights) {
+    if (right.kind == Right::kParent && !now.rights.contains(right) &&
+        Now() < detached_.try_emplace(table, Now()).first->second + kUntilDropped) {
+      now.rights.insert(right);
+      put_off = true;
+    }
+  }
+  if (!put_off) detached_.erase(table);
+}
+
+Result<RightsReport> RightsSurvey::Read(const ChangedRelations& changed) {
+  for (auto& [oid, database] : databases_) {
+    for (const Oid which : {oid, kAnyDatabase}) {
+      if (!changed.contains(which)) continue;
+      database.changed = true;
+      AddRelations(database.relations, changed.at(which));
+    }
+  }
   Connection sql = TRY(OpenPlantSession(conninfo_, Impatient(PlantSession(server_)), Need::kOptional, stop_));
+  major_version_ = sql.server_version() / 10000;
   const Instant began = Now();
   const Row first = TRY(OnlyRow(TRY(sql.Query("SELECT pg_current_wal_insert_lsn(), current_database()")), 2));
   const Lsn position = TRY(ParseLsn(first[0]));
@@ -88,7 +133,8 @@ Result<RightsReport> RightsSurvey::Read(const std::set<Oid>& changed) {
   RightsReport found;
   std::map<Oid, Database> current;
   std::set<Oid> outlined;
-  std::set<Oid> unread;  // What was last found in these stands.
+  std::set<Oid> unread;          // What was last found in these stands.
+  ChangedRelations partly_read;  // And so does that of the other relations in these.
   for (const Row& row : TRY(QueryInPieces(sql, kDatabases, 3))) {
     const auto oid = static_cast<Oid>(TRY(ParseInteger(row.at(0))));
     Database& database = current[oid];
@@ -103,10 +149,12 @@ Result<RightsReport> RightsSurvey::Read(const std::set<Oid>& changed) {
       database.retry_at = std::max(database.retry_at, Now() + (is_new ? kLeaveNewDatabase : kRetries[0]));
     } else if (database.changed && Now() >= database.retry_at) {
       const Instant tried = Now();
-      Result<RightsReport> read = row[1] == first[1] ? ReadObjectRights(sql, oid) : Enter(oid, row[1], sql);
+      Result<RightsReport> read = row[1] == first[1] ? ReadInside(sql, oid, database.relations)
+                                                     : Enter(oid, row[1], sql, database.relations);
       if (read) {
         found.merge(*read);
-        database = {.changed = false};
+        if (!database.relations.contains(kAnyRelation)) partly_read[oid] = database.relations;
+        database = {.changed = false, .relations = {}};
         continue;
       }
       database.NoteFailure(read.error());
@@ -122,23 +170,29 @@ Result<RightsReport> RightsSurvey::Read(const std::set<Oid>& changed) {
   }
   cost_ = Now() - began - waited;
 
+  databases_ = std::move(current);
+  repeating_ = false;
   RightsReport news;
   bool regrouped = false;
   for (auto& [securable, holders] : found) {
     holders.at = position;
     const auto before = known_.find(securable);
+    if (before != known_.end()) PutOffDetachment(securable, before->second, holders);
     const bool differs = before == known_.end() || before->second.rights != holders.rights;
     if (fresh_.erase(securable) > 0 || differs) news[securable] = holders;
     if (differs) fresh_.insert(securable);
     regrouped |= differs && securable.kind == Securable::kMemberships;
   }
   std::erase_if(known_, [&](const auto& entry) {
+    const auto read = partly_read.find(entry.first.database);
+    if (entry.first.kind == Securable::kRelation && read != partly_read.end())
+      return read->second.contains(entry.first.oid);
     return !IsInOwnDatabase(entry.first.kind) || !unread.contains(entry.first.database);
   });
-  known_.merge(found);
+  for (auto& [securable, holders] : found) known_[securable] = std::move(holders);
   std::erase_if(fresh_, [&](const Securable& securable) { return !known_.contains(securable); });
-  databases_ = std::move(current);
-  repeating_ = false;
+  std::erase_if(detached_, [&](const auto& entry) { return !known_.contains(entry.first); });
+  for (const auto& entry : detached_) ReadAgain(entry.first);
   if (regrouped) RepeatRestrictions();
   news[kEndOfReport].at = position;
   return news;

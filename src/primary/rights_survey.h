@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pgformat/changed_relations.h"
 #include "pgformat/rights.h"
 #include "primary/connection.h"
 
@@ -11,15 +12,18 @@ class RightsSurvey {
  public:
   RightsSurvey(std::string conninfo, ServerLife server, std::stop_token stop);
 
-  // Reads the shared catalogs, and those of new databases and of `changed`, which may hold kAnyDatabase.
-  // Returns the entries that differ from what this reading or the one before found. So each change is given
-  // twice: the first reading can see a commit that lies beyond its own position. It ends with kEndOfReport.
-  Result<RightsReport> Read(const std::set<Oid>& changed);
+  // Reads the shared catalogs, and those of new databases and of `changed`, less the relations that it leaves
+  // out. Returns the entries that differ from what this reading or the one before found. So each change is
+  // given twice: the first reading can see a commit that lies beyond its own position. It ends with
+  // kEndOfReport.
+  Result<RightsReport> Read(const ChangedRelations& changed);
 
   // Everything, each entry as of its last reading.
   const RightsReport& known() const { return known_; }
-  Duration cost() const { return cost_; }  // How long the plant worked on the last reading.
+  int major_version() const { return major_version_; }  // 0 before the first reading.
+  Duration cost() const { return cost_; }               // How long the plant worked on the last reading.
   // The transactions that were in progress as the last reading began, so that it may have missed them.
+  // 0 is among them if one was prepared.
   const std::set<int64_t>& in_progress() const { return in_progress_; }
   // Whether another reading is needed though nothing more has changed.
   bool due() const;
@@ -27,6 +31,7 @@ class RightsSurvey {
  private:
   struct Database {
     bool changed = true;
+    std::set<Oid> relations = {kAnyRelation};  // Those to be read.
     bool put_off = false;
     int failures = 0;  // In a row.
     Instant failing_since;
@@ -35,18 +40,24 @@ class RightsSurvey {
     void NoteFailure(const Error& error);
   };
 
-  Result<RightsReport> Enter(Oid oid, const std::string& name, Connection& peer) const;
+  Result<RightsReport> ReadInside(Connection& sql, Oid oid, std::set<Oid>& relations) const;
+  Result<RightsReport> Enter(Oid oid, const std::string& name, Connection& peer,
+                             std::set<Oid>& relations) const;
+  void ReadAgain(const Securable& relation);
   void RepeatRestrictions();
+  void PutOffDetachment(const Securable& table, const Holders& before, Holders& now);
 
   const std::string conninfo_;
   const ServerLife server_;
   const std::stop_token stop_;
   std::map<Oid, Database> databases_;
   RightsReport known_;
-  std::set<Securable> fresh_;  // To be given at their next reading, changed or not.
+  std::set<Securable> fresh_;              // To be given at their next reading, changed or not.
+  std::map<Securable, Instant> detached_;  // When each was first seen so, until that is reported.
   std::set<int64_t> in_progress_;
   bool repeating_ = false;
   Duration cost_{};
+  int major_version_ = 0;
 };
 
 }  // namespace pgdiode

@@ -7,7 +7,7 @@
 
 #include "base/thread.h"
 #include "link/wire/beacon.h"
-#include "pgformat/commit_record.h"
+#include "pgformat/changed_relations.h"
 #include "sender/inventory_lease.h"
 #include "sender/ledger.h"
 #include "sender/overflow.h"
@@ -33,19 +33,21 @@ struct Board {
   std::string history;
   std::string inventory;
   std::optional<InventoryLease> inventory_lease;  // Without one, the inventory never grows old.
-  std::set<uint32_t> changed_databases;  // Whose catalogs the log has changed since their rights were read.
-  uint64_t catalog_commits = 0;          // Counts those changes.
-  std::deque<Bytes> rights_pieces;       // Each waits for a WAL frame to carry it.
+  ChangedRelations changed_databases;  // Whose catalogs the log has changed since their rights were read.
+  uint64_t catalog_commits = 0;        // Counts those changes.
+  std::deque<Bytes> rights_pieces;     // Each waits for a WAL frame to carry it.
 
-  // The xid and database of the latest of those changes. COMMIT PREPARED has the xid 0.
-  std::deque<std::pair<uint32_t, uint32_t>> catalog_xids;
-  static constexpr size_t kMostXids = 10'000;
+  int major_version = 0;                   // The primary's, once its rights have been read.
+  std::deque<CommitScope> latest_commits;  // Of those changes.
+  static constexpr size_t kMostCommits = 10'000;
 
-  void NoteCatalogCommit(uint32_t xid, uint32_t database) {
-    changed_databases.insert(database);
+  void NoteCatalogCommit(CommitScope commit) {
+    AddRelations(changed_databases[commit.database], commit.relations);
     ++catalog_commits;
-    catalog_xids.emplace_back(xid, database);
-    if (catalog_xids.size() > kMostXids) catalog_xids.pop_front();
+    constexpr size_t kMostRemembered = 64;
+    if (commit.relations.size() > kMostRemembered) commit.relations = {kAnyRelation};
+    latest_commits.push_back(std::move(commit));
+    if (latest_commits.size() > kMostCommits) latest_commits.pop_front();
   }
 
   uint64_t copy_requests =

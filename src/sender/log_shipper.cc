@@ -390,10 +390,11 @@ Result<> LogShipper::TakeWal(LogSource& source, const StreamEvent& event, Instan
     const ByteView rest = event.bytes.subspan(from - event.start);
     const ByteView wal = rest.first(std::min<uint64_t>(rest.size(), std::min(span.end, stream_end_) - from));
     TRY(Check(wal, wall));
+    const int major = yard_.board.With([](const Board& board) { return board.major_version; });
     Result<> added = cutter_->Add(timeline_, wal, [&](const WalRecord& record) {
       yard_.NoteRecord(record, RedoPoint(layout_, record, from, wal));
-      if (const auto database = ChangedDatabase(layout_, record, from, wal))
-        yard_.board.With([&](Board& board) { board.NoteCatalogCommit(record.xid, *database); });
+      if (auto commit = ScopeOfCommit(layout_, major, record, from, wal))
+        yard_.board.With([&](Board& board) { board.NoteCatalogCommit(std::move(*commit)); });
     });
     if (!added && added.error().code == Overflow::kFailed) return DropCutter(), added;
     if (!added) return Fail(Error{added.error().message, added.error().hint, kWalDamaged});

@@ -14,6 +14,10 @@ constexpr size_t kEntriesInReport = 4096;
 constexpr Duration kBeforeTrouble = 10s;
 constexpr Securable kFirst{.kind = {}};
 
+void Add(ChangedRelations& changed, const ChangedRelations& more) {
+  for (const auto& [database, relations] : more) AddRelations(changed[database], relations);
+}
+
 class RightsReporter {
  public:
   RightsReporter(Sender& sender, const PrimaryConfig& config, const std::stop_token& stop)
@@ -21,11 +25,10 @@ class RightsReporter {
 
   void Tick() {
     const bool ready = board_.With([&](Board& board) {
-      changed_.merge(board.changed_databases);
-      board.changed_databases.clear();
-      commits_.insert(commits_.end(), board.catalog_xids.begin(), board.catalog_xids.end());
-      board.catalog_xids.clear();
-      while (commits_.size() > Board::kMostXids) commits_.pop_front();
+      board.major_version = survey_.major_version();
+      Add(changed_, std::exchange(board.changed_databases, {}));
+      std::ranges::move(std::exchange(board.latest_commits, {}), std::back_inserter(commits_));
+      while (commits_.size() > Board::kMostCommits) commits_.pop_front();
       // A new run may follow a gap, or lose the last frames of the old one.
       if (std::exchange(run_, board.log_run) != board.log_run) repeat_at_ = {};
       return board.plant && board.rights_pieces.empty();
@@ -45,11 +48,13 @@ class RightsReporter {
   void Read() {
     const Instant began = Now();
     const bool everything = Stale();
-    std::set<Oid> databases = changed_;
-    databases.insert(again_.begin(), again_.end());
-    if (everything) databases.insert(kAnyDatabase);
-    const Result<RightsReport> news = survey_.Read(databases);
-    rest_until_ = began + std::max<Duration>(kLeastRest, news ? kRestShare * survey_.cost() : 0s);
+    ChangedRelations wanted = changed_;
+    Add(wanted, again_);
+    if (everything) wanted[kAnyDatabase] = {kAnyRelation};
+    const Result<RightsReport> news = survey_.Read(wanted);
+    // The routine reading of everything puts off only the next of its kind.
+    const Duration rest = news ? kRestShare * survey_.cost() : Duration();
+    rest_until_ = began + (everything ? kLeastRest : std::max(kLeastRest, rest));
     if (news) sound_at_ = Now();
     sender_.troubles().Set("rights", news || Now() < sound_at_ + kBeforeTrouble
                                          ? ""
@@ -60,12 +65,11 @@ class RightsReporter {
     // A commit may not have been visible yet, and no other need follow it.
     again_ = std::exchange(changed_, {});
     // A commit that waits for a synchronous standby stays invisible for any length of time.
-    std::erase_if(commits_,
-                  [&](const auto& commit) { return !survey_.in_progress().contains(commit.first); });
-    for (const auto& [xid, database] : commits_) changed_.insert(database);
+    std::erase_if(commits_, [&](const auto& commit) { return !survey_.in_progress().contains(commit.xid); });
+    for (const CommitScope& commit : commits_) AddRelations(changed_[commit.database], commit.relations);
     for (std::optional from = kFirst; from;) from = SendPart(*news, *from);
     if (!everything) return;
-    repeat_at_ = Now() + kRepeatInterval;
+    repeat_at_ = Now() + std::max(kRepeatInterval, rest);
     if (!repeat_from_) repeat_from_ = kFirst;
   }
 
@@ -87,9 +91,9 @@ class RightsReporter {
   Guarded<Board>& board_;
   RightsSurvey survey_;
   RunId run_ = 0;
-  std::set<Oid> changed_;
-  std::set<Oid> again_;
-  std::deque<std::pair<uint32_t, Oid>> commits_;  // As Board::catalog_xids.
+  ChangedRelations changed_;
+  ChangedRelations again_;
+  std::deque<CommitScope> commits_;  // Those that may not be visible yet.
   Instant rest_until_;
   Instant repeat_at_;
   Instant sound_at_ = Now();

@@ -46,7 +46,7 @@ constexpr const char* kAdminpack =
 
 // A limit of -2 marks a database whose DROP was interrupted.
 constexpr const char* kOpenDatabases =
-    "SELECT datname, datdba FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
+    "SELECT datname, datdba, oid FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
 
 // No transaction that has yet to commit is older.
 constexpr const char* kAgeOfOldestOpen = "age(pg_snapshot_xmin(pg_current_snapshot())::xid)";
@@ -145,7 +145,8 @@ Result<std::map<Oid, PostgresRole>> ReadRoles(Connection& session) {
            "SELECT r.oid, r.rolname, r.rolcanlogin, r.rolsuper, r.rolreplication, m.admin_option, m.roleid, "
            // The options are new in version 16. Read through JSON, a missing column is NULL.
            "bool_or((j->'inherit_option')::bool OR (j->'set_option')::bool) OVER (PARTITION BY r.oid, "
-           "m.roleid) "
+           "m.roleid), r.rolinherit AND current_setting('server_version_num')::int < 160000, "
+           "bool_or((j->'inherit_option')::bool) OVER (PARTITION BY r.oid, m.roleid) "
            "FROM pg_authid r LEFT JOIN pg_auth_members m ON m.member = r.oid, to_jsonb(m) j"))) {
     PostgresRole& role = roles[TRY(ParseOid(row[0]))];
     role.name = row[1];
@@ -155,6 +156,9 @@ Result<std::map<Oid, PostgresRole>> ReadRoles(Connection& session) {
     role.admin |= row[5] == "t";
     if (!row[6].empty()) role.member_of.insert(TRY(ParseOid(row[6])));
     if (row[7] == "f") role.only_administers.insert(TRY(ParseOid(row[6])));
+    role.inherits_any = row[8] == "t";
+    if (!row[6].empty() && !role.inherits_any && row[9] != "t")
+      role.not_inherited.insert(TRY(ParseOid(row[6])));
   }
   return roles;
 }
@@ -189,6 +193,10 @@ Result<PrivilegeAudit> AuditPrivileges(Connection& session, const Connect& conne
   PrivilegeAudit audit;
   const Rows databases = TRY(session.Query(fmt::format("{} ORDER BY oid", kOpenDatabases)));
   TRY(AuditDatabases(databases, connect, refusals, Versions::kCommitted, audit));
+  for (const Row& row : databases) audit.open_databases.insert(TRY(ParseOid(row[2])));
+  audit.some_closed =
+      !TRY(session.Query("SELECT FROM pg_database WHERE NOT datallowconn AND datname <> 'template0'"))
+           .empty();
   return audit;
 }
 

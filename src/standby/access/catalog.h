@@ -26,6 +26,9 @@ struct PrivilegeAudit {
   bool functions_to_owner = false;  // One of `superuser_functions` is.
   std::set<Oid> watched;            // Those functions, and the catalogs that hold passwords.
   std::set<std::string> skipped;    // Databases.
+  std::set<Oid> open_databases;
+  // A database refuses connections, so any grant may come to light when the plant opens or copies it.
+  bool some_closed = false;
 
   std::map<Oid, std::string> DangerousGrants() const;  // As in Roles.
   // Whether a role gains one of those by becoming the owner of a database.

@@ -251,6 +251,9 @@ Result<> LoginGuard::ChooseAnew(Connection& session, Lsn replayed, const Shared&
     for (const auto& database : roles_.databases) roles_.granted_in[kPublic].insert(database.first);
   }
   readers_ = ChooseReaders(roles_, reader_group_);
+  std::erase_if(readers_.admissions, [&](const Admission& admission) {
+    return privileges_.some_closed && !privileges_.open_databases.contains(admission.database);
+  });
   if (override_) readers_.admissions = Among(readers_.admissions, override_->logins());
   if (ahead_->unreported) {
     readers_.warnings.emplace_back(
@@ -286,6 +289,7 @@ LoginGuard::Shared LoginGuard::LetGo(const CatalogCommit& commit) {
 Result<> LoginGuard::Release(Connection& session, const Shared& seen, const Refusals& refusals) {
   const CatalogCommit& commit = *seen.held;
   const Instant began = Now();
+  if (commit.change.databases && privileges_.some_closed) next_audit_ = began;
   // After one that is unknown, we must log in ourselves to look at the functions.
   const bool pausing =
       open_ && !commit.change.unknown && replayed_ < commit.end && seen.MayPause(commit.change);

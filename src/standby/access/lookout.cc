@@ -267,7 +267,8 @@ void Lookout::Note(RightsReport report) {
         continue;
       }
       Holders& known = shared.found.rights[securable];
-      if (holders.at >= known.at) known = std::move(holders);
+      if (holders.at >= known.at) std::swap(known, holders);
+      if (holders.at > shared.look_from.value_or(0)) known.KeepDroppedColumns(holders);
     }
     shared.changed = true;
   });

@@ -16,6 +16,7 @@ using Usable = std::set<std::pair<Right::Kind, uint32_t>>;
 Usable UsableBy(const std::set<Oid>& reach, const std::set<Right>& rights) {
   Usable usable;
   for (const Right& right : rights) {
+    if (right.kind == Right::kDefinition || right.kind == Right::kParent) continue;
     if (reach.contains(right.role)) usable.emplace(right.kind, right.part);
   }
   return usable;
@@ -70,61 +71,155 @@ std::set<Right> ByWording(const std::set<Right>& rights) {
 }
 
 struct Change {
-  Oid database;
+  Securable securable;
   std::set<Right> before;
   std::set<Right> after;
 };
 
+// Whose rights each role can use, on the standby and with the plant's new memberships.
+struct Groups {
+  Graph before;
+  Graph after;
+};
+enum class Way { kAny, kInherited };
+
+Groups FindGroups(const Roles& roles, const RightsReport& plant, Way way) {
+  Groups groups;
+  for (const auto& [oid, role] : roles.by_oid) {
+    const std::set<Oid>& idle = way == Way::kAny ? role.only_administers : role.not_inherited;
+    for (const Oid group : role.member_of) {
+      if (!idle.contains(group)) groups.before[oid].insert(group);
+    }
+    groups.after[oid] = groups.before[oid];
+    const auto reported = plant.find({0, Securable::kMemberships, oid});
+    if (reported == plant.end()) continue;
+    for (const Right& right : reported->second.rights) {
+      const bool plain = right.kind == Right::kMember && !idle.contains(right.part);
+      if (right.kind == Right::kInherit ||
+          (way == Way::kAny ? plain || right.kind == Right::kSet : plain && role.inherits_any))
+        groups.after[oid].insert(right.part);
+    }
+  }
+  return groups;
+}
+
+// Adds the memberships that no catalog lists, in place of those in another database.
+void EnterDatabase(const Roles& roles, Oid database, std::set<Oid>& reach) {
+  const auto owner = roles.owners.find(database);
+  reach.insert(kPublic);
+  reach.erase(kDatabaseOwner);
+  if (owner != roles.owners.end() && reach.contains(owner->second)) reach.insert(kDatabaseOwner);
+}
+
+// Whether the plant lacks a definition or a parent that the standby has. An older sender reports neither.
+bool Lacks(const Holders& plant, const Holders& standby, Right::Kind kind) {
+  return std::ranges::count(plant.rights, Right::kDefinition, &Right::kind) > 0 &&
+         std::ranges::any_of(standby.rights, [&](const Right& right) {
+           return right.kind == kind && !plant.rights.contains(right);
+         });
+}
+
 }  // namespace
 
-Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsReport& plant) {
-  Graph groups_before;
-  for (const auto& [oid, role] : roles.by_oid) {
-    for (const Oid group : role.member_of) {
-      if (!role.only_administers.contains(group)) groups_before[oid].insert(group);
-    }
-  }
-  Graph groups_after = groups_before;
-  for (const auto& [securable, holders] : plant) {
-    for (const Right& right : holders.rights) {
-      const auto member = roles.by_oid.find(right.role);
-      const bool idle = member != roles.by_oid.end() && member->second.only_administers.contains(right.part);
-      if (right.kind == Right::kInherit || right.kind == Right::kSet ||
-          (right.kind == Right::kMember && !idle))
-        groups_after[right.role].insert(right.part);
-    }
-  }
-  const bool regrouped = groups_after != groups_before;
-  std::vector<Change> changes;
+RolesByCause FindDoubts(const Roles& roles, const RightsReport& standby, const RightsReport& plant) {
+  RolesByCause doubts;
+  std::vector<Securable> redefined;
+  std::vector<Securable> detached;
+  std::set<std::pair<Oid, Oid>> reset;  // Each is a role, and a database where its settings differ.
   for (const auto& [securable, holders] : plant) {
     const auto here = standby.find(securable);
     if (here == standby.end()) continue;
+    if (Lacks(holders, here->second, Right::kDefinition)) redefined.push_back(securable);
+    if (Lacks(holders, here->second, Right::kParent)) detached.push_back(securable);
+    if (securable.kind != Securable::kAllSettings) continue;
+    std::vector<Right> changed;
+    std::ranges::set_symmetric_difference(holders.rights, here->second.rights, std::back_inserter(changed),
+                                          std::less());
+    for (const Right& setting : changed) reset.emplace(setting.role, securable.database);
+  }
+  const Groups groups = FindGroups(roles, plant, Way::kAny);
+  const Groups inherited = FindGroups(roles, plant, Way::kInherited);
+  for (const auto& [oid, role] : roles.by_oid) {
+    if (!role.login) continue;
+    std::set<Oid> reach = Reach(groups.after, oid);
+    const bool joined =
+        reach != Reach(groups.before, oid) || Reach(inherited.after, oid) != Reach(inherited.before, oid);
+    for (const Oid grantee : reach) {
+      if (!roles.granted_in.contains(grantee)) continue;
+      for (const Oid database : roles.granted_in.at(grantee)) {
+        if (joined) doubts[{database, Securable::kMemberships, 0}].insert(oid);
+        if (reset.contains({oid, database})) doubts[{database, Securable::kAllSettings, 0}].insert(oid);
+      }
+    }
+    for (const Securable& object : redefined) doubts[object].insert(oid);
+    for (const Securable& table : detached) {
+      EnterDatabase(roles, table.database, reach);
+      if (!UsableBy(reach, plant.at(table).rights).contains({Right::kUse, 0})) doubts[table].insert(oid);
+    }
+  }
+  return doubts;
+}
+
+Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsReport& plant) {
+  const Groups groups = FindGroups(roles, plant, Way::kAny);
+  const Groups inherited = FindGroups(roles, plant, Way::kInherited);
+  const bool regrouped = groups.after != groups.before;
+  std::vector<Change> changes;
+  for (const auto& [securable, holders] : plant) {
+    const auto here = standby.find(securable);
+    if (here == standby.end() || securable.kind == Securable::kAllSettings) continue;
     const std::set<Right>& before = here->second.rights;
     if (before == holders.rights && !(regrouped && holders.RestrictsByName())) continue;
     if (securable.kind == Securable::kOutline) {
-      changes.push_back({securable.database,
-                         WithoutDropped(before, holders.rights, roles, securable.database), holders.rights});
+      changes.push_back(
+          {securable, WithoutDropped(before, holders.rights, roles, securable.database), holders.rights});
     } else {
-      changes.push_back({securable.database, before, ByWording(holders.rights)});
+      changes.push_back({securable, before, ByWording(holders.rights)});
     }
   }
 
   Losses losses;
   for (const auto& [oid, role] : roles.by_oid) {
     if (!role.login || changes.empty()) continue;
-    std::set<Oid> before = Reach(groups_before, oid);
-    std::set<Oid> after = Reach(groups_after, oid);
+    std::pair in_session(Reach(groups.before, oid), Reach(groups.after, oid));
+    std::pair at_login(Reach(inherited.before, oid), Reach(inherited.after, oid));  // Too early for SET ROLE.
     for (const Change& change : changes) {
-      const auto owner = roles.owners.find(change.database);
-      for (std::set<Oid>* reach : {&before, &after}) {
-        reach->insert(kPublic);
-        reach->erase(kDatabaseOwner);
-        if (owner != roles.owners.end() && reach->contains(owner->second)) reach->insert(kDatabaseOwner);
-      }
-      if (!losses.contains({oid, change.database}) &&
+      const Oid database = change.securable.database;
+      auto& [before, after] = change.securable.kind == Securable::kConnect ? at_login : in_session;
+      EnterDatabase(roles, database, before);
+      EnterDatabase(roles, database, after);
+      if (!losses.contains({oid, database}) &&
           Loses(UsableBy(before, change.before), UsableBy(after, change.after))) {
-        losses.emplace(oid, change.database);
+        losses.emplace(oid, database);
       }
+    }
+  }
+  return losses;
+}
+
+Losses LossFinder::Settle(const Connect& connect, const Roles& roles, const RolesByCause& doubts,
+                          Lsn catalogs) {
+  std::erase_if(reliant_, [&](const auto& entry) { return !doubts.contains(entry.first); });
+  std::map<Oid, std::set<Securable>> wanted;
+  for (const auto& [cause, doubted] : doubts) {
+    if (reliant_[cause].asked != catalogs && roles.databases.contains(cause.database))
+      wanted[cause.database].insert(cause);
+  }
+  std::erase_if(unsettled_, [&](const auto& entry) { return !wanted.contains(entry.first); });
+  for (const auto& [database, causes] : wanted) {
+    Result<Connection> inside = connect(roles.databases.at(database));
+    const Result<RolesByCause> read = inside ? ReadReliance(*inside, causes) : Fail(inside.error());
+    if (!read) spdlog::debug("cannot read what the standby's readers rely on: {}", read.error().Text());
+    unsettled_[database].Set(!read && SetbackIn(read.error()) != Setback::kInTheWay);
+    for (const Securable& cause : causes) {
+      if (read) reliant_[cause] = {catalogs, read->at(cause)};
+      if (unsettled_[database].Over(kPatience)) reliant_[cause].roles = doubts.at(cause);
+    }
+  }
+  Losses losses;
+  for (const auto& [cause, doubted] : doubts) {
+    for (const Oid role : reliant_[cause].roles) {
+      if (doubted.contains(role)) losses.emplace(role, cause.database);
     }
   }
   return losses;
@@ -135,8 +230,10 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
   const auto unreported = [&](const auto& entry) { return !plant.contains(entry.first); };
   std::erase_if(standby_, unreported);
   std::erase_if(asked_, unreported);
-  if (plant.empty()) unread_.clear();
-  if (plant.empty()) return Losses();
+  if (plant.empty()) {
+    *this = {};
+    return Losses();
+  }
 
   std::map<Oid, std::vector<Securable>> wanted;  // By the database to ask in, or 0 for any.
   for (const auto& entry : plant) {
@@ -174,6 +271,7 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
     return plant.at(entry.first).at <= replayed && asked_.erase(entry.first) > 0;
   });
   Losses losses = FindLosses(roles, standby_, plant);
+  losses.merge(Settle(connect, roles, FindDoubts(roles, standby_, plant), catalogs));
   // If it cannot be known who has lost what, all may have.
   for (const auto& [database, unread] : unread_) {
     if (!unread.Over(kPatience)) continue;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "standby/access/catalog.h"
+#include "standby/access/reliance.h"
 #include "standby/process/spell.h"
 
 namespace pgdiode {
@@ -8,6 +9,10 @@ namespace pgdiode {
 // Who may read something by `standby` that it may not by `plant`. Only what both hold is compared, so neither
 // a new object nor a dropped one counts. No I/O.
 Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsReport& plant);
+
+// The changes that take something only from those who rely on what has changed, each with the roles that no
+// grant of the plant's clears. No I/O.
+RolesByCause FindDoubts(const Roles& roles, const RightsReport& standby, const RightsReport& plant);
 
 // Compares a standby's catalogs with what the sender has reported from further on in the log.
 class LossFinder {
@@ -17,9 +22,18 @@ class LossFinder {
                       const RightsReport& plant, Lsn catalogs);
 
  private:
+  struct Reliant {
+    std::optional<Lsn> asked;  // As in `asked_`.
+    std::set<Oid> roles;
+  };
+
+  Losses Settle(const Connect& connect, const Roles& roles, const RolesByCause& doubts, Lsn catalogs);
+
   RightsReport standby_;
   std::map<Securable, Lsn> asked_;  // With `catalogs` as it then was. The standby may have no such thing.
   std::map<Oid, Spell> unread_;     // By database, or 0 for the shared catalogs.
+  std::map<Securable, Reliant> reliant_;
+  std::map<Oid, Spell> unsettled_;  // By database.
 };
 
 }  // namespace pgdiode

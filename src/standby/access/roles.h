@@ -29,6 +29,8 @@ struct PostgresRole {
   bool admin = false;  // It may grant some role to others.
   std::set<Oid> member_of;
   std::set<Oid> only_administers;  // Of those, the ones that it neither inherits from nor may become.
+  std::set<Oid> not_inherited;     // And the ones that it does not inherit from.
+  bool inherits_any = false;       // Before version 16 the role decides that, and not each membership.
 };
 
 struct Roles {

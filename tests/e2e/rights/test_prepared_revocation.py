@@ -8,14 +8,13 @@ from steps import add_standby, ask, within
 from test_revocation_visible_late import WAITING, WITNESSES
 from test_rights_acted_on_late import audited, replay_held
 from test_rights_not_seen import ALICE
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 from lab.plant import PATIENCE
 
 
 @pytest.mark.long
-@open_bug("that record's header names no transaction for the sender to wait for", race=True)
 def test_a_prepared_revocation_counts_once_the_plant_shows_it(new_lab):
     """The sender reads all rights each minute anyway, which may fall within the wait."""
     make = f"CREATE USER {{}} PASSWORD '{ALICE['password']}' IN ROLE pgdiode_readers"

@@ -1,0 +1,87 @@
+#include "standby/access/reliance.h"
+
+#include <fmt/format.h>
+
+#include <sstream>
+
+namespace pgdiode {
+namespace {
+
+// $1 and $2 pair up the kinds and OIDs of the causes. Only catalogs are read, so no table's lock holds it up.
+//
+// pg_depend lists no built-in object, so those are looked for in the stored forms. Nor does it list what the
+// body of a function uses, so that goes by its words.
+//
+// A new membership only adds to what a policy shows if AND and OR alone take its truth values. A view hides
+// nothing from one who may read all that it reads, and a function nothing unless it runs as its owner.
+constexpr const char* kReliance = R"(
+  WITH RECURSIVE causes AS (SELECT * FROM unnest($1::text[], $2::oid[]) c (cause, id)),
+  sources (cause, id, class, oid) AS (
+    SELECT cause, id, CASE cause WHEN 'r' THEN 'pg_class'::regclass ELSE 'pg_proc' END::oid, id FROM causes WHERE id <> 0
+    UNION ALL SELECT cause, id, p.tableoid, oid FROM causes, pg_proc p WHERE id = 0 AND oid < 16384 AND proname ~
+      CASE cause WHEN 'S' THEN '^current_setting$' ELSE '^(pg_has_role|has_\w+_privilege)$' END
+    UNION ALL SELECT cause, id, c.tableoid, oid FROM causes, pg_class c WHERE cause = 'm' AND oid < 16384
+      AND relname IN ('pg_auth_members', 'pg_group', 'applicable_roles', 'enabled_roles')),
+  forms (classid, objid, class, oid, form) AS NOT MATERIALIZED (
+    SELECT w.tableoid, w.oid, c.tableoid, c.oid, ev_action::text FROM pg_rewrite w JOIN pg_class c ON c.oid = ev_class
+    WHERE ev_type = '1' AND relkind = 'v' AND ev_class >= 16384
+    UNION ALL SELECT p.tableoid, p.oid, c.tableoid, c.oid, polqual::text FROM pg_policy p JOIN pg_class c ON c.oid = polrelid
+    WHERE polcmd IN ('r', '*') AND relrowsecurity
+    UNION ALL SELECT tableoid, oid, tableoid, oid, prosqlbody::text FROM pg_proc WHERE oid >= 16384
+    UNION ALL SELECT tableoid, oid, tableoid, oid, NULL FROM pg_operator WHERE oid >= 16384),
+  reached (cause, id, class, oid) AS (
+    TABLE sources
+    UNION SELECT cause, id, f.class, f.oid FROM forms f, regexp_matches(form, ':(?:func|rel)id (\d+)', 'g') used, sources s
+    WHERE EXISTS (SELECT FROM causes WHERE id = 0) AND id = 0 AND s.oid = used[1]::oid AND (cause = 'S'
+      OR form ~ ':boolop not|[{](?!(BOOLEXPR|FUNCEXPR|OPEXPR|VAR|CONST|SQLVALUEFUNCTION|RELABELTYPE) )'
+      OR EXISTS (SELECT FROM regexp_matches(form, 'funcid (\d+)', 'g') called JOIN pg_proc p ON p.oid = called[1]::oid
+        JOIN pg_type t ON t.oid = ANY (proargtypes) WHERE typcategory IN ('B', 'P')))
+    UNION SELECT cause, id, next.* FROM reached r, LATERAL (
+      SELECT f.class, f.oid FROM pg_depend JOIN forms f USING (classid, objid) WHERE refclassid = r.class AND refobjid = r.oid
+      UNION ALL SELECT r.class, inhparent FROM pg_inherits WHERE r.class = 'pg_class'::regclass AND inhrelid = r.oid
+      UNION ALL SELECT p.tableoid, p.oid FROM pg_proc p, lower(CASE r.class
+        WHEN 'pg_class'::regclass THEN (SELECT relname FROM pg_class WHERE oid = r.oid)
+        WHEN 'pg_proc'::regclass THEN (SELECT proname FROM pg_proc WHERE oid = r.oid) END) word
+      WHERE p.oid >= 16384 AND CASE WHEN strpos(lower(prosrc), word) > 0
+        THEN word ~ '\W' OR word = ANY (regexp_split_to_array(lower(prosrc), '\W+')) END) next),
+  gates (class, oid, acl) AS (
+    SELECT tableoid, oid, coalesce(relacl, acldefault('r', relowner)) ||
+      ARRAY(SELECT unnest(attacl) FROM pg_attribute WHERE attrelid = c.oid AND NOT attisdropped)
+    FROM pg_class c WHERE oid >= 16384 AND (tableoid, oid) IN (SELECT class, oid FROM reached WHERE oid <> id)
+      OR relkind = 'v' AND oid IN (SELECT id FROM causes)
+    UNION ALL SELECT tableoid, oid, coalesce(proacl, acldefault('f', proowner)) FROM pg_proc
+    WHERE prosecdef AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype, 'void'::regtype)
+      AND (tableoid, oid) IN (SELECT class, oid FROM reached)),
+  users AS MATERIALIZED (
+    SELECT class, g.oid, u.oid AS role FROM gates g, pg_authid u WHERE rolcanlogin AND NOT rolsuper AND CASE
+      WHEN NOT EXISTS (SELECT FROM aclexplode(nullif(acl, '{}')) WHERE privilege_type IN ('SELECT', 'EXECUTE')
+        AND (grantee = 0 OR pg_has_role(u.oid, grantee, 'MEMBER'))) THEN false
+      WHEN class <> 'pg_class'::regclass THEN true
+      ELSE (SELECT bool_and(has_table_privilege(u.oid, c.oid, 'SELECT') AND NOT relrowsecurity
+          AND has_schema_privilege(u.oid, relnamespace, 'USAGE')) IS NOT TRUE
+        FROM pg_rewrite w JOIN pg_depend ON (classid, objid) = (w.tableoid, w.oid)
+          JOIN pg_class c ON (refclassid, refobjid) = (c.tableoid, c.oid) WHERE ev_class = g.oid AND ev_type = '1') END)
+  SELECT cause, id, string_agg(DISTINCT role::text, ' ') FROM reached JOIN users USING (class, oid) GROUP BY 1, 2)";
+
+}  // namespace
+
+Result<RolesByCause> ReadReliance(Connection& session, const std::set<Securable>& causes) {
+  RolesByCause reliant;
+  std::vector<char> kinds;
+  std::vector<Oid> oids;
+  for (const Securable& cause : causes) {
+    reliant[cause];
+    kinds.push_back(cause.kind);
+    oids.push_back(cause.oid);
+  }
+  const auto array = [](const auto& items) { return fmt::format("{{{}}}", fmt::join(items, ",")); };
+  for (const Row& row : TRY(session.Query(kReliance, {array(kinds), array(oids)}))) {
+    std::set<Oid>& roles = reliant[{causes.begin()->database, static_cast<Securable::Kind>(row.at(0).at(0)),
+                                    static_cast<Oid>(TRY(ParseInteger(row.at(1))))}];
+    std::istringstream words(row.at(2));
+    for (Oid role = 0; words >> role;) roles.insert(role);
+  }
+  return reliant;
+}
+
+}  // namespace pgdiode

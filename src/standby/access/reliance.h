@@ -1,0 +1,17 @@
+// Asks a standby whose view of the data depends on something, by way of parents, views, policies and
+// functions.
+#pragma once
+
+#include "pgformat/rights.h"
+#include "primary/connection.h"
+
+namespace pgdiode {
+
+// Roles that can log in, by a relation or a function, or by kAllSettings or kMemberships with the OID 0,
+// which stand for the role's own. Each key names a database.
+using RolesByCause = std::map<Securable, std::set<Oid>>;
+
+// For each of `causes`, all in the session's database, those from whom a change of it may hide something.
+Result<RolesByCause> ReadReliance(Connection& session, const std::set<Securable>& causes);
+
+}  // namespace pgdiode
