@@ -9,4 +9,6 @@ if over 2,000 relations have, or if the record came in two messages. The routine
 
 **Cost.** That routine reading has 5% of a core of its own, so the worst case is 10%.
 
-**Tests.** `test_revocation_among_many_tables.py` and `test_prepared_revocation.py`.
+**Left.** Any other whole reading still earns a long rest, and one follows each start. Among 40,000 tables, on 32 cores at a load of over 200, the first four revocations after a start took 9.7, 15.5, 4.1 and 1.6 s.
+
+**Tests.** `test_prepared_revocation.py`, and `test_revocation_among_many_tables.py`, which is still expected to fail.

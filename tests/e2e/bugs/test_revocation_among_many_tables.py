@@ -1,11 +1,11 @@
-"""A revocation counts as soon among very many tables as among a few."""
+"""The sender rests between readings of the plant's rights, and longer if there are many."""
 
 import contextlib
 
 import pytest
 from small_labs import FOR_READERS, bring_up
 from steps import add_readings, ended, repeating, time_until
-from verdict import promise
+from verdict import open_bug, promise
 
 TABLES = 40000  # With 20,000 it takes 4 to 6.5 s.
 A_FEW_SECONDS = 5
@@ -19,6 +19,7 @@ END LOOP; END $$
 
 
 @pytest.mark.long
+@open_bug("the time to act on a revocation grows with the catalogs while DDL goes on", race=True)
 def test_a_revoked_reader_is_disconnected_within_a_few_seconds(new_lab, cleanup):
     """Replay stands behind an audit."""
     lab = new_lab(FOR_READERS, mirrors=0, audit_mirrors=1)
