@@ -12,20 +12,17 @@ void LogNeeds::NoteFetch(RunId run, uint64_t from, Instant now) {
   if (from <= fetch->second.from || now - fetch->second.at > kFetchLife) fetch->second = {from, now};
 }
 
-std::vector<Lsn> LogNeeds::Positions(const std::map<RunId, WallTime>& log_times, const Intervals& held,
+std::vector<Lsn> LogNeeds::Positions(const std::map<RunId, bool>& abandoned, const Intervals& held,
                                      const Beacon& beacon, Instant now) {
   std::erase_if(fetches_, [&](const auto& fetch) { return now - fetch.second.at > kFetchLife; });
-  const auto abandoned = [&](RunId run) {
-    return run != beacon.run && log_times.contains(run) && log_times.at(run) < beacon.forked_at;
-  };
   std::vector<Lsn> positions;
   for (const Shown& mirror : mirrors_) {
-    if (!abandoned(mirror.run) && (!beacon.plant || mirror.system_id == beacon.plant->system_id))
-      positions.push_back(mirror.lsn);
+    if (abandoned.contains(mirror.run) && abandoned.at(mirror.run)) continue;
+    if (!beacon.plant || mirror.system_id == beacon.plant->system_id) positions.push_back(mirror.lsn);
   }
   // One that asks may be before the fork, or cannot tell until it has the plant's WAL at its own position.
   for (const auto& [run, fetch] : fetches_) {
-    if (log_times.contains(run)) positions.push_back(fetch.from);
+    if (abandoned.contains(run)) positions.push_back(fetch.from);
   }
   if (beacon.plant && !held.empty()) {
     const Intervals holes = (beacon.plant->held & hull(held)) - held;

@@ -15,9 +15,9 @@ class LogNeeds {
   void NoteFetch(RunId run, uint64_t from, Instant now);
 
   // Those positions, and where the first hole begins that the sender can repair, in order. It leaves out
-  // statements from before the plant's last fork. `log_times` has the time of every run of WAL that is or was
-  // held.
-  std::vector<Lsn> Positions(const std::map<RunId, WallTime>& log_times, const Intervals& held,
+  // statements of a history that the plant has left. `abandoned` tells that of every run of WAL that is or
+  // was held.
+  std::vector<Lsn> Positions(const std::map<RunId, bool>& abandoned, const Intervals& held,
                              const Beacon& beacon, Instant now);
 
  private:

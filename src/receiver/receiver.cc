@@ -425,7 +425,7 @@ Intervals Receiver::RepairableHoles() const {
   const auto heard = beacon();
   if (!heard || !heard->beacon.plant) return {};
   const Beacon::Plant& plant = *heard->beacon.plant;
-  const Intervals held = HeldLog(spool_->Runs(), plant.system_id);
+  const Intervals held = HeldLog(retention_.OfPresentHistory(spool_->Runs()), plant.system_id);
   if (held.empty()) return {};
   const Lsn from = std::max(held.begin()->lower(), retention_.FloorOf(heard->beacon.run).position);
   return (plant.held & Interval(from, plant.cut.lsn)) - HeldLog(Offered(), plant.system_id);
@@ -443,7 +443,7 @@ Intervals Receiver::Obtainable(uint64_t system_id) {
   upstreams_.AddOffers(runs, CollectedFrom());
   const auto heard = beacon();
   if (!heard) return HeldLog(runs, system_id);
-  std::erase_if(runs, [&](const RunSummary& run) { return IsAbandoned(run, heard->beacon); });
+  runs = retention_.OfPresentHistory(std::move(runs));
   const Intervals at_sender = heard->beacon.plant ? heard->beacon.plant->held : Intervals();
   return HeldLog(runs, system_id) + (at_sender - Interval(0, retention_.FloorPositions()[0]));
 }

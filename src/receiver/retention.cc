@@ -38,9 +38,15 @@ enum class Retention::Worth {
   kNeededLog,
 };
 
-bool IsAbandoned(const RunSummary& log, const Beacon& beacon) {
-  return log.run != beacon.run && (log.facts.time < beacon.forked_at ||
-                                   (beacon.plant && log.facts.system_id != beacon.plant->system_id));
+std::vector<RunSummary> Retention::OfPresentHistory(std::vector<RunSummary> runs) const {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(runs, [&](const RunSummary& run) { return history_.Abandoned(run.run, run.facts); });
+  return runs;
+}
+
+// Whether the floor is a position in the plant's present WAL. Needs the lock.
+bool Retention::InPresentLog(RunId run, const Floor& floor) const {
+  return !floor.facts.is_copy && !disowned_.contains(run) && !history_.Abandoned(run, floor.facts);
 }
 
 Retention::Floor Retention::FloorOf(RunId run) const {
@@ -54,7 +60,7 @@ std::map<RunId, uint64_t> Retention::FloorPositions() const {
   std::map<RunId, uint64_t> positions;
   for (const auto& [run, floor] : floors_) {
     positions[run] = floor.position;
-    if (floor.time != WallTime()) positions[0] = std::max(positions[0], floor.position);
+    if (InPresentLog(run, floor)) positions[0] = std::max(positions[0], floor.position);
   }
   return positions;
 }
@@ -63,9 +69,7 @@ Lsn Retention::EvictedTo() const {
   const std::lock_guard lock(mutex_);
   Lsn highest = 0;
   for (const auto& [run, floor] : floors_) {
-    if (beacon_ && floor.time != WallTime() && !disowned_.contains(run) &&
-        (run == beacon_->run || floor.time >= beacon_->forked_at))
-      highest = std::max(highest, floor.position);
+    if (beacon_ && InPresentLog(run, floor)) highest = std::max(highest, floor.position);
   }
   return highest;
 }
@@ -120,12 +124,11 @@ void Retention::ForgetFloor(RunId run) {
 }
 
 // Lowers the floors that lie above `from`, unless what was evicted from there on takes more than `room`.
-bool Retention::MakeCollectable(Lsn from, uint64_t room, const Beacon& beacon) {
+bool Retention::MakeCollectable(Lsn from, uint64_t room) {
   std::map<RunId, Floor> lowered;
   for (const auto& [run, floor] : floors_) {
-    const bool ours = floor.time != WallTime() && (run == beacon.run || floor.time >= beacon.forked_at);
     const bool gone = sender_ends_.contains(run) && sender_ends_.at(run) <= from;
-    if (ours && !gone && !disowned_.contains(run) && floor.position > from) lowered[run] = floor;
+    if (InPresentLog(run, floor) && !gone && floor.position > from) lowered[run] = floor;
   }
   if (lowered.empty()) return true;
   const auto undone = [&](const Eviction& eviction) {
@@ -149,24 +152,25 @@ bool Retention::MakeCollectable(Lsn from, uint64_t room, const Beacon& beacon) {
 // The lowest position that is needed, and is held or can be had again. For a mirror beyond that hope, the
 // cure is a copy, so it must not crowd copies out.
 Lsn Retention::NeededFrom(uint64_t limit, const Beacon& beacon, Instant now) {
-  std::map<RunId, WallTime> log_times;
+  const std::vector<RunSummary> runs = spool_.Runs();
+  const Lsn evicted_to = EvictedTo();
+  const std::lock_guard lock(mutex_);
+  std::map<RunId, bool> abandoned;
   Intervals held;
   uint64_t room = Collectable(limit);
-  for (const RunSummary& run : spool_.Runs()) {
+  for (const RunSummary& run : runs) {
     if (run.facts.is_copy || run.held.empty()) continue;
-    log_times[run.run] = run.facts.time;
-    if (IsAbandoned(run, beacon)) continue;
+    abandoned[run.run] = history_.Abandoned(run.run, run.facts);
+    if (abandoned[run.run]) continue;
     held += run.held;
     room -= std::min(room, spool_.RunBytes(run.run));
   }
-  const Lsn evicted_to = EvictedTo();
-  const std::lock_guard lock(mutex_);
   for (const auto& [run, floor] : floors_) {
-    if (floor.time != WallTime()) log_times.try_emplace(run, floor.time);
+    if (!floor.facts.is_copy) abandoned.try_emplace(run, history_.Abandoned(run, floor.facts));
   }
   // One that is held must not hide a hole further on.
   Lsn lowest = UINT64_MAX;
-  std::vector<Lsn> positions = needs_.Positions(log_times, held, beacon, now);
+  std::vector<Lsn> positions = needs_.Positions(abandoned, held, beacon, now);
   if (import_unread_from_) positions.push_back(*import_unread_from_);
   for (const Lsn position : positions) {
     // It leads only to a hole that an import has left, and that is judged by itself.
@@ -175,7 +179,7 @@ Lsn Retention::NeededFrom(uint64_t limit, const Beacon& beacon, Instant now) {
     // Or to WAL that neither this receiver nor the sender has kept.
     if (reach > position && reach < evicted_to && beacon.plant && !Holds(beacon.plant->held, reach)) continue;
     if (Holds(held, position) ||
-        (beacon.plant && Holds(beacon.plant->held, position) && MakeCollectable(position, room, beacon)))
+        (beacon.plant && Holds(beacon.plant->held, position) && MakeCollectable(position, room)))
       lowest = std::min(lowest, position);
   }
   return lowest;
@@ -184,7 +188,8 @@ Lsn Retention::NeededFrom(uint64_t limit, const Beacon& beacon, Instant now) {
 // Whether WAL that the copy needs has been evicted. Needs the lock.
 bool Retention::Stranded(const RunSummary& copy) const {
   return std::any_of(floors_.begin(), floors_.end(), [&](const auto& floor) {
-    return floor.second.time >= copy.facts.time && floor.second.position > copy.facts.log_start;
+    return InPresentLog(floor.first, floor.second) && floor.second.facts.time >= copy.facts.time &&
+           floor.second.position > copy.facts.log_start;
   });
 }
 
@@ -233,16 +238,19 @@ std::optional<Retention::Victim> Retention::NextToEvict(uint64_t limit, const st
     if (next_passes.contains(run.run))
       return next_bytes > limit / 2 ? Worth::kCrowdingNextCopy : Worth::kNextCopy;
     if (run.facts.is_copy) return Worth::kUselessCopy;
+    const bool abandoned = history_.Abandoned(run.run, run.facts);
+    const auto precedes = [&](const RunSummary& copy) {
+      return Precedes(run, stop, copy) || (abandoned && !history_.Abandoned(copy.run, copy.facts));
+    };
     // A segment with no whole frame yet is a hole that is being filled.
     if (needed_from != UINT64_MAX && (stop >= needed_from || (stop == 0 && age_order(run).first)) &&
-        !IsAbandoned(run, *beacon))
+        !abandoned)
       return Worth::kNeededLog;
     if (age_order(run).first && stop == 0) return Worth::kLog;
-    if (best &&
-        (Precedes(run, stop, *best) || (!age_order(run).first && run.facts.time < best->facts.time))) {
+    if (best && (precedes(*best) || (!age_order(run).first && run.facts.time < best->facts.time))) {
       return Worth::kLogBeforeBestCopy;
     }
-    return next && Precedes(run, stop, *next) ? Worth::kLogBeforeNextCopy : Worth::kLog;
+    return next && precedes(*next) ? Worth::kLogBeforeNextCopy : Worth::kLog;
   };
   std::optional<Victim> victim;
   std::pair<Worth, std::pair<bool, WallTime>> victim_rank;
@@ -262,6 +270,7 @@ std::optional<Retention::Victim> Retention::NextToEvict(uint64_t limit, const st
 
 // Frames overtake beacons, so a new run may have been evicted as an old one. Repair will bring that back.
 void Retention::NoteCurrent(const Beacon& beacon) {
+  std::vector<RunSummary> logs = spool_.Runs();
   const std::lock_guard lock(mutex_);
   if (!beacon_ || beacon_->run != beacon.run) ForgetFloor(beacon.run);
   if (!beacon_ || beacon_->copy.run != beacon.copy.run) ForgetFloor(beacon.copy.run);
@@ -272,6 +281,10 @@ void Retention::NoteCurrent(const Beacon& beacon) {
     if (run <= sample.after || run > sample.run) continue;
     sender_ends_[run] = run == sample.run && !sample.held.empty() ? sample.held.rbegin()->upper() : 0;
   }
+  for (const auto& [run, floor] : floors_)
+    AddRun({run, floor.facts, Intervals(Interval(0, floor.position))}, logs);
+  std::erase_if(logs, [](const RunSummary& run) { return run.facts.is_copy; });
+  history_.Note(beacon, logs);
   beacon_ = beacon;
   if (beacon.plant) plants_word_ = beacon;
 }
@@ -281,8 +294,7 @@ Result<> Retention::Evict(const RunSummary& run, const SegmentId& id, uint64_t l
   const Floor before = FloorOf(run.run);
   if (index.stop() <= before.position) return spool_.Drop(id);
   std::unique_lock lock(mutex_);
-  floors_[run.run] = {id.number + 1, index.stop(), run.facts.is_copy ? WallTime() : run.facts.time,
-                      index.stretches.back().end, now};
+  floors_[run.run] = {id.number + 1, index.stop(), run.facts, index.stretches.back().end, now};
   lock.unlock();
   const uint64_t run_bytes = spool_.RunBytes(run.run);
   TRY(spool_.Drop(id));
@@ -339,7 +351,7 @@ bool Retention::GiveUp(const SegmentId& id, Instant now) {
   if (!end) return false;
   const std::lock_guard lock(mutex_);
   if (Floor& floor = floors_[id.run]; floor.position < *end)
-    floor = {id.number + 1, *end, run->facts.is_copy ? WallTime() : run->facts.time, symbols, now};
+    floor = {id.number + 1, *end, run->facts, symbols, now};
   return true;
 }
 
@@ -376,7 +388,7 @@ Result<> Retention::Trim(uint64_t limit, const std::optional<Beacon>& beacon, In
     const SegmentId& victim = next->id;
     // A mirror halts below a floor, so needed WAL gets none that a later pass would take back.
     const bool comes_back = !run.facts.is_copy && spool_.Index(victim).stop() > needed_from &&
-                            !IsAbandoned(run, *beacon) && spool_.bytes() <= Collectable(capacity_);
+                            !OfPresentHistory({run}).empty() && spool_.bytes() <= Collectable(capacity_);
     const SegmentId id = comes_back ? LastToBeRead(victim, *beacon) : victim;
     std::unique_lock lock(mutex_);
     if (comes_back) crowded_until_ = now + kCrowdedFor;

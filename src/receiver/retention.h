@@ -7,11 +7,9 @@
 #include "link/spool/spool.h"
 #include "link/wire/beacon.h"
 #include "receiver/log_needs.h"
+#include "receiver/plant_history.h"
 
 namespace pgdiode {
-
-// Whether the WAL is of a history that the plant has left.
-bool IsAbandoned(const RunSummary& log, const Beacon& beacon);
 
 // How much WAL is worth collecting under a limit. Any more would soon go again.
 inline uint64_t Collectable(uint64_t limit) { return limit / 8 * 7; }
@@ -38,7 +36,7 @@ class Retention {
   struct Floor {
     uint32_t segment = 0;
     uint64_t position = 0;
-    WallTime time;  // The run's, if it is WAL.
+    RunFacts facts;
     uint32_t symbols =
         0;  // Of the segment before `segment`. Any after these were never here, and are still wanted.
     Instant at;
@@ -48,10 +46,12 @@ class Retention {
   bool EvictedSince(const SegmentId& id, Instant since) const;
   // Whether needed WAL has just had to go. To fetch it again at once would only push out more.
   bool Crowded(Instant now) const;
-  // By run, and under 0 the highest for any WAL.
+  // By run, and under 0 EvictedTo().
   std::map<RunId, uint64_t> FloorPositions() const;
   // The highest floor in the plant's present history.
   Lsn EvictedTo() const;
+  // Leaves out the runs of histories that the plant had left by the last Trim().
+  std::vector<RunSummary> OfPresentHistory(std::vector<RunSummary> runs) const;
 
   // As in LogNeeds.
   void NoteMirrors(std::vector<Shown> mirrors);
@@ -87,12 +87,13 @@ class Retention {
 
   void NoteCurrent(const Beacon& beacon);
   void ForgetFloor(RunId run);
+  bool InPresentLog(RunId run, const Floor& floor) const;
   Result<> Evict(const RunSummary& run, const SegmentId& id, uint64_t limit, Instant now);
   SegmentId LastToBeRead(const SegmentId& oldest, const Beacon& beacon) const;
   template <typename Predicate>
   void ForgetEvictions(Predicate which);
   Lsn NeededFrom(uint64_t limit, const Beacon& beacon, Instant now);
-  bool MakeCollectable(Lsn from, uint64_t room, const Beacon& beacon);
+  bool MakeCollectable(Lsn from, uint64_t room);
   bool Stranded(const RunSummary& copy) const;
   std::optional<Victim> NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon,
                                     Lsn needed_from) const;
@@ -106,6 +107,7 @@ class Retention {
   uint64_t evicted_bytes_ = 0;        // Of those.
   std::map<RunId, Lsn> sender_ends_;  // Where the sender's part of an older run with a floor ends, or 0.
   LogNeeds needs_;
+  PlantHistory history_;
   Instant crowded_until_;
   Interval imported_;
   std::optional<Lsn> import_unread_from_;

@@ -166,6 +166,19 @@ TEST_F(RetentionTest, EvictedWalIsCollectedAgainForAMirrorThatAsksOnARunFromBefo
   EXPECT_EQ(retention.FloorOf(kLog).position, starts[1]);
 }
 
+// Peers fill holes only above EvictedTo(), and mirrors halt below it.
+TEST_F(RetentionTest, WhatWasEvictedOfAnAbandonedHistorySaysNothingOfThePresentOne) {
+  constexpr RunId kRestored = 9;
+  Evict(3);
+  ASSERT_EQ(retention.EvictedTo(), starts[3]);
+  beacon = TestBeacon(kRestored, 1, kNoon + 2h, starts[1]);
+  AddCopy(kNewCopy, 0);
+  EXPECT_THAT(Evict(2), ElementsAre(kLog, kLog));
+  EXPECT_EQ(retention.EvictedTo(), 0);
+  EXPECT_EQ(retention.FloorPositions()[0], 0);
+  EXPECT_EQ(retention.FloorPositions()[kLog], starts[5]);
+}
+
 TEST_F(RetentionTest, EvictedWalIsCollectedAgainThoughALowerNeedIsHeld) {
   const uint64_t all_wal = spool->bytes();
   AddCopy(kNewCopy, 3);
