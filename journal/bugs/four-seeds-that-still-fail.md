@@ -6,7 +6,7 @@
 |---|---|---|
 | 46005883 | A false `two_plants` | The sender came back twice with an old disk, after its clock had run 3 hours ahead, and a receiver came back with an old disk. This seed has passed since changes to timing, with no fix. Seed 90001211 has the same faults and fails in the same way, on 0.4.0 too, so it is pinned instead |
 | 46029975 | The same | A new run's gauge showed 2.2 s more delay than the last run's, so the two seemed to overlap. One clock still proved their order, until it was set back. Keeping that proof ended the false alarm, but the mirror then stayed `stale` on the false delay, so it was not kept. The gauge was probably handed over from an older run |
-| 46008094 | A halt at a gap whose WAL the sender still had | The receiver raised its floor above the mirror's position, and lowered it 14 ms later. Scratch files had left it under a third of its quota. The mirror's statement lay just under the floor, and probably a lower fetch hid its own, since `LogNeeds` keeps only the lowest of 2 s. To keep them all would change what every full receiver evicts, so it was not tried. The seed passes since [the window](../small-spools.md) changed its timing. Nothing changed `LogNeeds`, and no other seed is known that shows it |
+| 46008094 | A halt at a gap whose WAL the sender still had | The receiver raised its floor above the mirror's position, and lowered it 14 ms later. Scratch files had left it under a third of its quota. The mirror's statement lay just under the floor, and probably a lower fetch hid its own, since `LogNeeds` kept only the lowest of 2 s. The seed passes since [the window](../small-spools.md) changed its timing. `LogNeeds` now [keeps them all](a-hopeless-fetch-hid-another.md). No other seed is known that shows it |
 | 46026907 | A receiver was 2 kB over a quota of 1.5 MB | [Fixed](an-import-beside-a-repair-passed-the-quota.md) |
 
 Seed 91370520 was found later, and is [fixed](a-clones-last-beacons-came-in-a-lump.md).

@@ -4,25 +4,25 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kFetchLife = 2s;  // A mirror that waits for WAL asks ten times a second.
+constexpr size_t kMaxFetches = 4096;
 
 }  // namespace
 
 void LogNeeds::NoteFetch(RunId run, uint64_t from, Instant now) {
-  const auto [fetch, is_new] = fetches_.try_emplace(run, Fetch{from, now});
-  if (from <= fetch->second.from || now - fetch->second.at > kFetchLife) fetch->second = {from, now};
+  fetches_.push_back({run, from, now});
+  while (fetches_.size() > kMaxFetches || now - fetches_.front().at > kFetchLife) fetches_.pop_front();
 }
 
 std::vector<Lsn> LogNeeds::Positions(const std::map<RunId, bool>& abandoned, const Intervals& held,
                                      const Beacon& beacon, Instant now) {
-  std::erase_if(fetches_, [&](const auto& fetch) { return now - fetch.second.at > kFetchLife; });
   std::vector<Lsn> positions;
   for (const Shown& mirror : mirrors_) {
     if (abandoned.contains(mirror.run) && abandoned.at(mirror.run)) continue;
     if (!beacon.plant || mirror.system_id == beacon.plant->system_id) positions.push_back(mirror.lsn);
   }
   // One that asks may be before the fork, or cannot tell until it has the plant's WAL at its own position.
-  for (const auto& [run, fetch] : fetches_) {
-    if (abandoned.contains(run)) positions.push_back(fetch.from);
+  for (const auto& [run, from, at] : fetches_) {
+    if (abandoned.contains(run) && now - at <= kFetchLife) positions.push_back(from);
   }
   if (beacon.plant && !held.empty()) {
     const Intervals holes = (beacon.plant->held & hull(held)) - held;

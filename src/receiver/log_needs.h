@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "link/channel/messages.h"
@@ -22,12 +23,14 @@ class LogNeeds {
 
  private:
   struct Fetch {
+    RunId run = 0;
     uint64_t from = 0;
     Instant at;
   };
 
   std::vector<Shown> mirrors_;
-  std::map<RunId, Fetch> fetches_;  // The lowest of late.
+  std::deque<Fetch>
+      fetches_;  // The latest, oldest first. The lowest alone may be beyond hope, and hide the rest.
 };
 
 }  // namespace pgdiode

@@ -223,6 +223,15 @@ TEST_F(RetentionTest, NeededWalThatGivesWayToAPassingShortageIsNeverSaidToBeEvic
   EXPECT_FALSE(roomy.Refuses({{kLog, 4}, 0, 1}));
 }
 
+TEST_F(RetentionTest, AFetchThatIsBeyondHopeHidesNoOtherFromAPassingShortage) {
+  Retention roomy(*spool, 2 * spool->bytes());
+  beacon.plant->held = Intervals(Interval(starts[0], UINT64_MAX));
+  roomy.NoteFetch(kLog, starts[0] - 1, kStart);
+  roomy.NoteFetch(kLog, starts[1], kStart);
+  ASSERT_TRUE(roomy.Trim(spool->bytes() / 2, beacon, kStart));
+  EXPECT_EQ(roomy.FloorOf(kLog).position, starts[1]);
+}
+
 TEST_F(RetentionTest, WhatGivesWayToAFullDiskIsRefusedOnlyWhileThatLasts) {
   ASSERT_TRUE(retention.Trim(spool->bytes() / 2, beacon, kStart, Retention::Reason::kDiskFull));
   EXPECT_TRUE(retention.Refuses({{kLog, 0}, 0, 1}));
