@@ -66,7 +66,10 @@ std::optional<Halt> Gap(const Situation& situation, const SenderRuns& runs, bool
   const Intervals offered = situation.Offered();
   const Lsn shipped = situation.plant()->cut.lsn;
   const auto present = shipped > tip ? offered.find(shipped - 1) : offered.end();
-  const Lsn end = std::max(missing->upper(), present == offered.end() ? shipped : present->lower());
+  Lsn end = std::max(missing->upper(), present == offered.end() ? shipped : present->lower());
+  // Full receivers evict as much as the plant writes while the export is carried. So it takes in the quarter
+  // of their WAL that goes next.
+  if (end < shipped && situation.outlook.catalog.EvictedOf(0) >= end) end += (shipped - end) / 4;
   const std::string to = FormatLsn(end);
   const auto holds_tip = [&](RunId run) {
     const RunSummary* rival = situation.outlook.catalog.Find(run);

@@ -152,6 +152,13 @@ TEST_F(JudgeTest, WalThatEveryReceiverHasEvictedIsAGap) {
   EXPECT_EQ(Verdict(), "halted gap");
 }
 
+TEST_F(JudgeTest, AGapsRangeTakesInWhatFullReceiversEvictNext) {
+  catalog.runs[0].held = Intervals(Interval(0x2000, 0x3000));
+  catalog.evicted = {{0, 0x2000}, {1, 0x2000}};
+  Hear(Plant(0x3000));
+  EXPECT_THAT(Assess().reason, HasSubstr("--from 0/1000 --to 0/2400"));
+}
+
 TEST_F(JudgeTest, EachKindOfForkHaltsWithItsReason) {
   Hear(Plant(0xFFF, 2));
   EXPECT_THAT(Assess().reason, HasSubstr("the plant's WAL ends before the WAL held here"));

@@ -14,6 +14,11 @@ def export(h, missing, out="gap.pgdiode"):
     h.sender.run("export", *missing, "--wal-dir", h.primary.home / "data/pg_wal", "--out", out)
 
 
+def just_the_gap(h):
+    """Up to the oldest WAL that the receiver has now."""
+    return [*gap_of(h.mirrors[0])[:3], h.receivers[0].status()["spool"]["wal"][-1][0]]
+
+
 def import_beside_the_plant(h, missing):
     """The plant writes 1 MB/s."""
     export(h, missing)
@@ -26,7 +31,7 @@ def test_an_import_of_just_the_gap_ends_the_halt(new_lab):
     h = a_mirror_that_was_down(new_lab, 140)
     (mirror,), receiver = h.mirrors, h.receivers[0]
     row = commit(h)
-    export(h, gap_of(mirror))
+    export(h, just_the_gap(h))
     with ThreadPoolExecutor() as pool:
         running = pool.submit(receiver.run, "import", "gap.pgdiode", check=False)
         receiver.wait_until(lambda status: status["repair"]["frames_from_media"] > 0, "begin the import")
@@ -36,17 +41,23 @@ def test_an_import_of_just_the_gap_ends_the_halt(new_lab):
     promise(resumed and done.returncode == 0, f"{said(done)}\n{brief(mirror)}")
 
 
-def carried_beside_the_plant(new_lab):
-    """Imports just the gap, after the plant has written 12 MB more. Returns the outcome, and a row."""
+def carried_beside_the_plant(new_lab, missing):
+    """Imports that range after the plant has written 12 MB more. Returns the outcome, and a row."""
     h = a_mirror_that_was_down(new_lab, 140)
     row = commit(h)
-    export(h, gap_of(h.mirrors[0]))
+    export(h, missing(h))
     stream(h, 12)
     return h, h.receivers[0].run("import", "gap.pgdiode", check=False), row
 
 
+def test_the_range_that_the_mirror_names_closes_a_gap_that_has_grown_since(new_lab):
+    h, done, row = carried_beside_the_plant(new_lab, lambda h: gap_of(h.mirrors[0]))
+    promise(done.returncode == 0, said(done))
+    wait_for_row(h.mirrors[0], row)
+
+
 def test_an_import_names_what_the_gap_has_grown_by_and_that_ends_the_halt(new_lab):
-    h, done, row = carried_beside_the_plant(new_lab)
+    h, done, row = carried_beside_the_plant(new_lab, just_the_gap)
     named = re.search(r"WAL from (\S+) to (\S+) is still missing", done.stderr)
     assert done.returncode == 1 and named, said(done)
     export(h, ["--from", named[1], "--to", named[2]], "rest.pgdiode")
