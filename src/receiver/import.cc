@@ -132,7 +132,7 @@ Result<bool> Import::Step(Instant now) {
   TRY(source_.Read({}));  // The command and the receiver each learn that the other is still there.
   receiver_.NoteImport(wal_, now);
 
-  const std::vector<MirrorPlace> mirrors = receiver_.Mirrors(now);
+  const std::vector<MirrorPlace> mirrors = receiver_.Mirrors(wal_, now);
   Lsn positions = 0;
   for (const MirrorPlace& mirror : mirrors) positions += std::min(mirror.position, wal_.upper());
   if (was_read_.exchange(false) || positions > positions_) advanced_at_ = now;

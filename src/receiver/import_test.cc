@@ -127,10 +127,27 @@ TEST_F(ImportTest, ItServesTheOthersAndFailsForAStoppedMirrorEvenAfterARestart) 
   EXPECT_THAT(Run(gap).error().message, StartsWith(R"(mirror "stopped" is not reading it)"));
 }
 
-TEST_F(ImportTest, AMirrorThatHasBeenSilentForAWeekFailsNoImport) {
-  TestMirror{"retired"}.Ask(*this);
+TEST_F(ImportTest, ItFailsForAMirrorAtTheGapHoweverLongThatHasBeenSilent) {
+  TestMirror{"away"}.Ask(*this);
   Pass(8 * 24h);
-  EXPECT_TRUE(Run(gap));
+  EXPECT_THAT(Run(gap).error().message, StartsWith(R"(mirror "away" is not reading it)"));
+  Restart();
+  Hear();
+  EXPECT_THAT(Run(gap).error().message, StartsWith(R"(mirror "away" is not reading it)"));
+}
+
+TEST(KnownMirrorsTest, OneThatHasBeenSilentForAWeekCountsOnlyForTheWalThatItNeedsNext) {
+  constexpr Lsn kAt = 1 << 30;
+  KnownMirrors peer;
+  peer.NoteDescribe({.mirror = "retired", .mirrors = {{"retired", kAt}}}, kStart);
+  const Instant now = kStart + 8 * 24h;
+  KnownMirrors known;
+  known.NoteDescribe({.mirrors = peer.Own(now)}, now);
+  for (const KnownMirrors* mirrors : {&peer, &known}) {
+    EXPECT_EQ(mirrors->For(Interval(kAt, 2 * kAt), now).size(), 1);
+    EXPECT_EQ(mirrors->For(Interval(2 * kAt, 3 * kAt), now).size(), 0);
+    EXPECT_EQ(mirrors->For(Interval(0, kAt), now).size(), 0);
+  }
 }
 
 TEST_F(ImportTest, ItFailsForAPeersMirrorUntilThatHasTakenTheWal) {

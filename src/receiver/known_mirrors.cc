@@ -6,7 +6,8 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kRetired = 7 * 24h;
-constexpr Duration kWordLife = 1s;  // A peer tells of its mirrors several times a second.
+constexpr Duration kWordLife = 1s;   // A peer tells of its mirrors several times a second.
+constexpr Lsn kUnstated = 16 << 20;  // A mirror states what it has replayed, which can be less than it holds.
 
 }  // namespace
 
@@ -31,15 +32,14 @@ void KnownMirrors::Recall(const std::map<std::string, Testimony>& testimonies, I
   WallTime last;
   for (const auto& [name, testimony] : testimonies) last = std::max(last, testimony.shown.at);
   for (const auto& [name, testimony] : testimonies) {
-    if (testimony.shown.at > last - kRetired) own_[name] = {testimony.shown.lsn, now - kStopped};
+    own_[name] = {testimony.shown.lsn, now - (testimony.shown.at > last - kRetired ? kStopped : kRetired)};
   }
 }
 
 // A mirror may follow several peers, and gets as far as the best of them takes it.
 void KnownMirrors::NotePeers(const std::vector<MirrorPlace>& places, Instant now) {
   for (const auto& [name, position, silence] : places) {
-    if (silence >= kRetired) continue;
-    if (!of_peers_.contains(name)) {
+    if (!of_peers_.contains(name) && of_peers_.size() >= Testimonies::kMaxMirrors) {
       std::erase_if(of_peers_, [&](const auto& other) { return now - other.second.heard >= kRetired; });
       if (of_peers_.size() >= Testimonies::kMaxMirrors) continue;
     }
@@ -50,20 +50,17 @@ void KnownMirrors::NotePeers(const std::vector<MirrorPlace>& places, Instant now
 
 std::vector<MirrorPlace> KnownMirrors::Places(const ByName& mirrors, Instant now) {
   std::vector<MirrorPlace> places;
-  for (const auto& [name, mirror] : mirrors) {
-    const Duration silence = std::max<Duration>(now - mirror.heard, 0s);
-    if (silence < kRetired) places.push_back({name, mirror.position, silence});
-  }
+  for (const auto& [name, mirror] : mirrors)
+    places.push_back({name, mirror.position, std::max<Duration>(now - mirror.heard, 0s)});
   return places;
 }
 
 std::vector<MirrorPlace> KnownMirrors::Own(Instant now) const { return Places(own_, now); }
 
-std::vector<MirrorPlace> KnownMirrors::All(Instant now) const {
+std::vector<MirrorPlace> KnownMirrors::For(const Interval& wal, Instant now) const {
   ByName all;
   for (const ByName* mirrors : {&own_, &of_peers_}) {
     for (const auto& [name, mirror] : *mirrors) {
-      if (now - mirror.heard >= kRetired) continue;
       Mirror& merged = all.try_emplace(name, mirror).first->second;
       // A mirror can go back, so a word that is much older than the other does not count.
       if (merged.heard - mirror.heard > kStopped) continue;
@@ -71,7 +68,12 @@ std::vector<MirrorPlace> KnownMirrors::All(Instant now) const {
       merged = {std::max(merged.position, mirror.position), std::max(merged.heard, mirror.heard)};
     }
   }
-  return Places(all, now);
+  std::vector<MirrorPlace> places = Places(all, now);
+  std::erase_if(places, [&](const MirrorPlace& mirror) {
+    return mirror.silence >= kRetired &&
+           (mirror.position + kUnstated < wal.lower() || mirror.position >= wal.upper());
+  });
+  return places;
 }
 
 }  // namespace pgdiode

@@ -17,9 +17,10 @@ class KnownMirrors {
   // Takes the mirrors' last statements from before a restart.
   void Recall(const std::map<std::string, Testimony>& testimonies, Instant now);
 
-  // These leave out a mirror that has long been silent, and so is taken to be retired.
   std::vector<MirrorPlace> Own(Instant now) const;
-  std::vector<MirrorPlace> All(Instant now) const;
+  // Those that an import of `wal` must answer for. One that has long been silent may be retired, so it counts
+  // only if this is the WAL that it needs next.
+  std::vector<MirrorPlace> For(const Interval& wal, Instant now) const;
 
  private:
   struct Mirror {

@@ -359,7 +359,7 @@ void Receiver::NoteMirrors(Instant now) {
   retention_.NoteMirrors(std::move(statements));
   if (is_empty(imported)) return;
   Lsn lowest = UINT64_MAX;
-  for (const MirrorPlace& mirror : Mirrors(now)) lowest = std::min(lowest, mirror.position);
+  for (const MirrorPlace& mirror : Mirrors(imported, now)) lowest = std::min(lowest, mirror.position);
   lowest = std::max(lowest, imported.lower());
   retention_.NoteImport(imported, lowest < imported.upper() ? std::optional(lowest) : std::nullopt);
 }
@@ -506,9 +506,9 @@ std::vector<RunId> Receiver::HeardRuns() const {
   return beacons_.HeardRuns();
 }
 
-std::vector<MirrorPlace> Receiver::Mirrors(Instant now) const {
+std::vector<MirrorPlace> Receiver::Mirrors(const Interval& wal, Instant now) const {
   const std::lock_guard lock(mutex_);
-  return mirrors_.All(now);
+  return mirrors_.For(wal, now);
 }
 
 std::vector<FetchRequest> Receiver::Wanted(const Catalog& peer, Instant now, WallTime wall) {

@@ -77,8 +77,8 @@ class Receiver {
   Result<bool> MakeRoomForImport(uint64_t bytes, Instant now);
   void Vouch(std::span<const Frame> frames);
   void CountImported(size_t frames);
-  std::vector<MirrorPlace> Mirrors(Instant now) const;
-  std::vector<RunId> HeardRuns() const;  // As in BeaconTracker.
+  std::vector<MirrorPlace> Mirrors(const Interval& wal, Instant now) const;  // As KnownMirrors::For().
+  std::vector<RunId> HeardRuns() const;                                      // As in BeaconTracker.
   // All the WAL of the plant's present history that a mirror can get here, now or once it has been repaired.
   Intervals Obtainable(uint64_t system_id);
 

@@ -14,6 +14,7 @@ from test_carried_wal import a_mirror_that_was_down, gap_of, said, stream
 from verdict import promise
 
 from lab import wait_for
+from lab.clock import WrongClock
 from lab.disk import BadDisk
 
 
@@ -98,3 +99,25 @@ def test_an_import_waits_for_a_mirror_that_runs_on_a_slow_disk(new_lab):
         done = running[0].result()
     promise(done.returncode == 0, f"{said(done)}\n{brief(mirror)}")
     wait_for_row(mirror, row)
+
+
+def test_an_import_fails_for_a_mirror_that_has_been_down_for_over_a_week(new_lab, after_labs):
+    """A receiver that restarts dates its mirrors by their own clocks."""
+    h, _, row = two_mirrors_at_a_gap(new_lab)
+    (running, away), (receiver,) = h.mirrors, h.receivers
+    away.stop()
+    running.stop()
+    clock = WrongClock(running)
+    after_labs.callback(clock.remove_leftovers)
+    clock.set(8 * 24 * 3600)
+    running.start()
+    for _ in range(2):
+        done = receiver.run("import", "gap.pgdiode", check=False)
+        promise(done.returncode == 1 and "is not reading it" in done.stderr, said(done))
+        receiver.stop()
+        receiver.start()
+        receiver.wait_for_state("live")
+    away.start()
+    gap_of(away)
+    receiver.run("import", "gap.pgdiode")
+    wait_for_row(away, row)
