@@ -32,6 +32,12 @@ It was not kept, since it loses WAL that blends would have brought.
 Visits have 3% of the link for all ages together, and the test's log is that much by itself. So no order of eviction can catch up once their credit is spent.
 The sender would have to spend more on visits, at a cost in CPU to every plant, or the mirror keep WAL from beyond the hole.
 
-**Settled** as a limit of size: such a receiver [says so](../quotas-that-are-too-small.md) from its first beacon on.
+**Fix.** 0.5.0 only [warned](../quotas-that-are-too-small.md). Now a receiver refuses to run with room for under eight of the sender's largest segments: half of the sender's quota, or 128 MB if that is less.
+It stops at the plant's first beacon, since nothing else tells it the sender's quota, and `check` fails. The cut above halted the mirror at 64 and 65 MB, and healed at 96, 97, 128 and 129 MB, in one run each.
+The same rule ends a receiver of 16 MB that took twice its quota, since the segment that was arriving filled it and could not be evicted.
+
+**Cost.** Such a receiver no longer runs, also where a slow or shared link makes segments smaller. One that is running stops if the sender's quota is raised that far.
+
+**What is left.** A receiver still cannot heal, under load, a cut whose WAL is near its whole quota. To refuse every quota below the sender's would stop sites whose cuts are all far smaller, so those are only warned of.
 
 **Test.** `tests/e2e/shipping/test_small_quotas.py`.

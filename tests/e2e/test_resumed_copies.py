@@ -9,11 +9,11 @@ from lab.disk import BadDisk
 MEGABYTES = 60
 
 
-def slow_first_copy(create_lab, config=None, **options):
+def slow_first_copy(create_lab, config=None, megabytes=MEGABYTES, **options):
     config = {"sender": {"copy.max_mb_per_s": 12}, **(config or {})}
     lab = create_lab(receivers=1, config=config, **options)
     commit(lab.historian)
-    copies.add_history(lab.historian, MEGABYTES)
+    copies.add_history(lab.historian, megabytes)
     compare.install_amcheck(lab.historian)
     lab.start()
     return lab.historian
@@ -41,9 +41,9 @@ def test_a_copy_goes_on_after_the_sender_and_the_primary_have_crashed(create_lab
 
 
 def test_a_mirror_keeps_what_it_has_built_of_a_copy_that_no_spool_holds(create_lab):
-    h = slow_first_copy(create_lab, {"receiver": {"spool.quota_mb": 32}})
+    h = slow_first_copy(create_lab, {"receiver": {"spool.quota_mb": 32}}, MEGABYTES + 40, spool_mb=64)
     (mirror,) = h.mirrors
-    mirror.wait_until(lambda status: status.get("building", {}).get("bytes", 0) > 75e6, "have most of it")
+    mirror.wait_until(lambda status: status.get("building", {}).get("bytes", 0) > 115e6, "have most of it")
     mirror.kill()
     mirror.start()
     assert_mirrored(h)

@@ -53,12 +53,13 @@ def test_a_receiver_cannot_seed_while_a_gap_follows_its_copy(start_lab):
 
 @pytest.fixture
 def crowded(start_lab):
-    """A historian whose base copy, of about 100 MB, is larger than its receiver's quota."""
+    """A historian whose base copy, of about 160 MB, is larger than its receiver's quota."""
 
     def start(**options):
-        config = {"receiver": {"spool.quota_mb": 80}}
-        h = start_lab(commit, receivers=1, config=config, **options).historian
-        for _ in range(8):
+        config = {"receiver": {"spool.quota_mb": 128}}
+        quiet = {"autovacuum": "off"}  # After a minute it would write more WAL than the quota holds.
+        h = start_lab(commit, receivers=1, config=config, primary_settings=quiet, **options).historian
+        for _ in range(13):
             row = write(h, 12)
             for mirror in h.mirrors:
                 wait_for_row(mirror, row)

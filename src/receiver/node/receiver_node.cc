@@ -69,6 +69,14 @@ class ReceiverNode final : public Node {
     return {};
   }
 
+  // Only a beacon tells the sender's quota. One that may be a clone's or a recording stops nothing.
+  std::optional<Error> Fatal() override {
+    const auto heard = receiver_->beacon();
+    if (!heard || config_.settings.quota >= LeastQuota(heard->beacon)) return std::nullopt;
+    if (!heard->timely || !receiver_->roll().Vouched(heard->beacon.run)) return std::nullopt;
+    return QuotaTrouble(heard->beacon, config_.settings.quota);
+  }
+
   void TakeUpKeys() override { fibres_.Want(config_.keys.link->tags()); }
 
   Json Status() override {

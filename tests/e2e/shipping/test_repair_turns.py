@@ -6,8 +6,8 @@ import threading
 import time
 
 import pytest
-from small_labs import FOR_LINK, FOR_RECORDER, bring_up
-from steps import noise, repeating, replayed, serving, shows, state, time_until
+from small_labs import FOR_LINK, bring_up
+from steps import noise, repeating, replayed, shows, state, time_until
 from story import NO_CHANCE_BURSTS, commit, wait_for_row, wait_until_sent, write
 from verdict import promise
 
@@ -193,32 +193,6 @@ def test_repair_heeds_a_lowered_max_payload_bytes(new_lab):
         f"the mirror is {state(mirror)}, and {'shows' if shows(mirror, row) else 'lacks'} the last commit"
     )
     promise(healed and oversize == 0, saw)
-
-
-def test_a_receiver_with_no_room_to_gather_a_segment_heals_or_halts_the_mirror(new_lab):
-    """A short outage loses one whole segment, which the sender still holds. The receiver's quota is 24 MB."""
-    lab = new_lab(FOR_RECORDER, link_mbit=100, spool_mb=2048, config={"receiver": {"spool.quota_mb": 24}})
-    h = lab.historian
-    bring_up(lab)
-    mirror, receiver = h.mirrors[0], h.receivers[0]
-    h.sender.wait_until(lambda s: not s["plant"]["base_copy"]["owed"], "send its copy")
-    h.proxy.cut()
-    h.primary.sql(
-        """SELECT pg_logical_emit_message(true, 'x', (
-            SELECT string_agg(sha512((random() + i + j)::text::bytea), '') FROM generate_series(1, 16384) j))
-        FROM generate_series(1, 20) i"""
-    )
-    time.sleep(1)
-    h.sender.wait_until(lambda s: s["link"]["backlog_bytes"] == 0, "send into the dark")
-    time.sleep(2)
-    h.proxy.mend()
-    settled = time_until(130, lambda: serving(mirror) or mirror.status().get("state") == "halted", 0.5)
-    state, status = mirror.status().get("state"), receiver.status()
-    saw = (
-        f"{settled or 'over 130'} s after the fibre was mended the mirror is {state}; the receiver's holes"
-        f" are {status['holes']}, and its trouble is {status['trouble']!r}"
-    )
-    promise(settled, saw)
 
 
 def test_one_sites_storm_does_not_stop_anothers_repair(new_lab, cleanup):

@@ -8,10 +8,10 @@ from steps import brief, lsn_number, noise, repeating, serving, shows, state, wi
 from story import NO_CHANCE_BURSTS, commit, during, wait_for_row
 from verdict import promise
 
+from lab import wait_for
 from lab.disk import used_bytes
 
 BELOW_THE_SENDERS = "set spool.quota_mb to 256 or more"
-LARGEST_SEGMENT_MB = 17
 
 
 def set_quota(node, megabytes):
@@ -44,7 +44,7 @@ def most_used_under_load(h, cuts):
 
 
 def test_a_receiver_says_that_its_quota_is_below_the_senders(new_lab):
-    lab = new_lab(FOR_LINK, config={"receiver": {"spool.quota_mb": 48}})
+    lab = new_lab(FOR_LINK, config={"receiver": {"spool.quota_mb": 128}})
     h = lab.historian
     bring_up(lab)
     (receiver,) = h.receivers
@@ -53,6 +53,20 @@ def test_a_receiver_says_that_its_quota_is_below_the_senders(new_lab):
     wait_for_row(h.mirrors[0], commit(h))
     status = receiver.wait_for_state("live")
     assert status["trouble"] == status["plant"]["trouble"] == ""
+
+
+def test_a_receiver_refuses_a_quota_in_which_a_short_cut_would_not_heal(new_lab):
+    lab = new_lab(FOR_LINK)
+    h = lab.historian
+    bring_up(lab)
+    (receiver,) = h.receivers
+    for quota in (16, 24, 48, 127):
+        set_quota(receiver, quota)
+        wait_for(lambda: not receiver.running, "the receiver to refuse its quota", 30)
+        last = receiver.log_tail(3)
+        assert f"quota of {quota} MB" in last and "does not run" in last and BELOW_THE_SENDERS in last
+    set_quota(receiver, 128)
+    wait_for_row(h.mirrors[0], commit(h))
 
 
 def test_a_sender_says_that_a_flood_outgrows_its_spool_before_it_evicts_any_of_that(new_lab):
@@ -92,29 +106,31 @@ def test_a_cut_in_a_flood_that_goes_on_is_repaired_or_was_warned_of(new_lab):
 
 
 @pytest.mark.long
-def test_a_cut_at_a_receiver_that_is_smaller_than_the_sender_heals_or_was_warned_of(new_lab):
-    """The cut takes 30 MB. The sender may hold 256 MB, and the receiver 48."""
-    lab = new_lab(FOR_LINK, config={"receiver": {"spool.quota_mb": 48}})
+@pytest.mark.parametrize("senders", [256, 2048])
+def test_a_cut_heals_at_a_receiver_that_is_smaller_than_the_sender(new_lab, senders):
+    """The cut takes 30 MB. The receiver has the least quota that it accepts."""
+    lab = new_lab(FOR_LINK, spool_mb=senders, config={"receiver": {"spool.quota_mb": 128}})
     h = lab.historian
     bring_up(lab)
     (mirror,), (receiver,) = h.mirrors, h.receivers
     noise(h, 20)
     h.sync()
-    said = receiver.status()["trouble"]
     with repeating(lambda: noise(h, 1), 0.3):
         h.proxy.cut()
         time.sleep(10)
         h.proxy.mend()
-        settled = within(120, lambda: serving(mirror) or state(mirror) == "halted/gap")
-    promise(settled and BELOW_THE_SENDERS in said, f"{brief(mirror)}; before the cut: {said!r}")
+        within(120, lambda: serving(mirror) or state(mirror) == "halted/gap")
+        healed = within(3, lambda: serving(mirror))
+    promise(healed, f"{brief(mirror)}; the receiver: {brief(receiver)}")
 
 
 @pytest.mark.long
 @pytest.mark.parametrize(
-    "quota, senders, cuts", [(16, 16, True), (16, 16, False), (64, 256, True), (16, 256, True)]
+    "quota, senders, cuts",
+    [(16, 16, True), (16, 16, False), (16, 32, True), (16, 32, False), (64, 128, True), (128, 2048, True)],
 )
 def test_a_receiver_keeps_to_a_small_quota(new_lab, quota, senders, cuts):
-    """With no cut, the link still has its bursts. A sender of 256 MB has segments of 16 MB."""
+    """With no cut, the link still has its bursts."""
     lab = new_lab(FOR_LINK, link_mbit=400, config={"sender": {"spool.quota_mb": senders}})
     h = lab.historian
     (receiver,) = h.receivers
@@ -122,8 +138,5 @@ def test_a_receiver_keeps_to_a_small_quota(new_lab, quota, senders, cuts):
     set_quota(receiver, quota)
     receiver.wait_until(lambda _: used_bytes(receiver.data_dir) < quota << 20, "be within its quota")
     allowed = quota + 1  # For its small files.
-    if quota <= senders / 16:  # The segment that is arriving fills it, and cannot be evicted.
-        receiver.wait_until(lambda s: BELOW_THE_SENDERS in s.get("trouble", ""), "name the sender's quota")
-        allowed += LARGEST_SEGMENT_MB
     most = most_used_under_load(h, cuts)
     promise(most < allowed << 20, f"{most / 2**20:.1f} MB under a quota of {quota}")
