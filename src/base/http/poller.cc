@@ -12,9 +12,15 @@ namespace {
 // One server's cycle: look up, connect, ask, read, wait. A connection is kept for the next round.
 class Target {
  public:
-  Target(asio::io_context& io, const PollPlan& plan, const Endpoint& server,
+  Target(asio::io_context& io, const PollPlan& plan, const Endpoint& server, bool only_probed,
          std::function<void(Result<std::string>)> heard)
-      : plan_(plan), server_(server), heard_(std::move(heard)), socket_(io), timer_(io), pause_(io) {
+      : plan_(plan),
+        server_(server),
+        only_probed_(only_probed),
+        heard_(std::move(heard)),
+        socket_(io),
+        timer_(io),
+        pause_(io) {
     request_.target(plan.path);
     request_.method(http::verb::get);
     request_.set(http::field::host, server.Text());
@@ -36,10 +42,10 @@ class Target {
   void Find() {
     ErrorCode is_name;
     if (const auto ip = asio::ip::make_address(server_.host, is_name); !is_name)
-      return Connect({ip, server_.port});
+      return Connect({Tcp::endpoint(ip, server_.port)});
     if (!lookup_.valid()) {
       // It cannot be interrupted, and must not be waited for.
-      auto lookup = Detached([server = server_] { return Address::Resolve(server); });
+      auto lookup = Detached([server = server_] { return Address::ResolveAll(server); });
       if (!lookup) return Finish(Fail(lookup.error()));
       lookup_ = std::move(*lookup);
     }
@@ -47,15 +53,43 @@ class Target {
       pause_.expires_after(5ms);
       return pause_.async_wait(Then([this](const ErrorCode&) { Find(); }));
     }
-    const Result<Address> address = lookup_.get();
-    if (!address) return Finish(Fail(address.error()));
-    Tcp::endpoint endpoint;
-    std::memcpy(endpoint.data(), address->get(), address->size);
-    Connect(endpoint);
+    const Result<std::vector<Address>> addresses = lookup_.get();
+    if (!addresses) return Finish(Fail(addresses.error()));
+    std::vector<Tcp::endpoint> endpoints;
+    for (const Address& address : *addresses)
+      std::memcpy(endpoints.emplace_back().data(), address.get(), address.size);
+    Connect(endpoints);
   }
 
-  void Connect(const Tcp::endpoint& endpoint) {
-    socket_.async_connect(endpoint, Then([this](const ErrorCode& error) { error ? Failed(error) : Ask(); }));
+  // Tries them in turn. Each gets its share of the time that is left.
+  void Connect(const std::vector<Tcp::endpoint>& endpoints) {
+    const std::vector<Tcp::endpoint> rest(endpoints.begin() + 1, endpoints.end());
+    if (!rest.empty()) {
+      pause_.expires_after((began_ + plan_.patience - Now()) / std::ssize(endpoints));
+      pause_.async_wait(Then([this, ended = connects_ended_](const ErrorCode&) {
+        if (ended == connects_ended_) Close();
+      }));
+    }
+    socket_.async_connect(endpoints.front(),
+                          Then([this, rest](const ErrorCode& error) { Connected(error, rest); }));
+  }
+
+  void Connected(const ErrorCode& error, const std::vector<Tcp::endpoint>& untried) {
+    ++connects_ended_;
+    pause_.cancel();
+    if (!error) return only_probed_ ? Probe() : Ask();
+    if (untried.empty()) return Failed(error);
+    Close();
+    Connect(untried);
+  }
+
+  void Probe() {
+    ErrorCode ignored;
+    socket_.shutdown(Tcp::socket::shutdown_send, ignored);
+    socket_.async_read_some(asio::buffer(&ignored_byte_, 1), Then([this](const ErrorCode&) {
+                              Close();
+                              Finish(std::string());
+                            }));
   }
 
   void Ask() {
@@ -125,15 +159,18 @@ class Target {
 
   const PollPlan& plan_;
   const Endpoint server_;
+  const bool only_probed_;
   const std::function<void(Result<std::string>)> heard_;
   http::request<http::empty_body> request_;
   Tcp::socket socket_;
   asio::steady_timer timer_;
   asio::steady_timer pause_;
-  std::future<Result<Address>> lookup_;
+  std::future<Result<std::vector<Address>>> lookup_;
   uint64_t round_ = 0;
+  uint64_t connects_ended_ = 0;
   Instant began_;
   bool reused_ = false;
+  char ignored_byte_ = 0;
 };
 
 }  // namespace
@@ -142,11 +179,13 @@ void PollHttp(const PollPlan& plan, const std::function<void(size_t, Result<std:
               const std::stop_token& stop) {
   asio::io_context io(1);
   std::deque<Target> targets;
-  for (const Endpoint& server : plan.servers) {
-    targets.emplace_back(io, plan, server, [&heard, index = targets.size()](Result<std::string> body) {
-      heard(index, std::move(body));
-    });
-  }
+  const auto add = [&](const Endpoint& server, bool only_probed) {
+    targets.emplace_back(
+        io, plan, server, only_probed,
+        [&heard, index = targets.size()](Result<std::string> body) { heard(index, std::move(body)); });
+  };
+  for (const Endpoint& server : plan.servers) add(server, false);
+  for (const Endpoint& server : plan.probed) add(server, true);
   const std::stop_callback on_stop(stop, [&] { io.stop(); });
   io.run();
 }

@@ -16,6 +16,10 @@ struct PollPlan {
   Duration patience{};               // For each answer, from looking up the name to the last byte.
   std::optional<Duration> interval;  // Without it, each server is asked once.
   size_t max_bytes = 256 << 10;      // Of an answer.
+  // Servers of any protocol, whose indexes follow those of `servers`. They are sent only the end of the
+  // stream, and answer by closing the connection. For a frozen one, the kernel accepts it and no more
+  // happens.
+  std::vector<Endpoint> probed;
 };
 
 // Asks many HTTP servers at once, each at its own pace, so that one that hangs delays no other. Calls `heard`

@@ -1,5 +1,6 @@
 #include "base/net/endpoint.h"
 
+#include <arpa/inet.h>
 #include <netdb.h>
 #include <netinet/in.h>
 
@@ -33,7 +34,18 @@ std::string Endpoint::Text() const {
                                              : fmt::format("[{}]:{}", host, port);
 }
 
-Result<Address> Address::Resolve(const Endpoint& endpoint) {
+bool Endpoint::HasName() const {
+  in6_addr parsed{};
+  return inet_pton(AF_INET, host.c_str(), &parsed) != 1 && inet_pton(AF_INET6, host.c_str(), &parsed) != 1;
+}
+
+bool Endpoint::IsLoopback() const {
+  if (in6_addr parsed{}; inet_pton(AF_INET6, host.c_str(), &parsed) == 1)
+    return IN6_IS_ADDR_LOOPBACK(&parsed);
+  return HasName() ? strcasecmp(host.c_str(), "localhost") == 0 : host.starts_with("127.");
+}
+
+Result<std::vector<Address>> Address::ResolveAll(const Endpoint& endpoint) {
   const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (const int error =
@@ -42,9 +54,18 @@ Result<Address> Address::Resolve(const Endpoint& endpoint) {
                 "check the name, or give the address itself");
   }
   const Owned<addrinfo, freeaddrinfo> owned(found);
-  Address address{.size = found->ai_addrlen};
-  std::memcpy(&address.storage, found->ai_addr, address.size);
-  return address;
+  std::vector<Address> addresses;
+  for (; found != nullptr; found = found->ai_next) {
+    addresses.push_back({.size = found->ai_addrlen});
+    std::memcpy(&addresses.back().storage, found->ai_addr, found->ai_addrlen);
+  }
+  return addresses;
+}
+
+Result<Address> Address::Resolve(const Endpoint& endpoint) { return TRY(ResolveAll(endpoint)).front(); }
+
+bool Address::operator==(const Address& other) const {
+  return size == other.size && std::memcmp(get(), other.get(), size) == 0;
 }
 
 Address Address::Of(const Fd& socket) {

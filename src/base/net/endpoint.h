@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <string>
+#include <vector>
 
 #include "base/fd.h"
 #include "base/result.h"
@@ -16,17 +17,24 @@ struct Endpoint {
 
   static Result<Endpoint> Parse(std::string_view text);
   std::string Text() const;
+  // These two ask no name server.
+  bool HasName() const;
+  bool IsLoopback() const;
 };
 
 struct Address {
   sockaddr_storage storage{};
   socklen_t size = sizeof storage;
 
+  // At least one. Whoever connects must try each, since a server may listen on only one of them.
+  static Result<std::vector<Address>> ResolveAll(const Endpoint& endpoint);
+  // The first of those.
   static Result<Address> Resolve(const Endpoint& endpoint);
   static Address Of(const Fd& socket);
 
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
   uint16_t port() const;
+  bool operator==(const Address& other) const;
   // `type` is SOCK_STREAM or SOCK_DGRAM.
   Result<Fd> OpenSocket(int type) const;
 };

@@ -3,6 +3,7 @@
 #include <netdb.h>
 #include <poll.h>
 
+#include <algorithm>
 #include <array>
 #include <set>
 
@@ -11,15 +12,15 @@ namespace {
 
 constexpr Duration kProbePause = 2s;
 constexpr Duration kProbePatience = 2700ms;  // As long as the wrapper waits for a sign of life.
-constexpr Duration kResolvePause = 30s;
+constexpr Duration kResolvePause = 30s;      // While the mirror answers.
 
 // Connects, and sends nothing but the end of the stream. A server that runs then closes the connection, and
 // logs nothing. For a frozen server, the kernel accepts the connection and no more happens.
-void Probe(MirrorContacts& contacts) {
+void ProbeAddresses(std::vector<MirrorContact>& contacts) {
   std::vector<Fd> sockets;
   std::vector<pollfd> waiting;
   std::vector<MirrorContact*> probed;
-  for (auto& [name, contact] : contacts) {
+  for (MirrorContact& contact : contacts) {
     if (!contact.address) continue;
     Fd socket = contact.address->OpenSocket(SOCK_STREAM | SOCK_NONBLOCK).value_or(Fd());
     if (!socket ||
@@ -55,6 +56,41 @@ void Probe(MirrorContacts& contacts) {
   }
 }
 
+// Tries every candidate. A contact keeps its address unless only another one answers.
+void Probe(MirrorContacts& contacts) {
+  std::vector<MirrorContact> tries;
+  for (const auto& [name, contact] : contacts) {
+    for (const Address& address : contact.candidates) tries.push_back({address});
+  }
+  ProbeAddresses(tries);
+  auto next = tries.begin();
+  for (auto& entry : contacts) {
+    MirrorContact& contact = entry.second;
+    if (contact.candidates.empty()) continue;
+    const auto first = std::exchange(next, next + std::ssize(contact.candidates));
+    const MirrorContact& best = *std::ranges::max_element(first, next, {}, [&](const MirrorContact& tried) {
+      return std::pair(tried.failure.empty(), tried.address == contact.address);
+    });
+    contact.address = best.address;
+    contact.failure = best.failure;
+  }
+}
+
+// One round of lookups. A host that has failed is not asked for again, since each failure may take seconds.
+class Lookups {
+ public:
+  Result<std::vector<Address>> Find(const Endpoint& mirror, const std::stop_token& stop) {
+    if (stop.stop_requested()) return Fail("stopped");
+    if (const auto known = failed_.find(mirror.host); known != failed_.end()) return Fail(known->second);
+    Result<std::vector<Address>> found = Address::ResolveAll(mirror);
+    if (!found) failed_.emplace(mirror.host, found.error());
+    return found;
+  }
+
+ private:
+  std::map<std::string, Error> failed_;
+};
+
 }  // namespace
 
 std::string MirrorContact::NumericHost() const {
@@ -66,9 +102,11 @@ std::string MirrorContact::NumericHost() const {
 
 MirrorContacts ContactMirrors(const std::vector<Endpoint>& mirrors, const std::stop_token& stop) {
   MirrorContacts contacts;
+  Lookups lookups;
   for (const Endpoint& mirror : mirrors) {
-    const Result<Address> address = stop.stop_requested() ? Fail("stopped") : Address::Resolve(mirror);
-    contacts[mirror.Text()] = address ? MirrorContact{*address} : MirrorContact{{}, address.error().message};
+    const auto found = lookups.Find(mirror, stop);
+    contacts[mirror.Text()] =
+        found ? MirrorContact{.candidates = *found} : MirrorContact{{}, found.error().message};
   }
   Probe(contacts);
   return contacts;
@@ -77,7 +115,8 @@ MirrorContacts ContactMirrors(const std::vector<Endpoint>& mirrors, const std::s
 MirrorWatch::MirrorWatch() {
   threads_.Every("hub-probe", kProbePause, [this] { ProbeAgain(); });
   threads_.Start("hub-resolve", [this](const std::stop_token& stop) {
-    while (Sleep(kResolvePause, stop)) ResolveAgain(stop);
+    for (int64_t round = 1; Sleep(kProbePause, stop); ++round)
+      ResolveAgain(round % (kResolvePause / kProbePause) != 0, stop);
   });
 }
 
@@ -95,12 +134,13 @@ void MirrorWatch::Watch(const std::vector<Endpoint>& mirrors, const std::stop_to
   });
 }
 
-void MirrorWatch::ResolveAgain(const std::stop_token& stop) {
+void MirrorWatch::ResolveAgain(bool only_failed, const std::stop_token& stop) {
+  Lookups lookups;
   for (const auto& entry : contacts()) {
-    if (stop.stop_requested()) return;
-    const Result<Address> address = Address::Resolve(Endpoint::Parse(entry.first).value_or(Endpoint{}));
+    if (only_failed && entry.second.failure.empty()) continue;
+    const auto found = lookups.Find(Endpoint::Parse(entry.first).value_or(Endpoint{}), stop);
     contacts_.With([&](MirrorContacts& contacts) {
-      if (address && contacts.contains(entry.first)) contacts[entry.first].address = *address;
+      if (found && contacts.contains(entry.first)) contacts[entry.first].candidates = *found;
     });
   }
 }
@@ -110,7 +150,9 @@ void MirrorWatch::ProbeAgain() {
   Probe(probed);
   contacts_.With([&](MirrorContacts& contacts) {
     for (const auto& [name, contact] : probed) {
-      if (contacts.contains(name)) contacts[name].failure = contact.failure;
+      if (!contacts.contains(name)) continue;
+      contacts[name].address = contact.address;
+      contacts[name].failure = contact.failure;
     }
   });
 }

@@ -9,8 +9,9 @@
 namespace pgdiode {
 
 struct MirrorContact {
-  std::optional<Address> address;  // The last that its name has had.
-  std::string failure;             // Empty if its server answers.
+  std::optional<Address> address;   // Of `candidates`, the last that has answered, or else the first.
+  std::string failure;              // Empty if its server answers.
+  std::vector<Address> candidates;  // The last that its name has had.
 
   std::string NumericHost() const;
 };
@@ -32,7 +33,7 @@ class MirrorWatch {
   MirrorContacts contacts() const { return contacts_.Get(); }
 
  private:
-  void ResolveAgain(const std::stop_token& stop);
+  void ResolveAgain(bool only_failed, const std::stop_token& stop);
   void ProbeAgain();
 
   Guarded<MirrorContacts> contacts_;

@@ -118,15 +118,21 @@ Result<std::unique_ptr<Channel>> Channel::Connect(const Endpoint& server, const 
 
 Result<std::unique_ptr<Channel>> Channel::Dial(const Endpoint& server, const KeyRing& keys, KeyId tag,
                                                const std::stop_token& stop) {
-  const Address address = TRY(Address::Resolve(server));
-  std::unique_ptr<Channel> channel(new Channel(TRY(address.OpenSocket(SOCK_STREAM)), keys, stop));
-  channel->tag_ = tag;
-  // The kernel would retry ever more slowly, so a host that comes back is found sooner by starting again.
-  channel->SetPatience(1500ms);
-  if (TEMP_FAILURE_RETRY(connect(channel->socket_.get(), address.get(), address.size)) != 0) {
+  const auto connect_to = [&](const Address& address) -> Result<std::unique_ptr<Channel>> {
+    std::unique_ptr<Channel> made(new Channel(TRY(address.OpenSocket(SOCK_STREAM)), keys, stop));
+    // The kernel would retry ever more slowly, so a host that comes back is found sooner by starting again.
+    made->SetPatience(1500ms);
+    if (TEMP_FAILURE_RETRY(connect(made->socket_.get(), address.get(), address.size)) == 0) return made;
     if (errno == EINPROGRESS || errno == EALREADY) errno = ETIMEDOUT;
     return FailErrno("cannot connect");
-  }
+  };
+  const std::vector<Address> addresses = TRY(Address::ResolveAll(server));
+  auto connected = connect_to(addresses.front());
+  for (size_t i = 1; i < addresses.size() && !connected && !stop.stop_requested(); ++i)
+    connected = connect_to(addresses[i]);
+  if (!connected) return connected;
+  std::unique_ptr<Channel> channel = std::move(*connected);
+  channel->tag_ = tag;
   channel->SetPatience(kPatience);
   TRY(channel->Handshake(false));
   channel->dialled_ = true;
