@@ -17,6 +17,8 @@ constexpr Duration kLookPause = 2s;       // A plant's DDL must show within 10 s
 constexpr Duration kReloadPatience = 8s;  // More than configure.sql gives an idle transaction.
 constexpr Duration kReadersLease = 30s;
 constexpr Duration kServerPatience = 1min;  // A server that answers no look for this long is replaced.
+constexpr Duration kProbePause = 2s;
+constexpr Duration kProofLifetime = 12s;  // A server that takes no connection for this long has failed.
 
 // Whether the database's encoding may lack a character that it was given. The second code is that of
 // SQL_ASCII.
@@ -60,6 +62,9 @@ class RunningHub final : public HubNode {
     if (const auto& listen = setup_.config.status_listen)
       http_ = TRY(ServeStatus(*listen, [this] { return Status(); }));
     threads_.Every("hub-lease", 1s, [data_dir = setup_.config.data_dir] { RenewLease(data_dir); });
+    threads_.Every("hub-own-port", kProbePause, [this, listen = setup_.config.listen] {
+      if (ContactMirrors({listen}).at(listen.Text()).failure.empty()) answered_at_ = Now();
+    });
     threads_.Start("hub", [this](const std::stop_token& stop) { Supervise(stop); });
     threads_.Every("hub-directory", 250ms, [this] { RefreshDirectory(); });
     return {};
@@ -67,6 +72,14 @@ class RunningHub final : public HubNode {
 
   Json Status() override {
     Json status = status_.Get();
+    // Follow() may be waiting for a frozen server, so what it last saw must expire by itself.
+    if (TextAt(status, "state") != StateName(State::kStarting) &&
+        Now() - answered_at_.load() > kProofLifetime) {
+      status.update(
+          {{"state", StateName(State::kHalted)},
+           {"cause", "failed"},
+           {"reason", "its PostgreSQL takes no connections. Hint: if that lasts, restart the hub"}});
+    }
     status["trouble"] = troubles_.Text();
     return status;
   }
@@ -136,6 +149,7 @@ class RunningHub final : public HubNode {
     if (!HasWantedLocale()) TRY(MakeDatabase());  // Only a running server can ask the plants for theirs.
     catalog_->Disconnect();
     TRY(server_->Open());
+    answered_at_ = Now();
     spdlog::info("the hub listens on {}", setup_.config.listen.Text());
     return {};
   }
@@ -350,6 +364,7 @@ class RunningHub final : public HubNode {
   Guarded<Json> status_;
   Guarded<std::optional<Error>> fatal_;
   MirrorWatch mirrors_;
+  std::atomic<Instant> answered_at_;  // When its server last took a connection on the readers' port.
   std::atomic<bool> reload_needs_utf8_ = false;
   std::atomic<bool> other_locale_due_ = false;  // A reload waits until the database has been made again.
 
