@@ -51,10 +51,11 @@ Result<int> ShowStatus(const Options& options) {
   const bool one_address = fleet.of_one_node || fleet.members.front().historian.empty();
   if (!options.historian.empty()) {
     std::erase_if(fleet.members, [&](const Fleet::Member& m) { return m.historian != options.historian; });
+    std::erase_if(fleet.balancers, [&](const auto& entry) { return entry.first != options.historian; });
     if (fleet.members.empty())
       return Fail(fmt::format("{} lists no historian \"{}\"", options.config, options.historian));
   }
-  std::vector<Report> reports(fleet.members.size());
+  std::vector<Report> reports(CountReports(fleet));
   PollReports(fleet, FromSeconds(options.timeout), std::nullopt,
               [&](size_t index, Json report) { reports[index] = std::make_shared<Json>(std::move(report)); });
   const Json whole = FleetSnapshot(reports).ToJson();

@@ -33,7 +33,7 @@ Json ForOverview(Json summary) {
 }  // namespace
 
 Monitor::Monitor(Fleet fleet, const Monitor* before)
-    : fleet_(std::move(fleet)), heard_(fleet_.members.size()) {
+    : fleet_(std::move(fleet)), heard_(CountReports(fleet_)) {
   for (const Fleet::Member& member : fleet_.members) {
     if (member.role == "hub") continue;
     const auto [entry, is_new] = pasts_.try_emplace(member.historian);
@@ -75,11 +75,6 @@ void Monitor::Tick(Instant now) {
 
 void Monitor::Amend(Json& summary) {
   const std::string name = TextAt(summary, "name");
-  if (const auto found = fleet_.balancers.find(name);
-      found != fleet_.balancers.end() && !found->second.empty()) {
-    Json& addresses = summary["readers"]["addresses"] = Json::array();
-    for (const Endpoint& balancer : found->second) addresses.push_back(balancer.Text());
-  }
   if (Is(summary["nodes"].back(), "role", "receiver")) {
     summary["problems"].push_back({{"text", "no mirror is listed, so nobody knows what readers get"},
                                    {"nodes", Json::array({"fleet file"})},

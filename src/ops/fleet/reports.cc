@@ -49,6 +49,21 @@ Json Unreachable(const Fleet::Member& member, const char* cause, const std::stri
                  member);
 }
 
+Json BalancerReport(const Fleet::Member& balancer, const Result<std::string>& answer) {
+  if (!answer) return Unreachable(balancer, "no_answer", answer.error().message);
+  return Located({{"role", balancer.role}, {"historian", balancer.historian}, {"state", "live"}}, balancer);
+}
+
+// Nodes on several machines can have one address, such as a loopback one. Only a name tells which has
+// answered.
+Json SharedAddressReport(const Fleet::Member& member, const Result<std::string>& answer) {
+  Json report = ReportOf({member.historian, member.role, member.address}, answer);
+  if (TextAt(report, "state") == "unreachable" || TextAt(report, "name") == member.name)
+    return Located(std::move(report), member);
+  return Unreachable(member, "wrong_node",
+                     fmt::format("another node has the address {} too", member.address.Text()));
+}
+
 }  // namespace
 
 Json ReportOf(const Fleet::Member& member, const Result<std::string>& answer) {
@@ -65,16 +80,35 @@ Json ReportOf(const Fleet::Member& member, const Result<std::string>& answer) {
   return Located(std::move(status), member);
 }
 
+size_t CountReports(const Fleet& fleet) {
+  size_t count = fleet.members.size();
+  for (const auto& [historian, balancers] : fleet.balancers) count += balancers.size();
+  return count;
+}
+
 void PollReports(const Fleet& fleet, Duration patience, std::optional<Duration> interval,
                  const std::function<void(size_t, Json)>& heard, const std::stop_token& stop) {
   AllowManyFiles();
   PollPlan plan{{}, "/status", patience, interval};
   if (fleet.members.size() == 1) plan.max_bytes = 32 << 20;  // It may be a whole fleet's server.
-  for (const Fleet::Member& member : fleet.members) plan.servers.push_back(member.address);
+  std::map<std::string, int> users;                          // Of each address.
+  for (const Fleet::Member& member : fleet.members) {
+    plan.servers.push_back(member.address);
+    ++users[member.address.Text()];
+  }
+  std::vector<Fleet::Member> balancers;
+  for (const auto& [historian, addresses] : fleet.balancers) {
+    for (const Endpoint& address : addresses) balancers.push_back({historian, "balancer", address});
+    plan.probed.insert(plan.probed.end(), addresses.begin(), addresses.end());
+  }
   PollHttp(
       plan,
       [&](size_t index, const Result<std::string>& answer) {
-        heard(index, ReportOf(fleet.members[index], answer));
+        if (index >= fleet.members.size())
+          return heard(index, BalancerReport(balancers[index - fleet.members.size()], answer));
+        const Fleet::Member& member = fleet.members[index];
+        heard(index, users[member.address.Text()] > 1 ? SharedAddressReport(member, answer)
+                                                      : ReportOf(member, answer));
       },
       stop);
 }

@@ -141,6 +141,26 @@ Json SummarizeHub(const Report& report) {
           {"more_problems", count - problems.size()}};
 }
 
+// Readers are sent to the balancers that answer, or else to the mirrors.
+void AddBalancers(Json& summary, Reports balancers) {
+  const std::string historian = TextAt(summary, "name");
+  Json answering = Json::array();
+  for (const Report& r : balancers) {
+    if (!Is(*r, "historian", historian)) continue;
+    if (Is(*r, "state", "live")) {
+      answering.push_back(At(*r, "address"));
+      continue;
+    }
+    summary["problems"].push_back({{"text", "unreachable: " + TextAt(*r, "reason")},
+                                   {"nodes", Json::array({NameOf(*r)})},
+                                   {"hint",
+                                    "restart its service, and check its machine and the network. The "
+                                    "service's log says why it cannot start"}});
+    if (Is(summary, "state", "live")) summary["state"] = "degraded";
+  }
+  if (!answering.empty()) summary["readers"]["addresses"] = std::move(answering);
+}
+
 }  // namespace
 
 size_t RankOf(const Json& described) {
@@ -192,6 +212,10 @@ Json FleetSnapshot::Historian::InFull() const {
 
 FleetSnapshot::FleetSnapshot(Reports reports, const std::function<void(Json&)>& amend)
     : time_(FormatTime(WallNow())) {
+  const Reports all = reports;
+  while (reports.size() > 1 && Is(*reports.back(), "role", "balancer"))
+    reports = reports.first(reports.size() - 1);
+  const Reports balancers = all.subspan(reports.size());
   // A hub that is asked alone is summed up like any other node.
   for (; reports.size() > 1 && Is(*reports.back(), "role", "hub");
        reports = reports.first(reports.size() - 1))
@@ -201,6 +225,7 @@ FleetSnapshot::FleetSnapshot(Reports reports, const std::function<void(Json&)>& 
     const auto end =
         std::find_if(first, reports.end(), [&](const Report& r) { return !Is(*r, "historian", name); });
     historians_.push_back({Summarize({first, end}), {first, end}});
+    AddBalancers(historians_.back().summary, balancers);
     amend(historians_.back().summary);
     first = end;
   }

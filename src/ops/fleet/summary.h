@@ -41,7 +41,8 @@ class FleetSnapshot {
     Json InFull() const;
   };
 
-  // Each historian's reports must be together, and hubs' come last. `amend` may change each summary.
+  // Each historian's reports must be together, then come hubs', and last balancers'. `amend` may change each
+  // summary.
   explicit FleetSnapshot(
       std::span<const Report> reports, const std::function<void(Json&)>& amend = [](Json&) {});
 
