@@ -3,15 +3,30 @@
 PgBouncer remembers what a pool's first server reported, such as TimeZone and IntervalStyle, and tells every
 later client that. This logs in as a client would and, if it is told anything but the mirror's own values, has
 the pool forget them. It speaks the protocol itself, since psql does not show what a login reports.
+
+If such a setting decides answers, this also ends the database's sessions. PgBouncer does not know whether a
+client chose its value or inherited it, so some would keep the old one, and others would lose their own.
 """
 
 import contextlib
+import fcntl
 import os
+import signal
 import socket
 import struct
 import sys
 import time
 from typing import Dict, Iterator, Tuple
+
+DECIDE_ANSWERS = {
+    b"TimeZone",
+    b"DateStyle",
+    b"IntervalStyle",
+    b"standard_conforming_strings",
+    b"client_encoding",
+}
+# PgBouncer applies these only to clients that have not been given a server yet.
+LIMITS_WITHOUT_A_SERVER = b"client_idle_timeout", b"query_wait_timeout"
 
 
 class Session:
@@ -67,19 +82,44 @@ def log_in(database: bytes) -> Iterator[Session]:
         peer.sendall(b"X\0\0\0\4")
 
 
+def end_sessions(console: Session, reconnect: bytes) -> None:
+    """KILL would be shorter, but it can crash PgBouncer while a client logs in."""
+    with open(f"{os.environ['PGHOST']}/.refresh.{os.environ['PGPORT']}", "w") as turn:
+        fcntl.flock(turn, fcntl.LOCK_EX)  # The settings are common to all databases.
+        before = console.query(b"SHOW CONFIG")
+        try:
+            for name in LIMITS_WITHOUT_A_SERVER:
+                console.query(b"SET %s = '0.2'" % name)
+            console.query(b"SET server_fast_close = '1'")  # A session ends once its transaction has.
+            console.query(reconnect)
+            time.sleep(1)
+            console.query(reconnect)  # For clients that were told the old values, and have only now asked.
+        finally:
+            for name in LIMITS_WITHOUT_A_SERVER:
+                console.query(b"SET %s = '%s'" % (name, before[name]))
+
+
 def refresh(database: bytes) -> None:
     with log_in(database) as session:
         # PgBouncer has SET some of what it told us.
         own = session.query(b"RESET ALL; SHOW ALL")
-    if any(own.get(name, value) != value for name, value in session.told.items()):
-        print("RECONNECT", flush=True)
-        with log_in(b"pgbouncer") as console:
-            console.query(b'RECONNECT "' + database.replace(b'"', b'""') + b'"')  # Open sessions go on.
+    changed = {name for name, value in session.told.items() if own.get(name, value) != value}
+    if not changed:
+        return
+    print("RECONNECT for", b" ".join(sorted(changed)).decode(), flush=True)
+    reconnect = b'RECONNECT "' + database.replace(b'"', b'""') + b'"'
+    with log_in(b"pgbouncer") as console:
+        if changed & DECIDE_ANSWERS:
+            end_sessions(console, reconnect)
+        else:
+            console.query(b"SET server_fast_close = '0'")  # Open sessions go on.
+            console.query(reconnect)
 
 
 if __name__ == "__main__":
     if len(sys.argv) != 2:
         sys.exit(__doc__)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # So that the limits are put back.
     while True:
         time.sleep(1)
         try:

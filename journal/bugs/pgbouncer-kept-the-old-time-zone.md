@@ -11,7 +11,7 @@ Only `RECONNECT`, or a reload, makes a pool forget.
 are not the mirror's own. It keeps no state, so it does not matter which mirror changes first. It costs one more service, and for each
 database a login and four lines of log a second. An unconditional `RECONNECT` would be simpler, but it aborts the login in progress.
 
-**Open.** A session that begins between the mirror's change and the next check, a second or two, keeps the old values while it lasts.
+**Left open then,** and [since ended](an-unused-session-kept-pgbouncers-old-time-zone.md). A session that begins between the mirror's change and the next check, a second or two, keeps the old values while it lasts.
 `connect_query` cannot help, since it runs before PgBouncer's SET. Nor can the mirror. Take a client that names no zone, and one that asks for the old
 one as it connects, as JDBC does. For both, PgBouncer logs in alike and sends the same `SET TimeZone`, and the two need different answers.
 A mirror that did not report `TimeZone` would get no SET, and so would ignore the second client's wish. Closing this needs a change to PgBouncer.
@@ -25,5 +25,4 @@ A client that names its zone and `DateStyle` is not affected.
 | The same, only if the pool's values are old | Not built. To learn them the hook must log in, and PAM's only thread is the one that runs the hook |
 | The mirror reports a marked value, such as `aSIA/tOKYO`, and so can tell an inherited SET from a client's wish | Clients are told the mark as they log in. Told that value through PgBouncer, psycopg took the session's zone for UTC. That would wrong every session to spare a few, so the mirror's half was not built. `standard_conforming_strings` has no second spelling that libpq reads |
 
-**Tests.** `test_pgbouncer_follows_the_plants_settings_and_ends_no_session`, `tests/e2e/operating/test_told_state.py`. Expected to fail:
-`test_the_first_session_through_pgbouncer_after_a_change_has_the_new_time_zone`.
+**Tests.** `tests/e2e/test_serving.py`, `tests/e2e/operating/test_told_state.py`.

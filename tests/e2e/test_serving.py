@@ -356,10 +356,16 @@ def corporate_site(create_lab):
         yield h, bouncer, corporate
 
 
-def test_pgbouncer_follows_the_plants_settings_and_ends_no_session(corporate_site):
+def test_pgbouncer_follows_the_plants_settings_and_ends_sessions_only_for_those_that_it_remembers(
+    corporate_site,
+):
     h, bouncer, corporate = corporate_site
     refresher = bouncer.refreshers[0]
-    wait_for(lambda: bouncer.log().count("login attempt: db=north user=pgbouncer") > 3, "checks", PATIENCE)
+
+    def checks():
+        return bouncer.log().count("login attempt: db=north user=pgbouncer")
+
+    wait_for(lambda: checks() > 3, "checks", PATIENCE)
     assert "RECONNECT" not in refresher.log()
     assert os.stat(f"{bouncer.sockets.name}/.s.PGSQL.{bouncer.port}").st_mode & 0o077 == 0
     with pytest.raises(psycopg.OperationalError, match="failed|not allowed"):
@@ -369,18 +375,20 @@ def test_pgbouncer_follows_the_plants_settings_and_ends_no_session(corporate_sit
         with contextlib.suppress(psycopg.OperationalError):
             return corporate.value(f"SHOW {name}")
 
+    def change(name, value):
+        h.primary.sql(f"ALTER DATABASE {h.primary.value('SELECT current_database()')} SET {name} = '{value}'")
+        wait_for(lambda: shown(name) == value, f"the new {name}", PATIENCE)
+
     with corporate.connect() as session:
         session.execute("SET work_mem = '7MB'")
-        for name, value in (
-            ("TimeZone", "Asia/Tokyo"),
-            ("DateStyle", "ISO, DMY"),
-            ("standard_conforming_strings", "off"),
-        ):
-            h.primary.sql(
-                f"ALTER DATABASE {h.primary.value('SELECT current_database()')} SET {name} = '{value}'"
-            )
-            wait_for(lambda: shown(name) == value, f"the new {name}", PATIENCE)
+        change("bytea_output", "escape")
+        before = checks()
+        wait_for(lambda: checks() > before + 2, "more checks", PATIENCE)
         assert session.execute("SHOW work_mem").fetchone() == ("7MB",)
+        change("TimeZone", "Asia/Tokyo")
+        front.oldest_answer(session, 0)
+    change("DateStyle", "ISO, DMY")
+    change("standard_conforming_strings", "off")
 
 
 def test_people_who_share_a_role_can_end_only_their_own_queries(corporate_site):

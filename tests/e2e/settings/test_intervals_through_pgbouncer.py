@@ -54,4 +54,4 @@ def test_an_interval_through_pgbouncer_is_right_or_fails_once_its_style_has_chan
         assert outage_on(corporate) == OUTAGE
         change()
     right = within(15, lambda: outage_on(corporate) in (OUTAGE, None))
-    promise(right, f"a new session gets {outage_on(corporate)!r} for {OUTAGE}")
+    promise(right, f"a new session gets {within(1, lambda: outage_on(corporate))!r} for {OUTAGE}")
