@@ -6,9 +6,20 @@
 namespace pgdiode {
 
 // Each historian has a HAProxy process of its own, because a change of configuration ends all of a process's
-// sessions. `script` is where CancelScript() is stored.
-std::string BalancerConfig(const SiteHistorian& historian, const SiteService& balancer, const Path& script);
-// The Lua that passes an unencrypted Ctrl-C on to every mirror.
-std::string_view CancelScript();
+// sessions.
+struct Balancer {
+  using NamedServers = std::map<std::string, Endpoint>;          // By "BACKEND SERVER".
+  static constexpr const char* kAddressDirectory = "addresses";  // In the state directory.
+
+  static Balancer Of(const SiteHistorian& historian, const SiteService& service, const Path& state_dir);
+
+  std::string config;
+  std::map<Path, std::string> scripts;  // Its Lua, by their paths within the state directory.
+  NamedServers named_servers;           // Those that are given by a host name.
+  Path address_file;                    // It follows the lines "BACKEND SERVER ADDRESS" there.
+};
+
+// Fails if the balancer would take a server of its own machine for another machine's mirror.
+Result<> CheckBalancersReach(const SitePlan& plan, const SiteService& balancer);
 
 }  // namespace pgdiode

@@ -22,8 +22,6 @@
 namespace pgdiode {
 namespace {
 
-constexpr const char* kScript = "balancer/cancel.lua";
-
 Path FileOf(const SiteService& service) {
   const std::string& stem = service.historian.empty() ? service.kind->name : service.historian;
   return Path(service.kind->name) / (stem + (service.kind == &Kinds().balancer ? ".cfg" : ".toml"));
@@ -172,11 +170,11 @@ SitePrograms ProgramsOf(const SitePlan& plan, const std::string& machine, const 
         programs["receivers"].files[file] = NodeFile(service);
         Locate(service, programs["receivers"]);
       } else if (service.kind == &Kinds().balancer) {
-        const std::string config = fmt::format("{}\n{}", kWrittenFileHeading,
-                                               BalancerConfig(historian, service, state_dir / kScript));
-        programs[name] = {{service.values.Text("program"), "-db", "-f", state_dir / file},
-                          {{file, config}, {kScript, std::string(CancelScript())}},
-                          config};
+        Balancer balancer = Balancer::Of(historian, service, state_dir);
+        const std::string config = fmt::format("{}\n{}", kWrittenFileHeading, balancer.config);
+        programs[name] = {
+            {service.values.Text("program"), "-db", "-f", state_dir / file}, {{file, config}}, config};
+        programs[name].files.merge(balancer.scripts);
         Locate(service, programs[name]);
       } else {
         programs[name] = {pgdiode("mirror", file), {{file, NodeFile(service)}}};
@@ -231,6 +229,7 @@ Result<> TryServices(const SitePlan& plan, const std::string& machine, const Pat
     if (service->machine->name != machine) continue;
     const Path file = FileOf(*service);
     if (RealDisk().ReadFile(state_dir / file).value_or("") == files[file]) continue;
+    if (service->kind == &Kinds().balancer) TRY(CheckBalancersReach(plan, *service));
     if (service->kind != &Kinds().hub || !HubHadTheFault(*service, state_dir / file, files[file]))
       TRY(TryService(*service, files[file]));
   }
@@ -249,8 +248,9 @@ Result<std::string> FindThisMachine(const SitePlan& plan, const std::string& nam
   const std::set<std::string> own = TRY(OwnAddresses());
   std::vector<std::string> found;
   for (const auto& [name, machine] : plan.machines) {
-    const Result<Address> address = Address::Resolve({machine->address, 1});
-    if (address && own.contains(NumericHost(address->get()))) found.push_back(name);
+    const auto addresses = Address::ResolveAll({machine->address, 1});
+    const auto is_own = [&](const Address& address) { return own.contains(NumericHost(address.get())); };
+    if (addresses && std::ranges::any_of(*addresses, is_own)) found.push_back(name);
   }
   if (found.size() <= 1) return found.empty() ? "" : found.front();
   return Fail(fmt::format("this machine has the addresses of {}", fmt::join(found, " and ")),

@@ -9,6 +9,7 @@
 #include "ops/node/node.h"
 #include "site/acting_as.h"
 #include "site/applied_record.h"
+#include "site/balancer_addresses.h"
 #include "site/children.h"
 #include "site/confirmation.h"
 
@@ -187,6 +188,7 @@ class MachineService {
     const std::string machine = TRY(ThisMachine(plan, options_.machine));
     const SitePrograms programs = ProgramsOf(plan, machine, options_.state_dir);
     TRY(WriteFiles(programs));
+    addresses_.Follow(plan, machine, options_.state_dir);
     children_.Want(programs, Now());
     if (!std::exchange(started_, true)) sd_notify(0, "READY=1");
     for (const Listener& listener : ListenersOf(plan, machine)) own_ports_.insert(listener.address.port);
@@ -218,6 +220,7 @@ class MachineService {
   }
 
   const SiteOptions options_;
+  BalancerAddresses addresses_;
   Children children_;
   bool started_ = false;
   std::optional<std::string> untaken_;  // The file, if its trial failed at the start. An address may be late.

@@ -40,12 +40,13 @@ HttpResponse AnswerFromStatus(std::string_view path, const Json& status) {
                          : state != "starting" && TextAt(status, "cause") != "failed";
   if (path == "/health/alive") return Verdict(true, status);
   if (path == "/health/ready") return Verdict(ready, status);
-  if (path == "/health/fresh") return Verdict(ready && state == "live", status);
+  // By the second path, a balancer learns that it may mark strict sessions. Releases up to 0.5.0 lack it.
+  if (path == "/health/fresh" || path == "/health/strict") return Verdict(ready && state == "live", status);
   if (path.starts_with(kFreshest)) return Freshest(ready, status, path.substr(kFreshest.size()));
-  return {
-      .status = 404,
-      .body =
-          "there are /status, /metrics, /health/alive, /health/ready, /health/fresh and /health/freshest\n"};
+  return {.status = 404,
+          .body =
+              "there are /status, /metrics, /health/alive, /health/ready, /health/fresh, /health/strict and "
+              "/health/freshest\n"};
 }
 
 }  // namespace pgdiode

@@ -122,6 +122,8 @@ struct BulletinPage {
   std::atomic<int64_t> earlier_commit;
   // Of UptimeNs(): see pgext/readers_lease.h. It is 0 until the mirror has first published its state.
   std::atomic<int64_t> readers_until;
+  // Of UptimeNs(): see pgext/strict_sessions.h. It is 0 until the mirror has been live.
+  std::atomic<int64_t> strict_until;
   Posted<Databases> closed;  // No reader may begin a transaction there.
   Posted<HubAccess> hub_access;
   Posted<State> state;

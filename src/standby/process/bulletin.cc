@@ -71,6 +71,8 @@ void Bulletin::PostState(std::string_view state, std::string_view reason, Instan
   }
   state_.notice = {OneLine<sizeof state_.notice.state>(state), OneLine<sizeof state_.notice.reason>(reason)};
   state_.expiry = uptime(expiry);
+  // Live data is under 2.5 s old when that state expires, and the strict port allows 5 s.
+  if (state == "live") page_.strict_until = uptime(std::min(expiry, now + 1h) + 2500ms);
   page_.state.Write([&](BulletinPage::State& posted) { posted = state_; });
 }
 

@@ -3,6 +3,7 @@
 import base64
 import hashlib
 import hmac
+import re
 import socket
 import ssl
 import struct
@@ -10,7 +11,7 @@ import subprocess
 from pathlib import Path
 
 from psycopg.conninfo import conninfo_to_dict
-from steps import missed
+from steps import ask, missed
 from test_clients_failed_for_nothing import PATIENCE, TABLES, start
 
 from lab import wait_for
@@ -68,19 +69,45 @@ def encrypted_cancel_works(port, h):
         return b"C57014\0" in session.next_of(b"E", b"C")
 
 
+def changes(ports, mirror):
+    """HAProxy's verdicts so far on whether the mirror is fresh."""
+    return re.findall(rf"Server fresh/{mirror.name} is (UP|DOWN)", ports.log())
+
+
+def is_up(verdicts):
+    return verdicts[-1:] != ["DOWN"]
+
+
+def own_mirror(ports, h):
+    """The mirror that this client reaches while all are up, or None if they were not."""
+    before = [changes(ports, mirror) for mirror in h.mirrors]
+    reached = ask(ports.ordinary, "SELECT inet_server_port()")[0]
+    if reached and all(map(is_up, before)) and before == [changes(ports, mirror) for mirror in h.mirrors]:
+        return next(mirror for mirror in h.mirrors if sql_port(mirror) == reached)
+
+
 def test_a_parallel_dump_and_an_encrypted_cancel_work_and_so_does_a_failover(new_lab, tmp_path):
     lab, h, _ = start(new_lab, TABLES, mirrors=2)
     with Balancer(h, spread=None) as ports:
-        wait_for(ports.ordinary.answers, "HAProxy to answer", PATIENCE)
-        cancelled = encrypted_cancel_works(ports.ordinary, h)
-        command = [Path(lab.options.pg_bin, "pg_dump"), "-Fd", "-j2", "-f", tmp_path / "dump"]
-        dump = subprocess.run([*command, ports.ordinary.dsn], capture_output=True, text=True, timeout=300)
-        if (not cancelled or dump.returncode) and " is DOWN" in ports.log():
-            missed("a mirror failed a health check, which moves its clients")
-        assert (cancelled, dump.returncode) == (True, 0), dump.stderr
+        chosen = wait_for(lambda: own_mirror(ports, h), "both mirrors to pass their checks", PATIENCE)
+        (other,) = set(h.mirrors) - {chosen}
 
-        reached = ports.ordinary.value("SELECT inet_server_port()")
-        chosen, other = sorted(h.mirrors, key=lambda mirror: sql_port(mirror) != reached)
+        def require(step):
+            """A failure is excused only if the client was moved, because its own mirror was down."""
+            wait_for(lambda: is_up(changes(ports, chosen)), "the client's mirror to be up", PATIENCE)
+            before = changes(ports, chosen)
+            failure = step()
+            if failure and (changes(ports, chosen) != before or not is_up(before)):
+                missed("the client's mirror failed a health check")
+            assert not failure
+
+        def dump():
+            command = [Path(lab.options.pg_bin, "pg_dump"), "-Fd", "-j2", "-f", tmp_path / "dump"]
+            done = subprocess.run([*command, ports.ordinary.dsn], capture_output=True, text=True, timeout=300)
+            return done.returncode and done
+
+        require(lambda: not encrypted_cancel_works(ports.ordinary, h))
+        require(dump)
         chosen.kill()
         wait_to_reach(ports.ordinary, other)
         wait_to_reach(ports.strict, other)

@@ -1,13 +1,12 @@
-"""Open bugs: an address or a name in the site file leads to the wrong machine, or to none."""
+"""An address or a name in the site file leads to the machine that was meant."""
 
 import contextlib
-import time
 
 import pytest
 from guided_site import get
 from small_site import APPLY, BALANCER, FLEET, HUB, MIRROR, ORDINARY, STRICT, read, wait_to_read
 from steps import within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -15,7 +14,6 @@ pytestmark = pytest.mark.long
 
 BOTH = ["corp-a", "corp-b"]
 ON_LOOPBACK = 'status_listen = "127.0.0.1:25001"\n'
-PASSED_ON = open_bug("a loopback address is passed on to other machines, which then ask their own mirror")
 
 
 def set_hosts(site, lines):
@@ -33,20 +31,15 @@ def on_the_page():
     return wait_for(historians, "the fleet page", 120, interval=0.3)[0]
 
 
-@PASSED_ON
-def test_the_strict_port_leaves_out_a_stale_mirror_whose_status_is_on_loopback(site):
-    site.start(ON_LOOPBACK + BALANCER, receivers=["corp-c"], mirrors=BOTH)
-    north = site.join()
+def test_a_balancer_refuses_a_file_that_puts_another_machines_status_on_loopback(site):
+    site.start(BALANCER, mirrors=BOTH)
+    site.join()
+    site.edit("[mirror]\n", "[mirror]\n" + ON_LOOPBACK)
+    applied = site.a.attempt(APPLY)
+    assert applied.returncode and 'cannot reach the mirror of "north" on corp-b' in applied.stdout
     wait_to_read(STRICT, "SELECT inet_server_addr() = '10.1.0.12'")
-    site.b.run("ip route add blackhole 10.1.0.13")
-    site.machines["corp-c"].run("ip route add blackhole 10.1.0.12")
-    north.sql("\\connect historian\nINSERT INTO marks VALUES (1)")
-    time.sleep(15)  # The port's limit is 5 s.
-    lacks = within(120, lambda: read(STRICT, "SELECT count(*) = 0 FROM marks")[0])
-    promise(not lacks, "whether every session had a row that was 15 s old")
 
 
-@PASSED_ON
 def test_the_page_does_not_show_a_stopped_mirror_as_its_sibling(site):
     site.start(ON_LOOPBACK + FLEET, mirrors=BOTH)
     site.join()
@@ -60,7 +53,6 @@ def test_the_page_does_not_show_a_stopped_mirror_as_its_sibling(site):
     promise(not twice and within(60, lambda: live() == ["north-corp-a"]), f"live mirrors: {live()}")
 
 
-@open_bug("the page lists a balancer's address, and never tries it")
 def test_the_page_tells_of_a_frozen_balancer(site):
     site.start(BALANCER + FLEET)
     site.join()
@@ -70,7 +62,6 @@ def test_the_page_tells_of_a_frozen_balancer(site):
     promise(honest, f"a reader gets {read(ORDINARY)}, and the page says {on_the_page()['state']}")
 
 
-@open_bug("HAProxy must resolve every mirror's name at its start")
 def test_the_balancer_starts_though_one_name_does_not_resolve(site):
     set_hosts(site, "10.1.0.12 corp-b\n")
     site.start(BALANCER, mirrors=BOTH, by_name=["corp-b"])
@@ -82,7 +73,6 @@ def test_the_balancer_starts_though_one_name_does_not_resolve(site):
     promise(within(15, lambda: read(ORDINARY)[0], 1), read(ORDINARY))
 
 
-@open_bug("HAProxy resolves a mirror's name only once")
 def test_the_balancer_follows_a_name_to_its_new_address(site):
     set_hosts(site, "10.1.0.12 corp-b\n")
     site.start(BALANCER, mirrors=["corp-b"], by_name=["corp-b"])
@@ -93,11 +83,9 @@ def test_the_balancer_follows_a_name_to_its_new_address(site):
     set_hosts(site, "10.1.0.13 corp-b\n")
     site.b.run("systemctl start pgdiode-site")
     wait_to_read(MIRROR, machine="corp-c")  # Whose address corp-b now has.
-    site.a.attempt(f"{APPLY}; pgdiode site restart")
     promise(within(15, lambda: read(ORDINARY)[0], 1), read(ORDINARY))
 
 
-@open_bug("services listen on IPv4, and callers keep only a name's first address")
 def test_machines_whose_names_have_an_ipv6_address_too_reach_each_other(site):
     hosts = ""
     for number, name in enumerate(BOTH, 11):
