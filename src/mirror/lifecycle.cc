@@ -8,6 +8,7 @@ constexpr Duration kFirstWord = 2s;   // Silence is no news until a beacon has h
 constexpr Duration kPauseAfterFailure = 1s;
 // Each costs a start's checks, and so many damaged files are a sign that more will be found.
 constexpr int kRepairsBeforeRebuild = 8;
+constexpr Duration kWaitForLostWal = 15s, kWaitForSilentReceiver = 10min;
 constexpr Duration kBetweenRepairs = 2s;
 constexpr Duration kBetweenRepairLogs = 1min;
 constexpr const char* kAwaitsOrder =
@@ -367,15 +368,29 @@ Result<> Lifecycle::Switch(const Path& from, const Path& to) {
   return Launch(to, current_);
 }
 
+void Lifecycle::TickDatabase(Running& running, const Outlook& outlook, Instant now) {
+  const std::optional<Lsn> lost_before = running.report.log.lost;
+  running.report = running.replica->Tick(outlook, now, notes_.replaceable() || replaceable_on_disk_);
+  const std::optional<Lsn> lost = running.report.log.lost;
+  if (lost != lost_before) running.lost_since = now;
+  // A database that no reader depends on is given up if the WAL that it has lost does not come again.
+  Health& health = running.report.health;
+  if (!lost || health.state != State::kRepairing || (&running == &current_ && !notes_.replaceable())) return;
+  if (now - std::max(running.lost_since, receiver_silent_at_) >= kWaitForLostWal ||
+      now - running.lost_since >= kWaitForSilentReceiver) {
+    health = {State::kHalted, health.cause,
+              fmt::format("halted at {}: its disk has lost that WAL, and no receiver gives it again",
+                          FormatLsn(*lost))};
+  }
+}
+
 Lifecycle::Report Lifecycle::Tick() {
   const Instant now = machine_.now();
   Report report{.outlook = sources_.outlook(now)};
   const std::lock_guard lock(mutex_);
-  for (Running* running : std::initializer_list<Running*>{&current_, &staged_}) {
-    if (running->replica)
-      running->report =
-          running->replica->Tick(report.outlook, now, notes_.replaceable() || replaceable_on_disk_);
-  }
+  if (!report.outlook.silent.empty()) receiver_silent_at_ = now;
+  if (current_.replica) TickDatabase(current_, report.outlook, now);
+  if (staged_.replica) TickDatabase(staged_, report.outlook, now);
   if (current_.replica) {
     report.current = current_.report;
     ForgetAbandonedRuns(report.outlook, now);

@@ -84,6 +84,7 @@ class Lifecycle {
   struct Running {
     std::unique_ptr<Replica> replica;
     Replica::Report report;  // Of the last Tick().
+    Instant lost_since;      // When `report.log.lost` last changed.
 
     std::optional<Health> HealthIfRunning() const {
       return replica ? std::optional(report.health) : std::nullopt;
@@ -118,6 +119,7 @@ class Lifecycle {
   void NoteFirstBuild();
   // These are called with `mutex_` held.
   void WantPastGap(bool unasked = false);
+  void TickDatabase(Running& running, const Outlook& outlook, Instant now);
   void ForgetAbandonedRuns(const Outlook& outlook, Instant now);
   void ReviewCurrent(const Outlook& outlook, Instant now);
   void ReviewUnaskedOrder(const Outlook& outlook);
@@ -150,6 +152,7 @@ class Lifecycle {
   Guarded<RollFile> roll_file_;
   Path current_directory_;           // Only for Step().
   std::string halted_by_;            // Only for Tick(): the cause that the logbook last gave.
+  Instant receiver_silent_at_;       // Only for Tick().
   std::atomic<bool> empty_ = false;  // No database was found on the disk.
   std::atomic<bool> patch_is_ready_ = false;
 
