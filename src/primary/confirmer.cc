@@ -18,6 +18,8 @@ constexpr Duration kWaitingInterval = 150ms;
 // and once between two heartbeats while it has none. That adds to the age of an idle plant's mirrors.
 constexpr Duration kIdleInterval = 550ms;
 constexpr Duration kLoneCommitSpacing = 200ms;
+constexpr Duration kHeadStart = 20ms;
+constexpr Duration kTimeToTell = 20ms;  // From the end of another sender's commit to its word of it.
 // The WAL writer takes 200 ms by default, and may be told to take 10 s.
 constexpr Duration kFlushAfter = 300ms;
 constexpr Duration kRetryRefusedFlush = 30s;  // Each refusal is a line in the plant's log.
@@ -35,6 +37,17 @@ constexpr const char* kCommit =
 
 constexpr const char* kReading =
     "SELECT pg_current_wal_insert_lsn(),pg_current_wal_flush_lsn(),pg_conf_load_time()";
+
+// What other senders have found confirmed, whether each is in a commit, and whether it goes first. Only a
+// role that could pose as the standby itself is believed.
+constexpr const char* kOtherSenders = R"sql(
+    SELECT coalesce(substring(application_name FROM ' confirmed ([0-9A-F]{1,8}/[0-9A-F]{1,8})$'), '0/0'),
+           backend_xid IS NOT NULL, pid < pg_backend_pid() AND application_name ~ ' confirmed '
+    FROM pg_stat_get_activity(NULL) JOIN pg_roles ON oid = usesysid
+    WHERE split_part(application_name, ' ', 1) = $1 AND (rolreplication OR rolsuper)
+      AND pid <> pg_backend_pid())sql";
+// More new WAL than this is not just the commits of senders.
+constexpr uint64_t kFewCommitsBytes = 3 * Clearance::kLoneCommitBytes;
 
 // Whether as many standbys are connected as commits wait for. It decides only how long we wait.
 constexpr const char* kStandbysAreConnected = R"sql(
@@ -339,6 +352,13 @@ Result<> Confirmer::TendSession(const std::stop_token& stop) {
   if (Now() < tend_at_) return {};
   tend_at_ = Now() + kTendInterval;
   if (!shutting_down_.valid()) shutting_down_ = sql_->RefusesClients();
+  if (has_standby_ == true && !question_) {
+    has_company_ =
+        !TRY(sql_->Query("SELECT FROM pg_stat_replication JOIN pg_replication_slots ON active_pid = pid"
+                         " WHERE pid <> $1 AND application_name = $2",
+                         {std::to_string(stream_pid_), kApplicationName}))
+             .empty();
+  }
   if (!sql_->is_walsender()) return {};
   Result<Connection> ordinary = Connection::Open(conninfo_, options_, stop);
   return ordinary ? Adopt(std::move(*ordinary)) : Result<>();
@@ -378,7 +398,8 @@ Result<> Confirmer::Step(const std::stop_token& stop) {
   const std::optional<Instant> since = clearance_.waiting_since();
   const bool overdue = since && (first || Now() - *since >= kFlushAfter);
   if (*has_standby_) {
-    // Two senders on one plant would otherwise answer each other's commits at full speed.
+    if (!first && TRY(LeaveToAnotherSender(reading))) return {};
+    // A sender of 0.5.0 tells nothing, and we would answer each other's commits at full speed.
     const bool slight = reading.inserted - clearance_.end() < Clearance::kLoneCommitBytes &&
                         Now() - committed_at_ < kLoneCommitSpacing;
     return overdue || (reading.flushed > clearance_.end() && !slight) ? Commit(reading, stop) : Result<>();
@@ -393,15 +414,39 @@ Result<> Confirmer::Step(const std::stop_token& stop) {
   return {};
 }
 
+// Whether another sender's commit has cleared the new WAL, or is about to.
+Result<bool> Confirmer::LeaveToAnotherSender(const WalReading& reading) {
+  if (!has_company_ || !clearance_.waiting_since() || reading.inserted - clearance_.end() >= kFewCommitsBytes)
+    return false;
+  // All see new WAL at the same moment, and commits that overlap do not clear themselves.
+  for (const Instant limit = Now() + kHeadStart;; std::this_thread::sleep_for(kPromptAnswer)) {
+    bool gives_way = false;
+    for (const Row& other : TRY(sql_->Query(kOtherSenders, {kApplicationName}))) {
+      clearance_.Clear(std::min(TRY(ParseLsn(other.at(0))), reading.flushed));
+      if (other.at(1) == "t") other_committed_at_ = Now();
+      gives_way |= other.at(2) == "t";
+    }
+    if (!gives_way || clearance_.end() >= reading.flushed || Now() >= limit) break;
+  }
+  const std::optional<Instant> since = clearance_.waiting_since();
+  return !since || (Now() - other_committed_at_ < kTimeToTell &&
+                    Now() - *since < kLoneCommitSpacing + 2 * commit_took_);
+}
+
 Result<> Confirmer::Commit(const WalReading& before, const std::stop_token& stop) {
   committed_at_ = Now();
   TRY(CommitAndWait(*sql_, conninfo_, stop));
+  commit_took_ = Now() - committed_at_;
   // The stream need not wait for the next reading, unless it has no date yet.
   if (word().end != 0) {
     clearance_.Clear(before.flushed);
     Publish();
   }
   clearance_.NoteCommit(before, TRY(ReadPositions()));
+  if (!has_company_ || clearance_.waiting_since()) return {};
+  Publish();
+  TRY(sql_->Query("SELECT set_config('application_name', $1, false)",
+                  {fmt::format("{} confirmed {}", kApplicationName, FormatLsn(clearance_.end()))}));
   return {};
 }
 

@@ -38,6 +38,9 @@ Result<> ProveInServicePatiently(Connection& sql, const std::string& conninfo, c
 // An ordinary role cannot see what a synchronous standby has confirmed. But a synchronous commit returns only
 // once all the WAL before it is confirmed, so it makes one whenever there is new WAL. That also flushes the
 // commits of a plant that does not wait for its own disk. Any other plant is only asked where its WAL ends.
+//
+// One sender's commit is new WAL to another. So senders tell each other what is confirmed, in the names of
+// their sessions.
 class Confirmer {
  public:
   // `stream` is the replication connection. Only the server at its other end is believed.
@@ -72,6 +75,7 @@ class Confirmer {
   Result<> Open(const std::stop_token& stop);
   Result<> Follow(std::unique_lock<std::mutex>& lock, const std::stop_token& stop);
   Result<> Step(const std::stop_token& stop);
+  Result<bool> LeaveToAnotherSender(const WalReading& reading);
   Result<> Commit(const WalReading& before, const std::stop_token& stop);
   Result<> Ask();
   Result<WalReading> ReadPositions();
@@ -96,6 +100,9 @@ class Confirmer {
   Lsn flushed_ = 0;
   Allowance steps_{20ms};
   Instant committed_at_;
+  Duration commit_took_{};
+  Instant other_committed_at_;  // When another sender was last seen in a commit.
+  bool has_company_ = false;    // Another sender streams from this server.
   Instant flush_allowed_at_;
   Instant tend_at_;
   std::future<bool> shutting_down_;
