@@ -9,8 +9,19 @@ constexpr Duration kLookInterval = 2ms;
 
 }  // namespace
 
+// Returns whether a command may be waiting. Fails if only the backup's end would free it.
+Result<bool> BackupBuffer::Ask() {
+  const Result<bool> waits = command_may_wait_();
+  if (!watch_.Answer(waits.value_or(false), Now())) return waits.value_or(true);
+  return Fail(
+      Error{"the base copy gave way to a command such as DROP DATABASE, since the primary's disk or network "
+            "is slower than copy.max_mb_per_s",
+            "it goes on at a lower rate", kBelowRateLimit});
+}
+
 Result<> BackupBuffer::Put(Chunk chunk) {
   read_ += chunk.size();
+  watch_.NoteRead(chunk.size(), chunk.begins.has_value(), Now());
   shared_.With([&](Shared& shared) {
     shared.chunks.push_back(std::move(chunk));
     peak_bytes_ = std::max(peak_bytes_.load(), read_ - shared.taken);
@@ -19,12 +30,14 @@ Result<> BackupBuffer::Put(Chunk chunk) {
   while (true) {
     switch (pace_.Next(read_, shared_.With([](const Shared& shared) { return shared.taken; }), Now())) {
       case BackupPace::Step::kRead:
+        if (watch_.ShouldAsk(Now()) && TRY(Ask())) pace_.Answer(true, read_);
         return {};
       case BackupPace::Step::kWait:
         if (!Sleep(kLookInterval, stop_)) return Fail(Error{"stopped during a base copy", "", kStopped});
+        watch_.NotePause(Now());
         break;
       case BackupPace::Step::kAsk:
-        pace_.Answer(command_may_wait_(), read_);
+        pace_.Answer(TRY(Ask()), read_);
         break;
       case BackupPace::Step::kGiveUp:
         return Fail("the base copy had to wait for so long that it would have held up the server",

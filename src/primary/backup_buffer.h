@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "base/thread.h"
 #include "primary/backup_pace.h"
+#include "primary/backup_watch.h"
 #include "primary/tar.h"
 
 namespace pgdiode {
@@ -17,8 +18,9 @@ namespace pgdiode {
 // likes.
 class BackupBuffer {
  public:
-  BackupBuffer(const BackupPace& pace, std::function<bool()> command_may_wait, std::stop_token stop)
-      : command_may_wait_(std::move(command_may_wait)), stop_(std::move(stop)), pace_(pace) {}
+  BackupBuffer(const BackupPace& pace, const BackupWatch& watch,
+               std::function<Result<bool>()> command_may_wait, std::stop_token stop)
+      : command_may_wait_(std::move(command_may_wait)), stop_(std::move(stop)), pace_(pace), watch_(watch) {}
 
   struct Chunk {
     std::optional<TarEntry> begins;  // The bytes of later chunks are this entry's.
@@ -43,7 +45,9 @@ class BackupBuffer {
     std::optional<Result<>> outcome;
   };
 
-  const std::function<bool()> command_may_wait_;
+  Result<bool> Ask();
+
+  const std::function<Result<bool>()> command_may_wait_;
   const std::stop_token stop_;
   Guarded<Shared> shared_;
   Signal put_;
@@ -51,6 +55,7 @@ class BackupBuffer {
 
   // The reader's alone.
   BackupPace pace_;
+  BackupWatch watch_;
   uint64_t read_ = 0;
 };
 

@@ -266,13 +266,13 @@ Result<Lsn> ReadBaseBackup(const std::string& conninfo, const BackupOptions& opt
   TRY(auditor.Begin(std::move(tablespaces)));
 
   // No command of PostgreSQL 14 waits for a backup.
-  const auto command_may_wait = [&] {
+  const auto command_may_wait = [&]() -> Result<bool> {
     if (version < 150000) return false;
-    Result<Connection> sql = server.Connect();
-    return !sql || CommandMayWait(*sql).value_or(true);
+    Connection sql = TRY(server.Connect());
+    return CommandMayWait(sql);
   };
-  BackupBuffer buffer(BackupPace(options.max_bytes_per_second, options.buffered_bytes), command_may_wait,
-                      over.get_token());
+  BackupBuffer buffer(BackupPace(options.max_bytes_per_second, options.buffered_bytes),
+                      BackupWatch(options.max_bytes_per_second, Now()), command_may_wait, over.get_token());
   Lsn end = 0;
   const std::jthread reader = StartThread("backup", [&](const std::stop_token& ended) {
     const std::stop_callback pass_on_end(ended, [&] { over.request_stop(); });

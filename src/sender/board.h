@@ -93,13 +93,14 @@ struct Board {
     ledger.copies.patch_since = since;
   }
 
-  // Only a whole copy serves every mirror, empty ones too, so it is sent unless a patch saves much.
+  // Only a whole copy serves every mirror, empty ones too, so it is sent unless a patch saves much. If the
+  // last whole copy was a partner's, the size is unknown, and CopyPass::Begin() decides.
   void OweAfterBreak(bool forked) {
     Ledger::Copies& copies = ledger.copies;
     const Lsn redo = std::exchange(copies.redo, 0);
     checkpoints.clear();
-    if (!forked && redo != 0 && !OwesWholeCopy() && copies.whole_bytes >= patch_from_bytes)
-      return OwePatch(redo);
+    const bool small = copies.whole_bytes != 0 && copies.whole_bytes < patch_from_bytes;
+    if (!forked && redo != 0 && !OwesWholeCopy() && !small) return OwePatch(redo);
     OweCopy();
     copies.needed_at = ledger.clock;
   }
@@ -120,6 +121,8 @@ struct Board {
     }
     ledger.last_copy_time = finished_copy->time;
     ledger.copy_owed = copy_requests != finished_copy->requests;
+    if (!ledger.copy_owed) ledger.ordered_after.reset();
+    if (ledger.ordered_after) ledger.ordered_after = ledger.last_copy_time;
     finished_copy.reset();
   }
 };

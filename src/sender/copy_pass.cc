@@ -69,6 +69,13 @@ Result<> CopyPass::Begin(const BackupStart& start) {
                  FormatRun(sent_.run));
   } else {
     basis_.since = copies.patch_since;
+    yard_.board.With([&](Board& board) {
+      if (basis_.since == 0 || copies.whole_bytes != 0 || board.ledger.ordered_after ||
+          start.estimated_bytes >= board.patch_from_bytes)
+        return;
+      basis_.since = board.ledger.copies.patch_since = 0;
+      board.ledger.copies.needed_at = board.ledger.clock;
+    });
     sent_ = {.base = start.start, .directories = std::move(sent_.directories)};
     if (basis_.since != 0)
       spdlog::info("the next base copy is a patch, for mirrors that have reached {}",

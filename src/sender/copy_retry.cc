@@ -22,9 +22,18 @@ bool IsAboutAFile(const Error& error) {
 
 }  // namespace
 
+uint64_t CopyRetry::LowerRate(const Attempt& attempt, uint64_t bytes_per_second) {
+  const uint64_t reached = attempt.bytes / (attempt.took / 1s + 1);
+  // The try's time includes its checkpoint, so it can understate the rate. Zero would be no limit.
+  return 1 + std::clamp(reached / 4 * 3, bytes_per_second / 16, bytes_per_second / 4 * 3);
+}
+
 Duration CopyRetry::PauseAfter(const Attempt& attempt, const Error& error) {
   // Even a try that reads nothing costs a checkpoint.
   const Duration least = Doubled(500ms, failures_++, 5min);
+  // Interruptions that keep their pace leave no lull this long, and each try that fails raises the bar.
+  longest_try_ = std::max(longest_try_, attempt.took);
+  enough_quiet_ = IsAboutAFile(error) ? Duration::max() : 2 * longest_try_ + failures_ * 500ms;
   if (attempt.bytes == 0) return least;
   if (IsAboutAFile(error)) {
     return std::max(least, Doubled(std::max<Duration>(1min, attempt.took), 2 * refusals_++, kLongestPause));

@@ -29,5 +29,13 @@ TEST(CopyRetryTest, InterruptionsAreRetriedAtOnceUntilTheyHaveCostTwoCopies) {
   EXPECT_EQ(Pauses(1000, {4h, 90, 100}, "").back(), 24h);
 }
 
+TEST(CopyRetryTest, ALullOfTwiceTheLongestTryIsEnoughUnlessAFileIsToBlame) {
+  CopyRetry retry;
+  for (int i = 0; i < 10; ++i) retry.PauseAfter({i == 0 ? 3s : 1s, 90, 100}, {"it failed"});
+  EXPECT_EQ(retry.enough_quiet(), 11s);
+  retry.PauseAfter({1s, 90, 100}, {"it failed", "", "58030"});
+  EXPECT_EQ(retry.enough_quiet(), Duration::max());
+}
+
 }  // namespace
 }  // namespace pgdiode

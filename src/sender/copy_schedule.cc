@@ -13,14 +13,18 @@ constexpr Duration kFirstRepeat = 10min;
 
 bool CopySchedule::Due(const Ledger& ledger, Lsn flushed, bool repairable, WallTime wall) const {
   const Duration age = ledger.clock - ledger.last_copy_clock;
-  if (interval) return *interval > 0s && age >= *interval;
+  if (interval == 0s) return false;
 
   // Nothing says whether the copy arrived. While the spool holds it, repair stands in for a repeat. A
   // patch takes its place there.
   const Ledger::Copies& copies = ledger.copies;
   const Duration waited = ledger.last_copy_clock - copies.needed_at;
-  const bool held = repairable && copies.patch_since == 0;
-  if (copies.needed_at > 0s && !held && age >= std::max(kFirstRepeat, (kAgeGrowth - 1) * waited)) return true;
+  const bool in_doubt = copies.needed_at > 0s && !(repairable && copies.patch_since == 0);
+  const bool repeat = in_doubt && age >= std::max(kFirstRepeat, (kAgeGrowth - 1) * waited);
+  // The repair of a partner's copy ended with the takeover, so that is repeated whatever the interval.
+  const bool partners = copies.last_passes.empty() && ledger.last_copy != 0;
+  if (repeat && (partners || !interval)) return true;
+  if (interval) return age >= *interval;
 
   const auto hour = static_cast<int>(wall.time_since_epoch() / 1h % 24);
   const bool allowed = from_hour <= until_hour ? from_hour <= hour && hour < until_hour

@@ -147,7 +147,8 @@ Instant Duty::Take(const Roster::Reading& reading, Instant asked, Instant now) {
   }
   const Instant next = Lead(asked, now);
   const bool wanted = std::ranges::any_of(line, [](const auto& other) { return other.second.asks_for_copy; });
-  if (leads_ && (std::exchange(asks_for_copy_, false) || wanted)) {
+  asks_for_copy_ = false;
+  if (leads_ && wanted) {
     sender_.yard().board.With([](Board& board) {
       if (!board.ledger.copy_owed) board.OweCopy();
     });
@@ -185,22 +186,31 @@ void Duty::Follow(const SenderNotice& first, Instant now) {
     link_.SetLease(Instant::max());
     Compare(&first, now);
   }
-  if (first.owes_copy) asks_for_copy_ = false;
+  // An order stays with us until the other has sent a copy for it, since the other may die first.
+  asks_for_copy_ = !first.owes_copy && sender_.yard().board.With([&](Board& board) {
+    std::optional<WallTime>& after = board.ledger.ordered_after;
+    const bool unmet = after && first.last_copy_time <= ceil<std::chrono::seconds>(*after);
+    after = unmet ? std::optional(first.last_copy_time) : std::nullopt;
+    return unmet;
+  });
   if (first.skipped) return;  // Nor is the copy that it owes needed, if our log has no such gap.
   const bool counts = Counts(first);
   if (counts) sender_.transmitter().PassTo(first.sent, now);
   sender_.yard().board.With([&](Board& board) {
     Ledger& ledger = board.ledger;
-    ledger.copy_owed |= first.owes_copy;
+    if (first.owes_copy) board.OweCopy();  // The notice does not say whether a patch would do.
     if (!counts) return;
     board.partner_sent = first.sent;
+    if (ledger.ordered_after) return;
     // The other's copy will do for us only if our log would go on from its, with no gap.
     if (first.owes_copy || !board.plant || !ledger.log || ledger.log->sent > first.sent) return;
     ledger.copy_owed = false;
     if (std::exchange(ledger.last_copy, first.last_copy) != first.last_copy)
       ledger.last_copy_clock = ledger.clock;
     ledger.last_copy_time = first.last_copy_time;
-    ledger.copies = {.whole_start = first.copy_pays_from, .redo = ledger.copies.redo};
+    ledger.copies = {.needed_at = ledger.copies.needed_at,
+                     .whole_start = first.copy_pays_from,
+                     .redo = ledger.copies.redo};
   });
 }
 
@@ -268,9 +278,10 @@ void Duty::Announce(Instant now, WallTime wall, const BootInfo& boot) {
 }
 
 void Duty::RequestCopy(Lsn since) {
-  sender_.RequestCopy(since);
-  const std::lock_guard lock(mutex_);
-  asks_for_copy_ = !leads_;
+  std::unique_lock lock(mutex_);
+  const bool works = leads_;
+  lock.unlock();
+  sender_.RequestCopy(since, works);
 }
 
 }  // namespace pgdiode

@@ -79,8 +79,8 @@ class Duty {
   bool leads_ = false;  // It has worked since then.
   bool spare_ = false;
   bool stood_by_ = false;
-  Instant read_at_;  // The roster.
   bool asks_for_copy_ = false;
+  Instant read_at_;  // The roster.
   Instant lease_until_;
   Instant began_at_;  // To work.
   Instant yield_at_;

@@ -265,6 +265,31 @@ TEST_F(DutyTest, ANoticeThatStandsStillIsPassedOverOnceItsSenderHasGivenItUp) {
   EXPECT_TRUE(Works(b));
 }
 
+TEST_F(DutyTest, AnOrderForACopyOutlivesARestartUntilTheOtherHasSentOne) {
+  const auto send_copy = [&](Machine& m, RunId run) {
+    m.sender->yard().board.With([&](Board& board) {
+      board.copy.run = run;
+      board.finished_copy = {kNoon + std::chrono::minutes(run), board.copy_requests};
+      board.EnterFinishedCopy();
+      board.copy = {};
+    });
+    Run(3s);
+  };
+  send_copy(a, 1);
+  ASSERT_FALSE(b.sender->ledger().copy_owed);
+  EXPECT_GT(b.sender->ledger().copies.needed_at, 0s) << "it must repeat that copy if it takes over";
+  Stop(b);
+  a.duty->RequestCopy();
+  Stop(a);
+  Start(b);
+  Run(5s);
+  Start(a);
+  Run(5s);
+  ASSERT_TRUE(Works(b) && b.sender->ledger().copy_owed);
+  send_copy(b, 2);
+  EXPECT_FALSE(a.sender->ledger().copy_owed || b.sender->ledger().copy_owed);
+}
+
 TEST(SenderNoticeTest, SaysRoughlyWhereACopyPays) {
   constexpr Lsn kSent = Lsn{5} << 40;
   const auto heard = [](Lsn pays_from) {

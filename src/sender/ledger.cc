@@ -54,10 +54,11 @@ Bytes Ledger::Encode() const {
   out.U64(copies.redo);
   out.U64(life);
   out.U64(skipped_to);
-  if (backfill) {
-    out.U64(backfill->lower());
-    out.U64(backfill->upper());
+  if (backfill || ordered_after) {
+    out.U64(backfill ? backfill->lower() : 0);
+    out.U64(backfill ? backfill->upper() : 0);
   }
+  if (ordered_after) out.Time(*ordered_after);
   return bytes;
 }
 
@@ -80,6 +81,8 @@ std::optional<Ledger> Ledger::Parse(ByteView bytes) {
   if (!in.rest().empty()) ledger.life = in.U64();
   if (!in.rest().empty()) ledger.skipped_to = in.U64();
   if (!in.rest().empty()) ledger.backfill = Interval{in.U64(), in.U64()};
+  if (ledger.backfill && ledger.backfill->upper() == 0) ledger.backfill.reset();
+  if (!in.rest().empty()) ledger.ordered_after = in.Time();
   return in.ok() ? std::optional(std::move(ledger)) : std::nullopt;
 }
 

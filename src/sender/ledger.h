@@ -53,6 +53,8 @@ struct Ledger {
   Lsn skipped_to = 0;
   // WAL from before the log began that mirrors may wait for, and that Backfill has yet to ship.
   std::optional<Interval> backfill;
+  // Set while the copy that is owed was ordered. A partner's copy meets the order only if its time is later.
+  std::optional<WallTime> ordered_after;
 
   Shipped shipped() const {
     return log ? Shipped{log->system_id, log->furthest.timeline, log->furthest.lsn} : Shipped{};

@@ -15,6 +15,7 @@ constexpr const char* kWavesName = "waves";
 constexpr double kLastRepairSeconds = 4;
 // A link with this many times the log's rate can send all of it a second time, and still drain a backlog.
 constexpr double kLinkPerCalmLog = 6;
+constexpr WallTime kAfterAnyCopy{std::chrono::seconds(UINT32_MAX)};  // A SenderNotice holds no later time.
 
 SessionId DrawSession(const std::function<uint64_t()>& random) {
   Bytes bytes;
@@ -120,10 +121,18 @@ Sender::Sender(Disk& disk, SenderSettings settings, std::unique_ptr<Spool> spool
     board_.With([](Board& board) { board.OweCopy(); });
 }
 
-bool Sender::CopyDue(WallTime wall, bool its_turn) {
+bool Sender::CanRepairLastCopy() const {
   const Ledger last = ledger();
   // A mirror may refuse a later pass, and no repair would cure that.
-  const bool repairable = last.copies.last_passes.size() <= 1 && Holds(spool_->Held(last.last_copy), 0);
+  if (last.copies.last_passes.size() > 1 || !Holds(spool_->Held(last.last_copy), 0)) return false;
+  // A copy is no database without its WAL, which is evicted from its start.
+  const std::vector<RunSummary> runs = spool_->Runs();
+  const auto copy = std::ranges::find(runs, last.last_copy, &RunSummary::run);
+  return copy != runs.end() && Holds(HeldLog(runs, copy->facts.system_id), copy->facts.log_start);
+}
+
+bool Sender::CopyDue(WallTime wall, bool its_turn) {
+  const bool repairable = CanRepairLastCopy();
   return board_.With([&](Board& board) {
     if (board.spare || IsSpareRun(board.log_run)) return false;
     const Ledger& ledger = board.ledger;
@@ -138,8 +147,11 @@ std::unique_ptr<CopyPass> Sender::NewCopyPass(WallTime wall) const {
   return std::make_unique<CopyPass>(yard_, disk_, settings_.data_dir / kSentFilesName, wall);
 }
 
-void Sender::RequestCopy(Lsn since) {
-  board_.With([&](Board& board) { since == 0 ? board.OweCopy() : board.OwePatch(since); });
+void Sender::RequestCopy(Lsn since, bool works) {
+  board_.With([&](Board& board) {
+    since == 0 ? board.OweCopy() : board.OwePatch(since);
+    board.ledger.ordered_after = works ? board.ledger.last_copy_time : kAfterAnyCopy;
+  });
   SaveOrReport();
 }
 

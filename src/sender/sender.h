@@ -41,8 +41,9 @@ class Sender {
   // Without `its_turn`, a copy that would merely pay does not fall due.
   bool CopyDue(WallTime wall = {}, bool its_turn = true);
   std::unique_ptr<CopyPass> NewCopyPass(WallTime wall) const;
-  // Waits for the disk, so that the request outlives a crash. With `since`, a patch will do.
-  void RequestCopy(Lsn since = 0);
+  // Waits for the disk, so that the request outlives a crash. With `since`, a patch will do. Unless this
+  // sender `works`, its partner may have begun a copy already, which does not count.
+  void RequestCopy(Lsn since = 0, bool works = true);
   // Repairs the WAL in `range` at once.
   void Resend(const Interval& range);
   void NotePlant(const std::string& inventory, uint64_t slot_bytes, uint64_t slot_limit_bytes);
@@ -70,6 +71,7 @@ class Sender {
          std::set<RunId> oversize, const KeyRing& link_key, Signer signer,
          const std::function<uint64_t()>& random, Instant now);
 
+  bool CanRepairLastCopy() const;
   void SaveOrReport();
   Result<> DropOldCopies();
   uint64_t FrameLimit() const;

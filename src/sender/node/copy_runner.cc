@@ -1,7 +1,9 @@
 #include "sender/node/copy_runner.h"
 
 #include "base/units.h"
+#include "primary/backup_watch.h"
 #include "sender/copy_retry.h"
+#include "sender/copy_turns.h"
 
 namespace pgdiode {
 namespace {
@@ -14,8 +16,14 @@ constexpr Duration kLastWaves =
 
 static_assert(BackupPiece::kBytes == CopyPiece::kBytes);
 
+// Changes with each event on the plant that ends a copy.
+auto Interruptions(const Board& board) {
+  return std::tuple(board.log_run, board.plant ? board.plant->life : 0, board.file_copies.size());
+}
+
 Result<> ShipCopy(CopyPass& copy, const std::string& conninfo, const BackupOptions& options,
-                  CopyRetry::Attempt& attempt, const std::stop_token& stop) {
+                  CopyRetry::Attempt& attempt, const std::function<void()>& on_progress,
+                  const std::stop_token& stop) {
   const auto until = [&](const auto& done) -> Result<> {
     while (!TRY(done())) {
       if (!Sleep(5ms, stop)) return Fail("stopping");
@@ -31,6 +39,7 @@ Result<> ShipCopy(CopyPass& copy, const std::string& conninfo, const BackupOptio
     if (entry.kind == TarEntry::Kind::kDirectory) return copy.AddDirectory(entry.path), Result<>();
     TRY(until([&] { return copy.HasRoom(Now()); }));
     attempt.bytes += piece.bytes.size();
+    on_progress();
     return copy.Add({.path = entry.path,
                      .file_bytes = static_cast<uint64_t>(entry.size),
                      .index = piece.index,
@@ -47,8 +56,9 @@ Result<> ShipCopy(CopyPass& copy, const std::string& conninfo, const BackupOptio
 
 void RunCopies(Sender& sender, const std::string& conninfo, const Guarded<ServerLife>& server,
                BackupOptions options, const LinkBudget& link, const std::stop_token& stop) {
-  options.max_bytes_per_second =
+  const uint64_t full_rate =
       std::min(options.max_bytes_per_second, static_cast<uint64_t>(kMostCompression * link.bytes_per_second));
+  options.max_bytes_per_second = full_rate;
   // At their first start, all historians copy at once.
   options.buffered_bytes =
       std::clamp(kAllBufferedBytes / link.historians, BackupPace::kSipBytes, options.buffered_bytes);
@@ -58,15 +68,19 @@ void RunCopies(Sender& sender, const std::string& conninfo, const Guarded<Server
   CopyRetry retry;
   while (Sleep(Sender::kTick, stop)) {
     // The process's historians share a link. A copy that is owed goes ahead without the turn.
-    static std::mutex turns;
-    std::unique_lock turn(turns, std::try_to_lock);
+    static CopyTurns turns;
     options.server = server.Get();  // First, so that the inventory is of no earlier one.
-    if (!sender.CopyDue(WallNow(), turn.owns_lock())) continue;
+    if (!sender.CopyDue(WallNow(), turns.Take(&sender, Now()))) {
+      turns.GiveBack(&sender, Now());
+      continue;
+    }
     const uint64_t requests_before = requests();
     const Instant began = Now();
     CopyRetry::Attempt attempt;
     auto pass = sender.NewCopyPass(WallNow());
-    Result<> sent = ShipCopy(*pass, conninfo, options, attempt, stop);
+    auto interruptions = sender.yard().board.With(Interruptions);
+    const auto on_progress = [&] { turns.NoteProgress(&sender, Now()); };
+    Result<> sent = ShipCopy(*pass, conninfo, options, attempt, on_progress, stop);
     if (!sent) {
       for (const Instant limit = Now() + kLastWaves;
            !pass->AllHasLeft() && Now() < limit && Sleep(10ms, stop);) {
@@ -74,23 +88,30 @@ void RunCopies(Sender& sender, const std::string& conninfo, const Guarded<Server
       pass->Abandon(Now());
     }
     pass.reset();
-    turn = {};
+    turns.GiveBack(&sender, Now());
     if (stop.stop_requested()) return;
     if (sent) {
       sender.troubles().Set("base copy", "");
       retry = {};
+      options.max_bytes_per_second = std::min(2 * options.max_bytes_per_second, full_rate);
       continue;
     }
     attempt.took = Now() - began;
     Error& error = sent.error();
+    if (error.code == kBelowRateLimit)
+      options.max_bytes_per_second = CopyRetry::LowerRate(attempt, options.max_bytes_per_second);
     const Duration pause = retry.PauseAfter(attempt, error);
     if (pause >= 1min) {
       error.hint += fmt::format("{}the next try is after {}, or on `pgdiode resend --copy`",
                                 error.hint.empty() ? "" : "; ", FormatSeconds(Seconds(pause)));
     }
     sender.NoteError("base copy", error);
+    std::optional<Instant> quiet_since;
     for (const Instant next = Now() + pause; Now() < next && requests() == requests_before;) {
       if (!Sleep(Sender::kTick, stop)) return;
+      const auto latest = sender.yard().board.With(Interruptions);
+      if (std::exchange(interruptions, latest) != latest) quiet_since = Now();
+      if (quiet_since && Now() - *quiet_since >= retry.enough_quiet()) break;
     }
   }
 }

@@ -1,24 +1,34 @@
-"""A base copy over a slow network holds up DROP DATABASE."""
+"""A base copy over a slow network gives way to DROP DATABASE."""
 
 import time
 
+import pytest
 from psycopg.conninfo import make_conninfo
 from small_labs import FOR_COPIES
 from steps import missed, within
 from test_slow_plant_network import Relay
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
 
-@open_bug("a backup that never reaches its rate limit answers only between files", race=True)
+class Network(Relay):
+    """It passes a reset on, as a network does."""
+
+    def _answer(self, server, client):
+        with server:
+            super()._answer(server, client)
+
+
+@pytest.mark.long
+@pytest.mark.timed
 def test_a_slow_copy_does_not_hold_up_drop_database(new_lab, after_labs):
     """The sender gets 6 MB/s from the primary, which has a table of 120 MB."""
     lab = new_lab(FOR_COPIES, mirrors=0)
     h = lab.historian
     h.primary.sql("CREATE TABLE sparse WITH (fillfactor = 10) AS SELECT generate_series(1, 320000) AS n")
     h.primary.sql("CREATE DATABASE scratch ALLOW_CONNECTIONS false")
-    relay = after_labs.enter_context(Relay(h.primary, 6e6))
+    relay = after_labs.enter_context(Network(h.primary, 6e6))
     h.sender.configure({"primary.conninfo": make_conninfo(h.primary.sender_dsn, port=relay.port)})
     lab.start()
     progress = "SELECT max(backup_streamed) FROM pg_stat_progress_basebackup"
@@ -29,3 +39,4 @@ def test_a_slow_copy_does_not_hold_up_drop_database(new_lab, after_labs):
     h.primary.sql("DROP DATABASE scratch")
     seconds = time.monotonic() - began
     promise(seconds < 5, f"DROP DATABASE took {seconds:.1f} s")
+    wait_for(lambda: "has been sent in full" in h.sender.log(), "the copy to end", 600)

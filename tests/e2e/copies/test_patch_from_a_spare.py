@@ -1,16 +1,15 @@
-"""A spare that has taken over has forgotten how large the database is."""
+"""A spare that has taken over sends a patch, though it has never read the whole database."""
 
 import re
 
 from small_labs import FOR_PLANT, bring_up
 from steps import follows
 from story import wait_for_cause
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import copies, plant, wait_for
 
 
-@open_bug("a spare forgets the size of the last whole copy")
 def test_lost_wal_is_followed_by_a_patch(new_lab):
     lab = new_lab(FOR_PLANT, senders=2, config={"sender": {"copy.patch_from_mb": 10}})
     h = lab.historian

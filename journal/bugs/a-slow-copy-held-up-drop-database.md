@@ -1,0 +1,11 @@
+# A slow copy held up `DROP DATABASE`
+
+**Found by** reading PostgreSQL's source, and shown with a network of 6 MB/s.
+
+**Cause.** Within a file, a backup heeds a barrier only when it sleeps for its rate limit. One that never reaches the limit never sleeps.
+
+**Fix.** While a backup neither reaches its limit nor ends a file, the sender asks every 1.6 s whether a command may be waiting. After two such answers it ends the pass, and goes on with a limit below the rate that it saw.
+
+**Cost.** The next pass reads the plant from the start, more slowly. A long `CREATE DATABASE` holds the same lock, and can cost that pass too. A disk that delivers nothing at all still holds the command up.
+
+**Tests.** `test_slow_copy_holds_up_a_drop.py`, `backup_watch_test.cc`.
