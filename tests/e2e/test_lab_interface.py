@@ -96,8 +96,9 @@ def test_the_default_lab_loses_disks_and_takes_another_proxy(lab_script):
         assert_arrives(historian, "through_our_proxy")
 
     pids = [pid_of(node) for node in nodes.values()]
+    processes = set(map(identify, pids)) - {None}  # A pid alone is soon used again.
     lab_script("down")
-    assert not any(map(identify, pids))
+    assert len(processes) >= len(pids) - 1 and processes.isdisjoint(map(identify, pids))
     assert ask(historian["primary_dsn"], "SELECT 1") is None
 
 
