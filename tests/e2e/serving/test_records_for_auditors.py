@@ -30,7 +30,9 @@ def test_logins_on_a_full_log_disk_are_recorded_after_a_restart(new_lab, disks):
     wait_for(mirror.answers, "the mirror to answer", PATIENCE)
 
     def recorded():
-        return sum('"event":"login"' in line and '"role":"ann"' in line for line in mirror.log().splitlines())
+        # The disk may have taken the start of a record before it refused the rest.
+        whole = {line for line in mirror.log().splitlines() if line.endswith("}")}
+        return sum('"event":"login"' in line and '"role":"ann"' in line for line in whole)
 
     promise(within(PATIENCE, lambda: recorded() == admitted), f"{recorded()} records of {admitted} logins")
 
