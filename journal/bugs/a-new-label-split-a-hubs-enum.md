@@ -9,7 +9,7 @@
 **Fix.** The plants' enums are one type on the hub if they have the same name or stand in the same column. New labels are added in place.
 PostgreSQL forbids the use of a label in the transaction that adds it, which would have failed SQL files. So the labels are committed first, and the change begins again.
 
-**Cost.** Such a change reads the catalogs twice. Enums that share only their labels are no longer one type, just as on a plant.
+**Cost.** Such a change reads the catalogs twice. One plant's enums that share only their labels are no longer one type, just as on that plant.
 A renamed, removed or reordered label still makes a new type, since the hub cannot tell a renaming from a replacement. Statements must then be prepared again.
 
 **Test.** `tests/e2e/hub/test_types_that_a_plant_changes.py`.

@@ -33,15 +33,21 @@ CREATE FUNCTION pgdiode.widest_labels(enums jsonb) RETURNS text[] LANGUAGE sql I
     WHERE other.labels <> ARRAY(SELECT l FROM unnest(wide.labels) l WHERE l = ANY (other.labels)))
   LIMIT 1);
 
--- The plants' enums are one family if they have the same name, or stand in the same column. A family is one type, whose
--- name does not change with its labels. Only if its labels conflict does each column get a type for its own.
+-- The plants' enums are one family if they have the same name, or stand in the same column, or have the same labels
+-- while no plant has both. A family is one type, whose name does not change with its labels.
+-- Only if its labels conflict does each column get a type for its own.
 CREATE VIEW pgdiode.wanted_enums AS
   WITH RECURSIVE columns AS (
     SELECT schema_name, table_name, plant_name, array_agg(DISTINCT type_name COLLATE "C") AS type_names,
            jsonb_agg(DISTINCT labels) AS enums
     FROM pgdiode.plant_columns GROUP BY 1, 2, 3 HAVING every(labels IS NOT NULL)
+  ), named AS (
+    SELECT type_name COLLATE "C", pgdiode.widest_labels(jsonb_agg(DISTINCT labels)) AS labels,
+           pgdiode.array_cat_agg(DISTINCT historians) AS historians
+    FROM pgdiode.plant_columns WHERE labels IS NOT NULL GROUP BY 1
   ), links AS (
-    SELECT DISTINCT type_name, other FROM columns, unnest(type_names) type_name, unnest(type_names) other
+    SELECT type_name, other FROM columns, unnest(type_names) type_name, unnest(type_names) other
+    UNION SELECT a.type_name, b.type_name FROM named a JOIN named b USING (labels) WHERE NOT a.historians && b.historians
   ), kin AS (
     TABLE links UNION SELECT kin.type_name, links.other FROM kin JOIN links ON links.type_name = kin.other
   ), members AS (

@@ -57,7 +57,7 @@ SettingSet CheckRules(Query* query, const char* text) {
   });
   if (tables == NIL && !(has_code && IsReadersSession())) return 0;
   RequirePlantsTextRules(query, tables);
-  RequireSameMeaningOfWidened(query, tables);
+  RequireSameMeaningOfWidened(query, text, tables);
   const SettingSet used = SettingsOfValues(query) | (tables == NIL ? 0 : kSettingsOfSyntax);
   RequireChosenSettings(used);
   RequirePlantsDefinitions(query);

@@ -1,5 +1,7 @@
 #include "hub/fdw/plant_views.h"
 
+#include "hub/fdw/query_tree.h"
+
 extern "C" {
 #include <access/relation.h>
 #include <catalog/heap.h>
@@ -17,14 +19,6 @@ namespace pgdiode::hub {
 namespace {
 
 post_parse_analyze_hook_type next_analysis_hook = nullptr;
-
-auto AsWalker(bool (*walker)(Node*, void*)) {
-#if PG_VERSION_NUM >= 160000
-  return walker;
-#else
-  return reinterpret_cast<bool (*)()>(reinterpret_cast<void (*)()>(walker));
-#endif
-}
 
 // The foreign table that `relation` shows, or InvalidOid. Only the hub itself makes views as a superuser.
 Oid TableShownBy(Oid relation) {

@@ -17,15 +17,10 @@ namespace {
 void VisitChildren(Node* node, Callback<Node*> visit) {
   check_stack_depth();
   CHECK_FOR_INTERRUPTS();
-  bool (*const typed)(Node*, void*) = [](Node* child, void* context) {
+  const auto walker = AsWalker([](Node* child, void* context) {
     if (child != nullptr) (*As<Callback<Node*>>(context))(child);
     return false;
-  };
-#if PG_VERSION_NUM >= 160000
-  const auto walker = typed;
-#else
-  const auto walker = reinterpret_cast<bool (*)()>(reinterpret_cast<void (*)()>(typed));
-#endif
+  });
   if (IsA(node, Query)) {
     query_tree_walker(As<Query>(node), walker, &visit, QTW_EXAMINE_RTES_BEFORE | QTW_IGNORE_JOINALIASES);
   } else if (!IsA(node, RangeTblEntry)) {
@@ -94,12 +89,13 @@ void VisitNode(Node* node, QueryScope scope, Callback<Node*, const QueryScope&> 
 }
 
 // `collated` is what PlantColumn::gives_collation will be. A column's number is 0 for the whole row.
+template <typename Hides>
 class SourceFinder {
  public:
-  SourceFinder(Callback<const PlantColumn&> visit, bool (*hides)(Node*)) : visit_(visit), hides_(hides) {}
+  SourceFinder(Callback<const PlantColumn&> visit, Hides hides) : visit_(visit), hides_(hides) {}
 
   void InValue(Node* node, QueryScope scope, bool collated) {
-    if (node == nullptr || hides_(node)) return;
+    if (node == nullptr || hides_(node, scope)) return;
     switch (nodeTag(node)) {
       case T_Var: {
         const auto* const var = As<Var>(node);
@@ -151,6 +147,9 @@ class SourceFinder {
         return;
       case RTE_SUBQUERY:
         return InOutput({entry.subquery, &scope}, number, collated);
+      case RTE_VALUES:
+        for (List* row : Each<List>(entry.values_lists)) in_list(row);
+        return;
       case RTE_JOIN:
         return in_list(entry.joinaliasvars);
 #if PG_VERSION_NUM >= 180000
@@ -169,8 +168,13 @@ class SourceFinder {
         if (const QueryScope body = InlinedBody(entry, scope); body.query != nullptr)
           return InOutput(body, number, collated);
         if (const QueryScope* body = RecursesTo(entry, scope)) InOutput(*body, number, collated);
-        for (Node* part : {As(entry.functions), As(entry.tablefunc), As(entry.values_lists)})
-          InValue(part, scope, collated);
+        InValue(As(entry.tablefunc), scope, collated);
+        int before = 0;
+        for (const RangeTblFunction* call : Each<RangeTblFunction>(entry.functions)) {
+          if (number <= 0 || (number > before && number <= before + call->funccolcount))
+            InValue(call->funcexpr, scope, collated);
+          before += call->funccolcount;
+        }
     }
   }
 
@@ -187,7 +191,7 @@ class SourceFinder {
   }
 
   Callback<const PlantColumn&> visit_;
-  bool (*hides_)(Node*);
+  Hides hides_;
   std::array<List*, 2> seen_{};  // TargetEntries, by `collated`. A recursive query leads back to its own.
 };
 
@@ -224,7 +228,16 @@ bool MakesValue(Node* node) {
 
 void VisitSources(Node* value, const QueryScope& scope, Callback<const PlantColumn&> visit,
                   bool (*hides)(Node*)) {
-  SourceFinder(visit, hides).InValue(value, scope, true);
+  SourceFinder(visit, [=](Node* node, const QueryScope&) { return hides(node); }).InValue(value, scope, true);
+}
+
+void VisitOrigins(Node* reference, const QueryScope& scope, Callback<const PlantColumn&> visit_column,
+                  Callback<Node*, const QueryScope&> visit_value) {
+  SourceFinder(visit_column, [&](Node* node, const QueryScope& own) {
+    if (node == reference || IsA(node, Query) || IsA(node, List)) return false;
+    if (!IsA(node, TableFunc)) visit_value(node, own);
+    return true;
+  }).InValue(reference, scope, true);
 }
 
 bool NamesCollation(Node* value) {

@@ -31,6 +31,15 @@ class Callback {
   void (*call_)(const void*, Arguments...);
 };
 
+// As PostgreSQL's tree walkers take it.
+inline auto AsWalker(bool (*typed)(Node*, void*)) {
+#if PG_VERSION_NUM >= 160000
+  return typed;
+#else
+  return reinterpret_cast<bool (*)()>(reinterpret_cast<void (*)()>(typed));
+#endif
+}
+
 bool IsPlantTable(const RangeTblEntry& entry);
 
 // Visits each Query, RangeTblEntry and expression, also in the SQL functions that the planner will inline.
@@ -55,6 +64,11 @@ bool NamesCollation(Node* value);
 // Visits the plants' columns that `value` is made from, except through a node for which `hides` holds.
 void VisitSources(Node* value, const QueryScope& scope, Callback<const PlantColumn&> visit,
                   bool (*hides)(Node*) = NamesCollation);
+
+// Follows a Var, a subquery or its Param by one step, to the plants' columns and the expressions that it
+// stands for.
+void VisitOrigins(Node* reference, const QueryScope& scope, Callback<const PlantColumn&> visit_column,
+                  Callback<Node*, const QueryScope&> visit_value);
 
 // A function, an operator or an aggregate. `function` is InvalidOid for any other node.
 struct FunctionUse {

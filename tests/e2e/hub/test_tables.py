@@ -266,7 +266,8 @@ def test_an_enum_keeps_its_order_while_plants_add_labels(hub, alice, north, sout
     change(south, "INSERT INTO alarms VALUES ('mi''d')")
     with fails("22P02", 'invalid input value for enum.*historian "south"'):
         alice.execute(above)
-    assert list(sync_tables().values()) == ["labelled"]
+    ((enum,),) = rows(alice, "SELECT DISTINCT pg_typeof(level)::text FROM alarms WHERE historian = 'north'")
+    assert sync_tables() == {f"ALTER TYPE {enum} ADD VALUE 'mi''d' BEFORE 'high'": "labelled"}
     assert rows(alice, above) == [("mi'd", 1), ("high", 2)]
     assert rows(alice, "SELECT historian FROM alarms WHERE level = 'mi''d'") == [("south",)]
 
