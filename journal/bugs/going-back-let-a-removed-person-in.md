@@ -8,6 +8,6 @@
 
 **Fix.** The service stores each file before it runs it. What it falls back on, also at a start, is the last good file with that one's people, groups and mappings.
 
-**Cost.** People whom the failed change adds are let in too. A mirror's own settings still go back.
+**Cost.** People whom the failed change adds are let in too. A mirror's own settings still go back, [but for its `reader_group`](going-back-left-the-hub-dead.md).
 
 **Test.** `test_a_machine_that_goes_back_keeps_a_removal` in `tests/e2e/sites/test_apply_is_confirmed.py`.

@@ -40,12 +40,26 @@ bool HasSeen(const SiteHistory& theirs, const SiteHistory& ours) {
          std::ranges::count(theirs, ours.back()) >= std::ranges::count(ours, ours.back());
 }
 
-std::string FullName(const KeyFile& file, const KeyState& key) { return file.historian + " " + key.Name(); }
+int64_t WrittenAtMs(const Path& file) {
+  struct stat status {};
+  return stat(file.c_str(), &status) == 0 ? status.st_mtim.tv_sec * 1000 + status.st_mtim.tv_nsec / 1'000'000
+                                          : 0;
+}
 
-}  // namespace
+// A history of one file, as after an upgrade, does not show where that file belongs. Then its age decides.
+bool IsAheadOf(const SendersPast& senders, const AppliedRecord& record) {
+  if (HasSeen(senders.history, record.history)) return false;
+  return record.history.size() > 1 ||
+         (senders.last_good_ms != 0 && senders.last_good_ms < record.last_good_ms);
+}
 
-AppliedRecord AppliedRecord::Load(const SiteOptions& options) {
-  const ActingAs owner = ActingAs::OwnerOf(options.state_dir);
+// Whether a machine with the history `theirs` has had the last file of `ours`, and others since.
+bool HasGoneOn(const SiteHistory& theirs, const SiteHistory& ours) {
+  return HasSeen(theirs, ours) && (theirs.back() != ours.back() || std::ranges::count(theirs, ours.back()) >
+                                                                       std::ranges::count(ours, ours.back()));
+}
+
+AppliedRecord ReadRecord(const SiteOptions& options) {
   if (const Path path = options.state_dir / kFile; RealDisk().Exists(path)) {
     try {
       return nlohmann::json::parse(RealDisk().ReadFile(path).value_or("")).get<AppliedRecord>();
@@ -55,6 +69,17 @@ AppliedRecord AppliedRecord::Load(const SiteOptions& options) {
   }
   AppliedRecord record;
   if (const Result<SitePlan> plan = LastGoodPlan(options)) record.Note(*plan);
+  return record;
+}
+
+std::string FullName(const KeyFile& file, const KeyState& key) { return file.historian + " " + key.Name(); }
+
+}  // namespace
+
+AppliedRecord AppliedRecord::Load(const SiteOptions& options) {
+  const ActingAs owner = ActingAs::OwnerOf(options.state_dir);
+  AppliedRecord record = ReadRecord(options);
+  record.last_good_ms = WrittenAtMs(options.state_dir / kLastGood);
   return record;
 }
 
@@ -70,13 +95,15 @@ Result<> AppliedRecord::Change(const SiteOptions& options,
   return WriteConfigFile(path, nlohmann::json(record).dump());
 }
 
-Result<> AppliedRecord::Check(const SitePlan& plan, const std::optional<SiteHistory>& senders) const {
+Result<> AppliedRecord::Check(const SitePlan& plan, const std::optional<SendersPast>& senders) const {
   if (history.empty() || history.back() == DigestOf(plan.text)) return {};
-  if (senders && !HasSeen(*senders, history)) {
+  if (senders && IsAheadOf(*senders, *this)) {
     return Fail("this machine has a later site file, which the machine that sends this one has not had",
                 "run `pgdiode site apply` where the last change was made, and then make your edit again. To "
                 "undo that change, add --force");
   }
+  // The sender has checked each change that this machine missed, and one may have been forced.
+  if (senders && HasGoneOn(senders->history, history)) return {};
   std::vector<std::string> undone;
   for (const SiteHistorian& historian : plan.historians) {
     const auto takes = [&](const auto& owners, const auto& thing, const char* kind) {
@@ -121,6 +148,12 @@ void AppliedRecord::Note(const SitePlan& plan) {
   barred.clear();
   for (const auto& [name, may_log_in] : plan.access.may_log_in) {
     if (!may_log_in) barred.insert(name);
+  }
+}
+
+void AppliedRecord::ForgetAdditions(const SitePlan& failed, const SitePlan& last_good) {
+  for (const auto& admission : failed.access.admissions) {
+    if (!last_good.access.admissions.contains(admission.first)) admissions.erase(DigestOf(admission.first));
   }
 }
 

@@ -11,15 +11,23 @@ namespace pgdiode {
 // A digest of each site file that was applied, the oldest first. A file that came back is in it twice.
 using SiteHistory = std::vector<std::string>;
 
+// What the machine that sends a file had applied before it.
+struct SendersPast {
+  SiteHistory history;
+  int64_t last_good_ms = 0;  // As in AppliedRecord.
+};
+
 struct AppliedRecord {
   // Without a record, as after an upgrade, it begins with the service's last good file.
   static AppliedRecord Load(const SiteOptions& options);
   // Loads, edits and stores the record under a lock.
   static Result<> Change(const SiteOptions& options, const std::function<Result<>(AppliedRecord&)>& edit);
 
-  // Fails if the plan would undo a change. `senders` is the history of the machine that sent it, if known.
-  Result<> Check(const SitePlan& plan, const std::optional<SiteHistory>& senders = {}) const;
+  // Fails if the plan would undo a change.
+  Result<> Check(const SitePlan& plan, const std::optional<SendersPast>& senders = {}) const;
   void Note(const SitePlan& plan);
+  // A failed change may be taken back and made again, so whom it has added does not count as removed.
+  void ForgetAdditions(const SitePlan& failed, const SitePlan& last_good);
   bool Knows(const std::string& site_file) const;
 
   // `keys revoke --again` moves a revocation either way, so two key files do not show which is the later.
@@ -33,6 +41,7 @@ struct AppliedRecord {
   std::set<std::string> barred;                  // The latest file's people who have no login.
   std::map<std::string, bool> admissions;        // By their digests. True if the latest file has it.
   std::map<std::string, std::vector<std::string>> revocations;  // By key, its positions, the latest last.
+  int64_t last_good_ms = 0;  // When the last good file was written, since 1970. It is not stored. 0 for none.
 };
 
 }  // namespace pgdiode

@@ -67,10 +67,16 @@ Result<> TryAndStoreKeys(const Delivery& delivery, const SitePlan& plan, const S
 
 // Fails if the delivery would undo what the record holds.
 Result<> AddToRecord(const Delivery& delivery, const SitePlan& plan, AppliedRecord& record) {
-  if (!delivery.force) TRY(record.Check(plan, delivery.history));
-  if (delivery.history && (delivery.force || delivery.history->size() > record.history.size()))
-    record.history = *delivery.history;
+  if (!delivery.force) TRY(record.Check(plan, delivery.past));
+  if (delivery.past) {
+    const size_t sent = delivery.past->history.size();
+    if (delivery.force || sent > record.history.size() || (sent == 1 && record.history.size() == 1))
+      record.history = delivery.past->history;
+  }
+  const size_t before = record.history.size();
   record.Note(plan);
+  // A sender of 0.5.0 will remember none of the earlier files once it is upgraded.
+  if (!delivery.past && record.history.size() > before) record.history = {record.history.back()};
   for (const std::string& name : KeyFilesOf(plan, delivery.machine)) {
     const auto sent = delivery.key_files.find(name);
     const bool is_sent = sent != delivery.key_files.end();
@@ -145,8 +151,10 @@ Result<> SendDelivery(const SitePlan& plan, Delivery delivery) {
 // One run of `site apply`.
 class Rollout {
  public:
-  Rollout(const SitePlan& plan, const SiteOptions& options)
-      : plan_(plan), options_(options), history_(AppliedRecord::Load(options).history) {}
+  Rollout(const SitePlan& plan, const SiteOptions& options) : plan_(plan), options_(options) {
+    const AppliedRecord record = AppliedRecord::Load(options);
+    past_ = {record.history, record.last_good_ms};
+  }
 
   Result<> Try() {
     here_ = TRY(FindThisMachine(plan_, options_.machine));
@@ -180,13 +188,15 @@ class Rollout {
         behind_.push_back(fmt::format("{} ({})", name, done.error().Text()));
     }
     if (behind_.empty()) return {};
-    return Fail(fmt::format("the change has not reached {}", fmt::join(behind_, ", ")),
-                "mend that, and run `pgdiode site apply` here again. Any other machine has the change");
+    return Fail(
+        fmt::format("the change has not reached {}", fmt::join(behind_, ", ")),
+        fmt::format("mend that, and run `pgdiode site apply{}` here again. Any other machine has the change",
+                    options_.force ? " --force" : ""));
   }
 
  private:
   Delivery For(const std::string& machine, bool trial) const {
-    return {machine, plan_.text, {}, trial, history_, options_.force};
+    return {machine, plan_.text, {}, trial, past_, options_.force};
   }
 
   Result<> CheckUnedited(const std::string& text) const {
@@ -201,7 +211,7 @@ class Rollout {
 
   const SitePlan& plan_;
   const SiteOptions& options_;
-  const SiteHistory history_;
+  SendersPast past_;
   std::string here_;
   std::vector<std::string> reached_;
   std::vector<std::string> behind_;
@@ -215,7 +225,7 @@ Error NothingApplied(const Error& cause) {
 
 std::string Delivery::Encode() const {
   Json json = {{"machine", machine}, {"site_file", site_file}, {"key_files", key_files}, {"trial", trial}};
-  if (history) json["history"] = *history;
+  if (past) json.update({{"history", past->history}, {"last_good_ms", past->last_good_ms}});
   if (force) json["force"] = true;
   return Dump(json);
 }
@@ -223,13 +233,15 @@ std::string Delivery::Encode() const {
 Result<Delivery> Delivery::Decode(std::string_view text) {
   try {
     const Json json = Json::parse(text);
-    return Delivery{
-        json.at("machine").get<std::string>(),
-        json.at("site_file").get<std::string>(),
-        json.at("key_files").get<std::map<std::string, std::string>>(),
-        json.at("trial").get<bool>(),
-        json.contains("history") ? std::optional(json["history"].get<SiteHistory>()) : std::nullopt,
-        json.value("force", false)};
+    return Delivery{json.at("machine").get<std::string>(),
+                    json.at("site_file").get<std::string>(),
+                    json.at("key_files").get<std::map<std::string, std::string>>(),
+                    json.at("trial").get<bool>(),
+                    json.contains("history")
+                        ? std::optional(SendersPast{json["history"].get<SiteHistory>(),
+                                                    json.value("last_good_ms", int64_t{0})})
+                        : std::nullopt,
+                    json.value("force", false)};
   } catch (const Json::exception&) {  // Its text could quote a key.
     return Fail("this input is not from `pgdiode site apply`");
   }
@@ -237,9 +249,11 @@ Result<Delivery> Delivery::Decode(std::string_view text) {
 
 Result<> AcceptDelivery(const Delivery& delivery, const SiteOptions& options) {
   const SitePlan plan = TRY(SitePlan::Parse(delivery.site_file, options.file));
+  const AppliedRecord earlier = AppliedRecord::Load(options);  // The sender's history may replace its own.
   TRY(TryAndRecord(delivery, plan, options));
   if (delivery.trial) return {};
-  if (const auto held = RealDisk().ReadFile(plan.path); held && !AppliedRecord::Load(options).Knows(*held)) {
+  if (const auto held = RealDisk().ReadFile(plan.path);
+      held && !earlier.Knows(*held) && !AppliedRecord::Load(options).Knows(*held)) {
     TRY(WriteConfigFile(UnappliedFile(options), *held, plan.key_dir));
     fmt::print("{} had an edit that was never applied. It is now in {} there.\n", delivery.machine,
                UnappliedFile(options).string());

@@ -45,6 +45,27 @@ SiteHubTables::SiteHubTables(TomlFile& file) : file_(file) {
   }
 }
 
+void SiteHubTables::TakeWaysToLogIn(const SiteHubTables& earlier) {
+  std::set<std::string> lost;
+  for (const auto& way :
+       {std::pair{"[ldap]", "ldap"}, {"[kerberos]", "kerberos"}, {"[client_certificates]", "certificate"}}) {
+    const auto own = std::ranges::find(others_, way.first, &Table::heading);
+    if (own == others_.end()) continue;
+    if (const auto proven = std::ranges::find(earlier.others_, way.first, &Table::heading);
+        proven != earlier.others_.end()) {
+      *own = *proven;
+    } else {
+      others_.erase(own);
+      lost.insert(way.second);
+    }
+  }
+  for (auto& [heading, key, values] : others_) {
+    if (heading == "[[person]]" && lost.contains(values.Text("login"))) values.Set("login", "none");
+    if (heading == "[[group]]" && (lost.contains(values.Text("login")) || lost.contains("ldap")))
+      values.Unset("ldap_filter");
+  }
+}
+
 std::vector<std::string> SiteHubTables::RolesAt(const std::string& historian) const {
   std::set<std::string> roles;
   for (const Table& mapping : mappings_) {

@@ -10,6 +10,9 @@ class SiteHubTables {
  public:
   explicit SiteHubTables(TomlFile& file);
 
+  // Puts each way to log in back as `earlier` had it. Whoever needs one that `earlier` lacks has no login.
+  void TakeWaysToLogIn(const SiteHubTables& earlier);
+
   // The plant's roles that people read that historian as, and that its mirrors must therefore admit.
   std::vector<std::string> RolesAt(const std::string& historian) const;
   // Gives a hub these tables, and each historian that has a live mirror and a role.

@@ -70,8 +70,7 @@ struct SiteAccess {
 struct SitePlan {
   // These read no other file and ask no name server, so every machine comes to the same plan.
   static Result<SitePlan> Parse(const std::string& text, const Path& path);
-  // With the people, groups, ways to log in and mappings that `access_text`, another site file, gives its
-  // hubs.
+  // With the hubs' people, groups and mappings, and the mirrors' reader groups, of another site file.
   static Result<SitePlan> Parse(const std::string& text, const Path& path, const std::string& access_text);
   static Result<SitePlan> Load(const Path& path);
 

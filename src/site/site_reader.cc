@@ -81,8 +81,8 @@ Layers ForAuditMirrors(const Layers& live) {
 
 class SiteReader {
  public:
-  SiteReader(TomlFile& file, TomlFile& access_file, SitePlan& plan)
-      : file_(file), plan_(plan), hub_tables_(access_file) {}
+  SiteReader(TomlFile& file, const SiteHubTables& hub_tables, SitePlan& plan)
+      : file_(file), plan_(plan), hub_tables_(hub_tables) {}
 
   void Read() {
     const ConfigValues top = ConfigValues::Read(file_, SiteSettingList());
@@ -298,7 +298,7 @@ class SiteReader {
   const ServiceKinds& kinds_ = Kinds();
   TomlFile& file_;
   SitePlan& plan_;
-  const SiteHubTables hub_tables_;
+  const SiteHubTables& hub_tables_;
   Path data_dir_;
   std::map<const ServiceKind*, Layers> site_layers_;
   Layers inherited_by_audits_;
@@ -306,25 +306,43 @@ class SiteReader {
   std::map<int, std::string> historian_by_number_;
 };
 
-Result<SitePlan> ReadPlan(SitePlan plan, TomlFile& file, TomlFile& access_file) {
-  SiteReader(file, access_file, plan).Read();
+Result<SitePlan> ReadPlan(SitePlan plan, TomlFile& file, const SiteHubTables& hub_tables) {
+  SiteReader(file, hub_tables, plan).Read();
   TRY(file.Finish());
   TRY(CheckServices(plan));
   return plan;
+}
+
+void TakeReaderGroups(const SitePlan& later, SitePlan& plan) {
+  const std::string key = "postgres.reader_group";
+  std::map<std::string, std::string> groups;
+  for (const SiteService* service : later.Services()) {
+    if (service->kind->key_role == "mirror") groups[service->Title()] = service->values.Text(key);
+  }
+  for (SiteHistorian& historian : plan.historians) {
+    for (SiteService& service : historian.services) {
+      const auto group = groups.find(service.Title());
+      if (group != groups.end() && group->second != service.values.Text(key))
+        service.values.Set(key, group->second);
+    }
+  }
 }
 
 }  // namespace
 
 Result<SitePlan> SitePlan::Parse(const std::string& text, const Path& path) {
   TomlFile file = TRY(TomlFile::Parse(text, path));
-  return ReadPlan({path, text}, file, file);
+  return ReadPlan({path, text}, file, SiteHubTables(file));
 }
 
 Result<SitePlan> SitePlan::Parse(const std::string& text, const Path& path, const std::string& access_text) {
   TomlFile file = TRY(TomlFile::Parse(text, path));
   TomlFile access_file = TRY(TomlFile::Parse(access_text, path));
-  const SiteHubTables replaced(file);  // Tables that nothing reads would count as misspelt.
-  return ReadPlan({path, text}, file, access_file);
+  SiteHubTables hub_tables(access_file);
+  hub_tables.TakeWaysToLogIn(SiteHubTables(file));  // A new one may be what keeps the hub from starting.
+  SitePlan plan = TRY(ReadPlan({path, text}, file, hub_tables));
+  if (access_text != text) TakeReaderGroups(TRY(Parse(access_text, path)), plan);
+  return plan;
 }
 
 }  // namespace pgdiode

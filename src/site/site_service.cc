@@ -16,7 +16,6 @@
 namespace pgdiode {
 namespace {
 
-constexpr const char* kLastGood = "site.toml";
 constexpr const char* kLastRun = "last-run.toml";  // A later file that has run. Its people count.
 constexpr const char* kCandidate = "candidate.toml";
 constexpr const char* kRefused = "refused.toml";  // What `site apply` was last refused here.
@@ -165,9 +164,7 @@ class MachineService {
       go_back |= why == Unconfirmed::kCannotStart || name != Kinds().hub.name;
     }
     if (go_back) {
-      const SitePlan fallback = TRY(LastGoodPlan(options_));
-      TRY(Run(fallback));
-      TRY(ConfirmPrograms(TRY(Programs(fallback)), children_));
+      TRY(GoBackFrom(plan));
       error.message += ". This machine has gone back to its last good file";
       if (before.contains(Kinds().hub.name)) error.message += ", with the new one's people and mappings";
     } else {
@@ -175,6 +172,16 @@ class MachineService {
     }
     if (!error.message.empty()) return Fail(error);
     return CheckRestartedHub(before, programs);
+  }
+
+  Result<> GoBackFrom(const SitePlan& failed) {
+    const SitePlan fallback = TRY(LastGoodPlan(options_));
+    TRY(Run(fallback));
+    TRY(ConfirmPrograms(TRY(Programs(fallback)), children_));
+    return AppliedRecord::Change(options_, [&](AppliedRecord& record) -> Result<> {
+      record.ForgetAdditions(failed, TRY(SitePlan::Parse(fallback.text, options_.file)));
+      return {};
+    });
   }
 
   // Its services are not tried, so that one which has lost a key or a program keeps no other from starting.

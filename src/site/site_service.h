@@ -6,6 +6,8 @@
 namespace pgdiode {
 
 // Where a machine keeps its part of the site, and which machine it is.
+inline constexpr const char* kLastGood = "site.toml";  // In SiteOptions::state_dir.
+
 struct SiteOptions {
   Path file = "/etc/pgdiode/site.toml";
   Path state_dir =
