@@ -4,6 +4,7 @@
 
 #include "hub/fdw/join_planner.h"
 #include "hub/fdw/lease.h"
+#include "hub/fdw/logins.h"
 #include "hub/fdw/planner.h"
 #include "hub/fdw/plant_rules.h"
 #include "hub/fdw/plant_views.h"
@@ -161,7 +162,8 @@ void _PG_init() {                                          // NOLINT(bugprone-re
   ProcessUtility_hook = pgdiode::hub::GuardConfiguration;  // A hub loads no other library.
   pgdiode::StartReaderLog(STDOUT_FILENO);
   pgdiode::DefineReaderMemory();
-  pgdiode::LimitReaderMemory();  // Every process inherits it from the postmaster.
+  pgdiode::LimitReaderMemory();   // Every process inherits it from the postmaster.
+  pgdiode::hub::InstallLogins();  // It has a setting, and DefineSettings() closes the list.
   pgdiode::hub::DefineSettings();
   pgdiode::hub::InstallJoinPlanner();
   pgdiode::hub::InstallPlantRules();

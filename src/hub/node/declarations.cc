@@ -36,6 +36,8 @@ std::map<std::string, Person> AllPeople(const People& people, const DirectoryMem
   std::set<std::wstring> listed;
   for (const Person& person : people.listed) {
     all[person.name] = person;
+    const auto account = directory.find(AccountFilter(people, person));
+    if (account != directory.end() && account->second.empty()) all[person.name].login = LoginMethod::kNone;
     listed.insert(InLowerCase(person.name));
   }
   for (const PeopleGroup& group : people.groups) {

@@ -5,13 +5,15 @@
 #include "base/owned.h"
 #include "base/text/quote.h"
 #include "base/thread.h"
+#include "hub/fdw/ldap_patience.h"
+#include "hub/node/closed_accounts.h"
 
 namespace pgdiode {
 namespace {
 
-constexpr timeval kPatience{5, 0};
-constexpr Duration kSearchLimit = 30s;
-constexpr int kPageEntries = 500;  // Active Directory gives at most 1,000 at a time.
+constexpr timeval kPatience{kLdapPatienceSeconds, 0};
+constexpr Duration kSearchLimit = 30s;  // For one filter, and for all the failures of one server.
+constexpr int kPageEntries = 500;       // Active Directory gives at most 1,000 at a time.
 constexpr size_t kMaxMembers = 50'000;
 
 void Unbind(LDAP* handle) { ldap_unbind_ext_s(handle, nullptr, nullptr); }
@@ -23,14 +25,11 @@ Result<> Expect(int code, const std::string& doing) {
               "check the table [ldap], and that ldap.ca vouches for the server's name");
 }
 
-Result<Session> Bind(const LdapConfig& config) {
-  std::string urls;
-  for (const std::string& host : config.hosts)
-    urls += fmt::format("{}{}://{}:{}", urls.empty() ? "" : " ", config.starttls ? "ldap" : "ldaps", host,
-                        config.port);
-  const std::string doing = "log in to " + urls;
+Result<Session> Bind(const LdapConfig& config, const std::string& host) {
+  const std::string url = fmt::format("{}://{}:{}", config.starttls ? "ldap" : "ldaps", host, config.port);
+  const std::string doing = "log in to " + url;
   LDAP* handle = nullptr;
-  TRY(Expect(ldap_initialize(&handle, urls.c_str()), doing));
+  TRY(Expect(ldap_initialize(&handle, url.c_str()), doing));
   Session session(handle);
 
   const int version = LDAP_VERSION3;
@@ -40,7 +39,7 @@ Result<Session> Bind(const LdapConfig& config) {
       {LDAP_OPT_PROTOCOL_VERSION, &version},  {LDAP_OPT_REFERRALS, LDAP_OPT_OFF},
       {LDAP_OPT_NETWORK_TIMEOUT, &kPatience}, {LDAP_OPT_TIMEOUT, &kPatience},
       {LDAP_OPT_X_TLS_REQUIRE_CERT, &demand}, {LDAP_OPT_X_TLS_CACERTFILE, config.ca.c_str()},
-      {LDAP_OPT_X_TLS_NEWCTX, &as_client}};
+      {LDAP_OPT_X_TLS_NEWCTX, &as_client},    {LDAP_OPT_CONNECT_CB, LdapReadDeadline()}};
   for (const auto& [option, value] : options) TRY(Expect(ldap_set_option(handle, option, value), doing));
   if (config.starttls) TRY(Expect(ldap_start_tls_s(handle, nullptr, nullptr), doing));
   std::string password = config.bind_password;
@@ -49,6 +48,23 @@ Result<Session> Bind(const LdapConfig& config) {
                               nullptr, nullptr),
              doing));
   return session;
+}
+
+std::set<std::string> ValuesOf(LDAP* handle, LDAPMessage* entry, const char* attribute) {
+  const Owned<berval*, ldap_value_free_len> values(ldap_get_values_len(handle, entry, attribute));
+  std::set<std::string> texts;
+  for (const berval* value : std::span(values.get(), ldap_count_values_len(values.get())))
+    texts.emplace(value->bv_val, value->bv_len);
+  return texts;
+}
+
+bool IsClosed(LDAP* handle, LDAPMessage* entry) {
+  for (const ClosingAttribute& attribute : ClosingAttributes()) {
+    for (const std::string& value : ValuesOf(handle, entry, attribute.name)) {
+      if (attribute.closes(value, time(nullptr))) return true;
+    }
+  }
+  return false;
 }
 
 // Adds one page to `entries`. Takes the cookie of the page before, and returns an empty one after the last.
@@ -60,21 +76,19 @@ Result<std::string> SearchPage(LDAP* handle, const LdapConfig& config, const std
   TRY(Expect(ldap_create_page_control(handle, kPageEntries, &place, 0, request.data()), doing));
   const Owned<LDAPControl, ldap_control_free> owned_request(request[0]);
 
-  std::string attribute = config.attribute;
-  std::array<char*, 2> attributes{attribute.data()};
+  std::vector<const char*> attributes{config.attribute.c_str()};
+  for (const ClosingAttribute& attribute : ClosingAttributes()) attributes.push_back(attribute.name);
+  attributes.push_back(nullptr);
   LDAPMessage* answer = nullptr;
-  const int code =
-      ldap_search_ext_s(handle, config.base.c_str(), LDAP_SCOPE_SUBTREE, filter.c_str(), attributes.data(), 0,
-                        request.data(), nullptr, nullptr, LDAP_NO_LIMIT, &answer);
+  const int code = ldap_search_ext_s(handle, config.base.c_str(), LDAP_SCOPE_SUBTREE, filter.c_str(),
+                                     const_cast<char**>(attributes.data()), 0, request.data(), nullptr,
+                                     nullptr, LDAP_NO_LIMIT, &answer);
   const Owned<LDAPMessage, ldap_msgfree> owned_answer(answer);
   TRY(Expect(code, doing));
   for (LDAPMessage* entry = ldap_first_entry(handle, answer); entry != nullptr;
        entry = ldap_next_entry(handle, entry)) {
-    const Owned<berval*, ldap_value_free_len> values(ldap_get_values_len(handle, entry, attribute.c_str()));
-    DirectoryEntry names;
-    for (const berval* value : std::span(values.get(), ldap_count_values_len(values.get())))
-      names.emplace(value->bv_val, value->bv_len);
-    if (!names.empty()) entries.insert(std::move(names));
+    DirectoryEntry names = ValuesOf(handle, entry, config.attribute.c_str());
+    if (!names.empty() && !IsClosed(handle, entry)) entries.insert(std::move(names));
   }
 
   LDAPControl** controls = nullptr;
@@ -88,34 +102,96 @@ Result<std::string> SearchPage(LDAP* handle, const LdapConfig& config, const std
   return next ? std::string(next.get(), place.bv_len) : "";
 }
 
-// Fills in the entries for each filter of `members`.
-Result<DirectoryMembers> Search(const LdapConfig& config, DirectoryMembers members) {
-  const Session session = TRY(Bind(config));
-  for (auto& [filter, entries] : members) {
-    std::string cookie;
-    do {
-      cookie = TRY(SearchPage(session.get(), config, filter, cookie, entries));
-      if (entries.size() > kMaxMembers)
-        return Fail(fmt::format("{} matches more than {} people", Quoted(filter), kMaxMembers));
-    } while (!cookie.empty());
+Result<std::set<DirectoryEntry>> SearchFilter(LDAP* handle, const LdapConfig& config,
+                                              const std::string& filter) {
+  const Instant deadline = Now() + kSearchLimit;
+  std::set<DirectoryEntry> entries;
+  std::string cookie;
+  do {
+    if (Now() > deadline) return Fail("the search for " + Quoted(filter) + " takes too long");
+    cookie = TRY(SearchPage(handle, config, filter, cookie, entries));
+    if (entries.size() > kMaxMembers)
+      return Fail(fmt::format("{} matches more than {} people", Quoted(filter), kMaxMembers));
+  } while (!cookie.empty());
+  return entries;
+}
+
+DirectoryAnswer Search(const LdapConfig& config, const DirectoryFilters& filters,
+                       const std::stop_token& stop) {
+  DirectoryAnswer answer{.hosts = config.hosts};
+  Error failures;
+  for (const std::string& host : config.hosts) {
+    Session session;
+    std::optional<Error> failure;
+    Duration wasted{};
+    for (const std::string& filter : filters) {
+      if (wasted > kSearchLimit || stop.stop_requested()) break;
+      if (answer.members.contains(filter)) continue;
+      const Instant began = Now();
+      if (!session) {
+        Result<Session> bound = Bind(config, host);
+        if (!bound) {
+          failure = bound.error();
+          std::ranges::stable_partition(answer.hosts, [&](const std::string& each) { return each != host; });
+          break;
+        }
+        session = std::move(*bound);
+      }
+      if (auto entries = SearchFilter(session.get(), config, filter)) {
+        answer.members[filter] = std::move(*entries);
+      } else {
+        if (!failure) failure = entries.error();
+        session.reset();  // It may be broken.
+        wasted += Now() - began;
+      }
+    }
+    if (failure)
+      failures = {failures.message + (failures.message.empty() ? "" : "; ") + failure->message,
+                  failure->hint};
   }
-  return members;
+  if (answer.members.size() < filters.size())
+    answer.outcome = stop.stop_requested() ? Fail("stopped") : Fail(failures);
+  return answer;
 }
 
 }  // namespace
 
-Result<DirectoryMembers> SearchDirectory(const People& people, const std::stop_token& stop) {
-  DirectoryMembers members;
-  for (const PeopleGroup& group : people.groups) {
-    if (!group.ldap_filter.empty()) members.try_emplace(group.ldap_filter);
+DirectoryFilters GroupFilters(const People& people) {
+  DirectoryFilters filters;
+  for (const PeopleGroup& group : people.groups) filters.insert(group.ldap_filter);
+  filters.erase("");
+  return filters;
+}
+
+std::string AccountFilter(const People& people, const Person& person) {
+  if (!people.ldap || person.login != LoginMethod::kLdap) return "";
+  std::string name = person.name;
+  berval plain{name.size(), name.data()};
+  berval escaped{};
+  CHECK(ldap_bv2escaped_filter_value(&plain, &escaped) == 0);
+  const Owned<char, ber_memfree> text(escaped.bv_val);
+  return fmt::format("({}={})", people.ldap->attribute, std::string_view(text.get(), escaped.bv_len));
+}
+
+DirectoryFilters AllFilters(const People& people) {
+  DirectoryFilters filters = GroupFilters(people);
+  for (const Person& person : people.listed) filters.insert(AccountFilter(people, person));
+  filters.erase("");
+  return filters;
+}
+
+DirectoryAnswer SearchDirectory(const People& people, const DirectoryFilters& filters,
+                                const std::stop_token& stop) {
+  if (!people.ldap) return {};
+  const LdapConfig& config = *people.ldap;
+  if (filters.empty()) return {.hosts = config.hosts};
+  // A stop does not wait for libldap.
+  auto search = Detached([config, filters, stop] { return Search(config, filters, stop); });
+  if (!search) return {.outcome = Fail(search.error()), .hosts = config.hosts};
+  while (search->wait_for(50ms) != std::future_status::ready) {
+    if (stop.stop_requested()) return {.outcome = Fail("stopped"), .hosts = config.hosts};
   }
-  if (members.empty() || !people.ldap) return members;
-  // libldap's time limits do not cover a TLS handshake.
-  auto search = TRY(Detached([config = *people.ldap, members] { return Search(config, members); }));
-  for (const Instant deadline = Now() + kSearchLimit; search.wait_for(50ms) != std::future_status::ready;) {
-    if (Now() > deadline || stop.stop_requested()) return Fail("the directory does not answer");
-  }
-  return search.get();
+  return search->get();
 }
 
 }  // namespace pgdiode

@@ -10,10 +10,25 @@ namespace pgdiode {
 // One person's user names. The attribute may have several values.
 using DirectoryEntry = std::set<std::string>;
 
-// The names that each group's filter matches, by filter.
+// The accounts that each filter matches, by filter. Those that are disabled or have expired are left out.
 using DirectoryMembers = std::map<std::string, std::set<DirectoryEntry>>;
 
-// Fails rather than give a part. Asks no server unless a group has a filter. Takes 30 s at most.
-Result<DirectoryMembers> SearchDirectory(const People& people, const std::stop_token& stop = {});
+using DirectoryFilters = std::set<std::string>;
+
+DirectoryFilters GroupFilters(const People& people);
+// The filter for the account of a [[person]] whose password the directory checks. Empty for anybody else.
+std::string AccountFilter(const People& people, const Person& person);
+// Of groups and of accounts.
+DirectoryFilters AllFilters(const People& people);
+
+struct DirectoryAnswer {
+  DirectoryMembers members;        // Of each filter that some server answered in full.
+  Result<> outcome;                // Fails if a filter is missing there.
+  std::vector<std::string> hosts;  // LdapConfig::hosts, with those that failed a login moved to the end.
+};
+
+// Asks the servers in turn, each for the filters that still lack an answer. Every call has a deadline.
+DirectoryAnswer SearchDirectory(const People& people, const DirectoryFilters& filters,
+                                const std::stop_token& stop = {});
 
 }  // namespace pgdiode

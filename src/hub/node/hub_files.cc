@@ -16,8 +16,6 @@
 namespace pgdiode {
 namespace {
 
-constexpr const char* kClientCa = "client_ca.pem";
-constexpr const char* kClientCrl = "client_crl.pem";
 constexpr const char* kLdapCa = "ldap_ca.pem";
 constexpr const char* kLdapOptions = "ldap_options";
 constexpr const char* kKeytab = "keytab";
@@ -38,8 +36,9 @@ std::string Settings(const HubConfig& config) {
   set("authentication_timeout", "20s");  // configure.sql counts on less than a minute.
   set("ssl", "on");
   for (const char* name : {"ssl_cert_file", "ssl_key_file"}) set(name, HubFiles::kIdentity);
-  set("ssl_ca_file", config.people.client_ca.empty() ? "" : kClientCa);
-  set("ssl_crl_file", config.people.client_crl.empty() ? "" : kClientCrl);
+  set("ssl_ca_file", config.people.client_ca.empty() ? "" : HubFiles::kClientCa);
+  set("ssl_crl_file", config.people.client_crl.empty() ? "" : HubFiles::kClientCrl);
+  set("pgdiode.has_directory", config.people.ldap.has_value());
   set("krb_server_keyfile", fmt::format("FILE:{}", kKeytab));
 
   set("dynamic_library_path", "/proc/self/cwd:$libdir");  // The data directory's own path may hold a colon.
@@ -199,6 +198,21 @@ Result<HubFiles> HubFiles::Render(const HubConfig& config, const std::string& he
   if (config.people.ldap || !config.people.client_ca.empty()) files.live[kHubLeaseFile] = "";
   TRY(files.Reread(config));
   return files;
+}
+
+void HubFiles::OrderLdapHosts(LdapConfig ldap, std::vector<std::string> hosts) {
+  ldap.hosts = std::move(hosts);
+  inert[kLdapOptions] = LdapOptions(ldap);
+}
+
+bool HubFiles::HasUselessKeytab() const {
+  // A keytab has the byte 5, a version, and then its keys.
+  const auto keytab = live.find(kKeytab);
+  return keytab != live.end() && (keytab->second.size() <= 2 || keytab->second[0] != 5);
+}
+
+std::string HubFiles::InertText(const std::string& name) const {
+  return inert.contains(name) ? inert.at(name) : "";
 }
 
 Result<> HubFiles::Reread(const HubConfig& config) {

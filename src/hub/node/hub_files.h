@@ -11,12 +11,20 @@ struct HubFiles {
   static constexpr const char* kPlantSettings = "plants.conf";
   static constexpr const char* kIdentity = "identity.pem";
   static constexpr const char* kLdapSettings = "ldap.conf";
+  static constexpr const char* kClientCa = "client_ca.pem";
+  static constexpr const char* kClientCrl = "client_crl.pem";
 
   // Reads and checks every file that `config` names. Writes nothing.
   // Fails too if clients would refuse the certificate, and not `held_identity`, which the server has now.
   static Result<HubFiles> Render(const HubConfig& config, const std::string& held_identity = "");
   // Reads the keys and certificates again. One that is of no use keeps its old copy, and holds up no other.
   Result<> Reread(const HubConfig& config);
+  // Has logins try the directory's servers in that order.
+  void OrderLdapHosts(LdapConfig ldap, std::vector<std::string> hosts);
+  // Whether there is a keytab, and it is empty or of another format.
+  bool HasUselessKeytab() const;
+  // Empty if `inert` lacks that file.
+  std::string InertText(const std::string& name) const;
   // When each of those files was last written.
   using Times = std::vector<std::filesystem::file_time_type>;
   static Times SourceTimes(const HubConfig& config);

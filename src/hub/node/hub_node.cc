@@ -4,8 +4,10 @@
 
 #include "base/troubles.h"
 #include "hub/fdw/lease_file.h"
+#include "hub/node/client_certificates.h"
 #include "hub/node/hub_server.h"
 #include "hub/node/hub_status.h"
+#include "hub/node/known_members.h"
 #include "ops/node/data_dir.h"
 #include "ops/status/status.h"
 #include "pgext/shared/bulletin_page.h"
@@ -59,6 +61,7 @@ class RunningHub final : public HubNode {
   ~RunningHub() override { stop_.request_stop(); }
 
   Result<> Start() {
+    setup_.directory = RecallMembers(setup_.config);
     if (const auto& listen = setup_.config.status_listen)
       http_ = TRY(ServeStatus(*listen, [this] { return Status(); }));
     threads_.Every("hub-lease", 1s, [data_dir = setup_.config.data_dir] { RenewLease(data_dir); });
@@ -140,7 +143,7 @@ class RunningHub final : public HubNode {
     catalog_.reset();
     server_.reset();
     mirrors_.Watch(setup_.config.AllMirrors(), stop_.get_token());
-    TakeDirectory(SearchDirectory(setup_.config.people, stop_.get_token()));
+    TakeDirectory(SearchDirectory(setup_.config.people, AllFilters(setup_.config.people), stop_.get_token()));
     if (Result<> made = MakeDatabase(); !made) {
       if (!LacksCharacter(made)) return made;
       defaults_ = {};  // The directory has a new name.
@@ -209,6 +212,20 @@ class RunningHub final : public HubNode {
     return outcome;
   }
 
+  Result<> EndSessionsOfRefusedCertificates() {
+    certificates_.Trust(setup_.files.InertText(HubFiles::kClientCa),
+                        setup_.files.InertText(HubFiles::kClientCrl));
+    const auto refused = certificates_.RefusedSessions(setup_.config.data_dir / "pgdata");
+    if (refused.empty()) return {};
+    Connection session = TRY(server_->Connect());
+    for (const auto& [pid, reason] : refused) {
+      const Rows ended = TRY(session.Query(
+          "SELECT pg_terminate_backend(pid) FROM pg_stat_ssl WHERE pid = $1 AND client_dn <> ''", {pid}));
+      if (!ended.empty()) spdlog::info("ending the session in process {}: {}", pid, reason);
+    }
+    return {};
+  }
+
   // Takes up what has changed on the plants, among the mirrors and in the directory.
   void Follow() {
     HubObservation seen{.contacts = mirrors_.contacts()};
@@ -221,6 +238,7 @@ class RunningHub final : public HubNode {
     troubles_.Note("keys and certificates", RereadKeys());
     troubles_.Note("the server's files", server_->Use(setup_.files, unhealthy));
     RenewLease(setup_.config.data_dir);
+    troubles_.Note("client certificates", EndSessionsOfRefusedCertificates());
 
     seen.looks = Look(seen.contacts);
     const Declarations declared = DeclarationsOf(setup_);
@@ -240,6 +258,9 @@ class RunningHub final : public HubNode {
     seen.people = declared.people;
     seen.sessions = sessions.value_or(0);
     seen.warnings = catalog_->Warnings();
+    std::ranges::copy(certificates_.Warnings(), std::back_inserter(seen.warnings));
+    if (setup_.files.HasUselessKeytab())
+      seen.warnings.emplace_back("nobody can log in by Kerberos: kerberos.keytab holds no key");
     std::ranges::copy(defaults_.warnings, std::back_inserter(seen.warnings));
     Publish(HasWantedLocale() ? std::optional(seen) : std::nullopt);
     other_locale_due_ = !HasWantedLocale();
@@ -332,12 +353,16 @@ class RunningHub final : public HubNode {
   // new.
   Result<DirectoryMembers> DirectoryFor(const People& people) const {
     const People& old = setup_.config.people;
-    const auto is_old = [&](const PeopleGroup& group) {
-      return group.ldap_filter.empty() ||
-             std::ranges::count(old.groups, group.ldap_filter, &PeopleGroup::ldap_filter) > 0;
-    };
-    if (people.ldap == old.ldap && std::ranges::all_of(people.groups, is_old)) return setup_.directory;
-    return SearchDirectory(people, stop_.get_token());
+    DirectoryMembers members;
+    DirectoryFilters filters = GroupFilters(people);
+    if (people.ldap == old.ldap) {
+      members = setup_.directory;
+      for (const std::string& filter : GroupFilters(old)) filters.erase(filter);
+    }
+    DirectoryAnswer answer = SearchDirectory(people, filters, stop_.get_token());
+    TRY(answer.outcome);
+    answer.members.merge(members);
+    return answer.members;
   }
 
   void RefreshDirectory() {
@@ -346,16 +371,23 @@ class RunningHub final : public HubNode {
     const People people = setup_.config.people;
     const uint64_t reloads = reloads_;
     lock.unlock();
-    const Result<DirectoryMembers> members = SearchDirectory(people, stop_.get_token());
+    DirectoryAnswer answer = SearchDirectory(people, AllFilters(people), stop_.get_token());
     lock.lock();
-    if (reloads == reloads_) TakeDirectory(members);
+    if (reloads == reloads_) TakeDirectory(std::move(answer));
   }
 
-  void TakeDirectory(const Result<DirectoryMembers>& members) {
-    if (troubles_.Note("the directory", members)) setup_.directory = *members;
+  // A filter that has no answer keeps its last one.
+  void TakeDirectory(DirectoryAnswer answer) {
+    for (const std::string& filter : AllFilters(setup_.config.people))
+      answer.members.insert(setup_.directory.extract(filter));
+    setup_.directory = std::move(answer.members);
+    troubles_.Note("keeping the groups' members", KeepMembers(setup_.config, setup_.directory));
+    const bool whole = stop_.stop_requested() || troubles_.Note("the directory", answer.outcome);
     const std::optional<LdapConfig>& ldap = setup_.config.people.ldap;
+    // With STARTTLS, a login never goes on to the next server once one has accepted its connection.
+    if (ldap) setup_.files.OrderLdapHosts(*ldap, answer.hosts);
     directory_due_ =
-        !ldap ? Instant::max() : Now() + (members ? ldap->refresh : std::min<Duration>(ldap->refresh, 10s));
+        !ldap ? Instant::max() : Now() + (whole ? ldap->refresh : std::min<Duration>(ldap->refresh, 10s));
   }
 
   const Fd lock_;
@@ -372,6 +404,7 @@ class RunningHub final : public HubNode {
   Setup setup_;
   uint64_t reloads_ = 0;
   Instant directory_due_;
+  ClientCertificates certificates_;
   std::optional<Instant> failing_since_;
   HealthLog health_log_;
   PlantDefaults defaults_;

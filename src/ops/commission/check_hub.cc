@@ -56,13 +56,12 @@ void CheckHub(const HubConfig& config, Checkup& checkup) {
       found.Expect(programs, "postgres"))
     found.Ok("postgres", fmt::format("{} has PostgreSQL {}", programs->bin_dir.string(), programs->major));
   CheckMirrorsAnswer(config, found);
-  if (const Result<DirectoryMembers> members = SearchDirectory(config.people);
-      found.Expect(members, "ldap", "check the table [ldap]")) {
-    for (const auto& [filter, names] : *members) {
-      found.Add(names.empty() ? Finding::kWarning : Finding::kOk, "ldap",
-                {fmt::format("{} matches {} people", filter, names.size()),
-                 names.empty() ? "check it, with ldap.base and ldap.attribute" : ""});
-    }
+  const DirectoryAnswer directory = SearchDirectory(config.people, GroupFilters(config.people));
+  found.Expect(directory.outcome, "ldap", "check the table [ldap]");
+  for (const auto& [filter, names] : directory.members) {
+    found.Add(names.empty() ? Finding::kWarning : Finding::kOk, "ldap",
+              {fmt::format("{} matches {} people", filter, names.size()),
+               names.empty() ? "check it, with ldap.base and ldap.attribute" : ""});
   }
   CheckRunningHub(config, checkup);
 }

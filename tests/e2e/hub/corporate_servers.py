@@ -52,6 +52,7 @@ class Directory(Server):
             f"""include /etc/ldap/schema/core.schema
 include /etc/ldap/schema/cosine.schema
 moduleload /usr/lib/ldap/back_mdb
+moduleload /usr/lib/ldap/ppolicy
 TLSCertificateFile {identity.certificate}
 TLSCertificateKeyFile {identity.key}
 security tls=1
@@ -83,9 +84,12 @@ access to * by anonymous auth
         }
 
     def move(self, name, department):
+        self.set(name, "ou", department)
+
+    def set(self, name, attribute, value):
         self.stop()
         (self.directory / "move.ldif").write_text(
-            f"dn: uid={name},{BASE}\nchangetype: modify\nreplace: ou\nou: {department}\n"
+            f"dn: uid={name},{BASE}\nchangetype: modify\nreplace: {attribute}\n{attribute}: {value}\n"
         )
         self._tool("slapmodify", "move.ldif")
         self.start()

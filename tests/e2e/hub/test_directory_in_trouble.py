@@ -1,4 +1,4 @@
-"""Open bugs: a directory that hangs, fails a search or is down keeps leavers in, or shuts others out."""
+"""A directory that hangs, fails a search or is down keeps no leaver in, and shuts nobody else out."""
 
 import contextlib
 import socket
@@ -6,9 +6,9 @@ import socket
 import pytest
 from certificates import issue
 from corporate_servers import Directory
-from hub_tools import hub_over
-from steps import ask, brief, within
-from verdict import open_bug, promise
+from hub_tools import hub_over, wait_until_ended
+from steps import ask, brief, ended, within
+from verdict import promise
 
 from lab import Options, wait_for
 
@@ -42,7 +42,6 @@ def lars_gets_in(own_hub, authority):
 
 
 @pytest.mark.long
-@open_bug("libldap's TLS handshake has no deadline, and each try begins at the same server")
 def test_a_leaver_is_shut_out_while_the_first_of_two_servers_hangs(own_hub, authority, lars_gets_in):
     with Directory.running_in(own_hub.site, authority, {"lars": "grid", "lena": "grid"}) as directory:
         with socket.socket() as first:
@@ -57,7 +56,6 @@ def test_a_leaver_is_shut_out_while_the_first_of_two_servers_hangs(own_hub, auth
                 promise(within(35, lambda: not lars_gets_in(), 1), brief(own_hub))
 
 
-@open_bug("a search gives up at the first filter that fails, and the hub keeps all the old members")
 def test_a_leaver_is_shut_out_while_another_groups_search_fails(own_hub, authority, lars_gets_in):
     people = {"lars": "grid", "lena": "grid", "carl": "office", "cleo": "office", "nina": "none"}
     with Directory.running_in(own_hub.site, authority, people) as directory:
@@ -77,7 +75,6 @@ def test_a_leaver_is_shut_out_while_another_groups_search_fails(own_hub, authori
 
 
 @pytest.mark.long
-@open_bug("a login in libldap's handshake cannot act on its timeout, and the hub does not end it")
 def test_logins_that_wait_for_a_hung_directory_do_not_fill_the_hub(lab, authority):
     with contextlib.ExitStack() as stack:
         hub = stack.enter_context(hub_over({"north": lab}, Options.pg_bin, postgres={"max_connections": 1}))
@@ -95,7 +92,6 @@ def test_logins_that_wait_for_a_hung_directory_do_not_fill_the_hub(lab, authorit
         promise(within(25, hub.answers, 1), ask(hub, "SELECT true"))
 
 
-@open_bug("the last members of a directory's groups are kept only in memory")
 def test_a_member_gets_in_after_a_restart_while_the_directory_is_down(own_hub, authority, lars_gets_in):
     with Directory.running_in(own_hub.site, authority, {"lars": "grid"}) as directory:
         own_hub.reload({"ldap": {**directory.settings, "refresh_s": 1}})
@@ -105,3 +101,47 @@ def test_a_member_gets_in_after_a_restart_while_the_directory_is_down(own_hub, a
     own_hub.start()
     own_hub.wait_for_historians()
     promise(within(10, lars_gets_in, 1), f"the hub knows {own_hub.status().get('people')} of 2 people")
+
+
+@pytest.mark.parametrize("tls", ["ldaps", "starttls"])
+def test_a_password_is_checked_by_the_second_server_while_the_first_hangs(own_hub, authority, tls):
+    with Directory.running_in(own_hub.site, authority, {"lena": "grid"}) as directory:
+        port = directory.port + (tls == "starttls")
+        with socket.create_server(("127.0.0.2", port)):
+            servers = [f"127.0.0.2:{port}", f"{directory.host}:{port}"]
+            people = [own_hub.person("alice"), {"name": "lena", "login": "ldap"}]
+            own_hub.reload({"ldap": {**directory.settings, "servers": servers, "tls": tls}, "person": people})
+            login = {"user": "lena", "password": "lenalena", "connect_timeout": 60}
+            wait_for(lambda: ask(own_hub, "SELECT true", **login)[0], "lena to get in", interval=0.2)
+
+
+def test_a_disabled_or_expired_account_loses_its_sessions(own_hub, authority):
+    departments = {"lars": "grid", "lena": "grid", "luke": "grid", "sam": "sales", "sue(*)": "sales"}
+    with contextlib.ExitStack() as stack:
+        directory = stack.enter_context(Directory.running_in(own_hub.site, authority, departments))
+        own_hub.reload(
+            {
+                "ldap": {**directory.settings, "refresh_s": 1},
+                "group": [{**ENGINEERS, "login": "ldap"}],
+                "person": [
+                    own_hub.person("alice"),
+                    *({"name": n, "login": "ldap"} for n in ("sam", "sue(*)")),
+                ],
+            }
+        )
+        for name in ("lars", "sam"):
+            wait_for(lambda: ask(own_hub, "SELECT true", user=name, password=name * 2)[0], "a login")
+        sessions = {
+            name: stack.enter_context(contextlib.closing(own_hub.session(name, password=name * 2)))
+            for name in ("lars", "lena", "luke", "sam")
+        }
+        directory.set("luke", "pwdAccountLockedTime", "20200101000000Z")  # After wrong passwords.
+        directory.set("luke", "pwdEndTime", "21000101000000Z")
+        directory.set("lena", "pwdEndTime", "20200101000000Z")
+        for name in ("lars", "sam"):
+            directory.set(name, "pwdAccountLockedTime", "000001010000Z")
+        for name in ("lars", "lena", "sam"):
+            wait_until_ended(sessions[name])
+        assert not ended(sessions["luke"])
+        own_hub.wait_until(lambda status: status["people"] == 3, "count alice, luke and sue")
+        own_hub.wait_until(lambda status: "the directory" not in status["trouble"], "read every account")

@@ -1,4 +1,4 @@
-"""A hub does not look into its keytab or revocation lists, so one that admits nobody passes every check."""
+"""A hub tells its operator of a keytab or revocation lists that admit nobody."""
 
 import re
 from pathlib import Path
@@ -9,11 +9,9 @@ from certificates import issue
 from corporate_servers import REALM, Kdc
 from hub_tools import hub_over
 from steps import within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import Options, wait_for
-
-BUG = open_bug("neither a reload, the status nor `check` examines these files")
 
 
 @pytest.fixture(scope="module")
@@ -35,7 +33,6 @@ def judge(hub, gets_in):
     promise(not shut_out or told, f"shut out: {shut_out}; trouble, warnings and check: {signs}")
 
 
-@BUG
 @pytest.mark.parametrize("lists", ["expired", "only_the_issuers"])
 def test_revocation_lists_that_admit_nobody_are_reported(hub, lists):
     root = issue(hub.site, "root")
@@ -68,7 +65,6 @@ def test_revocation_lists_that_admit_nobody_are_reported(hub, lists):
     judge(hub, gets_in)
 
 
-@BUG
 def test_a_keytab_that_admits_nobody_is_reported(hub):
     with Kdc.running_in(hub.site, ["karl"]) as kdc:
         keytab = kdc.home / "postgres"

@@ -1,0 +1,11 @@
+# One failing filter froze every group
+
+**Found by** a model-run test of rights. One group outgrew the directory's limit on a search, and a leaver of another group stayed in.
+
+**Cause.** A search gave up at its first error, and the hub kept all the old members.
+
+**Fix.** Each filter's answer counts by itself, and a filter that one server fails is put to the next. A reload asks only for the filters that it adds.
+
+**Cost.** None. The group whose own search fails still keeps its last members, as when the directory is down, and the status names its filter.
+
+**Test.** `test_directory_in_trouble.py`.
