@@ -11,8 +11,8 @@ const SettingList& HubSettingList() {
   static const SettingList settings = {
       {"name", Text{}, "hub", "What its status and its log of readers call it. At most 63 bytes"},
       {"data_dir", setting::File{}, Required{},
-       "It is made if missing, and must not be shared. Only a self-signed certificate, tables' names and "
-       "SQL files' digests last there"},
+       "It is made if missing, and must not be shared. Only a self-signed certificate, tables' names, "
+       "groups' members and SQL files' digests last there"},
       {"key_dir", setting::File{}, Required{}, "The directory that has each historian's `NAME.hub.key`"},
       {"status_listen", setting::Address{}, Unset{}, "As for every node"},
       {"sql_dir", setting::File{}, Unset{},
