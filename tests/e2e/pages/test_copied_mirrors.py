@@ -12,6 +12,10 @@ from verdict import promise
 from lab import wait_for
 
 
+def has_compared(status):
+    return status.get("files", {}).get("proved_seconds_ago") is not None
+
+
 def doubts(mirror):
     return IN_DOUBT in str(mirror.status().get("warnings"))
 
@@ -22,6 +26,8 @@ def test_a_mirror_and_its_copy_do_not_outvote_a_sound_one(start_lab, copied):
     wait_for_copy(h)
     settle(h)
     wrong, replaced, sound = h.mirrors
+    for mirror in h.mirrors:  # A first pass that met the harm would have two siblings outvote it.
+        mirror.wait_until(has_compared, "end its first comparison", 300)
     harm(h, wrong)
     settle(h)
     right = count(h.primary)
