@@ -12,7 +12,8 @@
 namespace pgdiode {
 namespace {
 
-// The receivers know how far the plant's clock is from this machine's.
+// Commits bear the primary's time. A beacon says how far that is from the sender's, and the receivers know
+// how far the sender's is from this machine's.
 Result<WallTime> ReadPlantClock(const Path& config) {
   if (config.empty()) return Fail("no --config names a receiver that hears it");
   Receivers receivers = TRY(Receivers::Of(config));
@@ -20,11 +21,12 @@ Result<WallTime> ReadPlantClock(const Path& config) {
   BeaconTracker tracker(receivers.verifier(), max_skew);
   TRY(receivers.Listen(100ms, tracker));
   const auto& heard = tracker.latest();
-  if (!heard) return WallNow() + tracker.offset().value;
+  if (!heard || !heard->beacon.plant || heard->beacon.plant->clock == WallTime())
+    return Fail("no receiver has word of the primary's time");
   const Duration ahead = heard->skew + heard->held_up;
   if (!heard->timely && abs(ahead - tracker.offset().value) > max_skew)
     return Fail("it differs from this machine's by more than has been accepted");
-  return WallNow() + ahead;
+  return WallNow() + ahead + (heard->beacon.plant->clock - heard->beacon.time);
 }
 
 }  // namespace
