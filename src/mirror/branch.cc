@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "link/wire/unknown_hash.h"
+
 namespace pgdiode {
 namespace {
 
@@ -38,7 +40,13 @@ void Branch::Advance(const FrameHeader& header, const FrameNotes& notes) {
   }
   if (!notes.history.empty()) histories[header.timeline] = notes.history;
   if (!notes.inventory.empty()) inventory = notes.inventory;
-  tip = {header.point(), std::max(tip.record_end, header.mark), header.time};
+  LogPoint point = header.point();
+  // A backfill's first frames lack the previous segment's hash.
+  if (point.digest.previous == kUnknownHash && tip.point.timeline != 0) {
+    const bool begins_segment = tip.point.lsn == layout.SegmentStart(tip.point.lsn);
+    point.digest.previous = begins_segment ? tip.point.digest.current : tip.point.digest.previous;
+  }
+  tip = {point, std::max(tip.record_end, header.mark), header.time};
 }
 
 Branch Branch::Offshoot(Timeline timeline, Lsn start, Lsn consistent_at) const {

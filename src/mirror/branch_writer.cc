@@ -112,7 +112,6 @@ Result<> BranchWriter::Commit(Draft draft) {
   Branch longer = branch_;
   for (const auto& [header, opened] : draft.frames) longer.Advance(header, opened.notes);
   longer.tip.point.anchor = draft.tip.anchor;
-  longer.tip.point.digest = draft.tip.digest;  // A backfill's frame may lack the previous segment's hash.
   if (longer.legs.size() > branch_.legs.size() || longer.proven_until) {
     parts_.holdings.With([&](const Holdings& held) {
       const auto proof = held.scout.proven().find(longer.legs.back().run);

@@ -110,7 +110,7 @@ class Gatherer {
 
   bool Lacks(const KnownWal& wal) const {
     const auto digest = digests_.find(wal.end.lsn);
-    if (digest != digests_.end() && digest->second == wal.end.digest) return false;
+    if (digest != digests_.end() && digest->second && wal.EndsIn(*digest->second)) return false;
     return !Covers(chain_.branch(), wal, holders_.order);
   }
 

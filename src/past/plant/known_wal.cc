@@ -1,5 +1,8 @@
 #include "past/plant/known_wal.h"
 
+#include "link/spool/backfill_run.h"
+#include "link/wire/unknown_hash.h"
+
 namespace pgdiode {
 
 void RunOrder::Add(const std::vector<RunId>& runs) {
@@ -25,6 +28,10 @@ KnownWal KnownWal::Of(const Branch& branch) {
   return {std::move(legs), branch.tip.point, branch.tip.time, Intervals(positions)};
 }
 
+bool KnownWal::EndsIn(const LogDigest& digest) const {
+  return end.digest == digest || end.digest == LogDigest{kUnknownHash, digest.current};
+}
+
 bool Covers(const Branch& chain, const KnownWal& wal, const RunOrder& order) {
   const RunId run = wal.legs.back().run;
   const Branch::Leg& first = chain.legs.front();
@@ -34,8 +41,10 @@ bool Covers(const Branch& chain, const KnownWal& wal, const RunOrder& order) {
   if (wal.end.lsn <= tip.lsn && run == (leg ? leg->first : first.run)) return true;
   // A base copy has all that the plant kept of earlier runs.
   if (order.Precedes(run, first.run)) return true;
-  // If no node saw which came first, positions and times must agree on it.
-  if (!leg) return !order.Precedes(first.run, run) && wal.time <= chain.tip.time;
+  // If no node saw which came first, positions and times must agree on it. A backfill's time is only that of
+  // its shipping, and the live run that it leads up to is judged by itself.
+  const bool backfill = wal.legs.size() == 1 && IsBackfillRun(run);
+  if (!leg) return !order.Precedes(first.run, run) && (backfill || wal.time <= chain.tip.time);
   // What is left is covered only if the plant went on another way.
   const bool forks = wal.end.timeline != 0 && (wal.end.lsn <= tip.lsn || wal.end.timeline < tip.timeline);
   return forks && order.Precedes(run, chain.legs.back().run);

@@ -27,6 +27,8 @@ struct KnownWal {
 
   // The branch must have taken a frame.
   static KnownWal Of(const Branch& branch);
+  // In a backfill's first segment, only that segment's hash can be compared.
+  bool EndsIn(const LogDigest& digest) const;
 };
 
 // Whether `chain`, the branch of a SignedChain, has all of `wal` that the plant still had. Only for WAL whose

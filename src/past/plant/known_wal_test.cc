@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "link/spool/backfill_run.h"
+#include "link/wire/unknown_hash.h"
+
 namespace pgdiode {
 namespace {
 
@@ -48,6 +51,22 @@ TEST(KnownWalTest, ARunThatNobodyCanPlaceMustBeEarlierByPositionAndByTime) {
   EXPECT_TRUE(Covered(kOther, {2, 100}));
   EXPECT_FALSE(Covered(kOther, {2, 100}, {}, kNow + 1h));
   EXPECT_FALSE(Covered(kOther, {2, 101}));
+}
+
+TEST(KnownWalTest, ABackfillThatEndsBeforeTheCopyIsCoveredHoweverLateItWasShipped) {
+  EXPECT_TRUE(Covered(BackfillRun(kOther), {2, 100}, {}, kNow + 1h));
+  EXPECT_FALSE(Covered(BackfillRun(kOther), {2, 101}));
+  EXPECT_FALSE(Covered(BackfillRun(kOther), {2, 100}, {{kFirst, BackfillRun(kOther)}}));
+}
+
+TEST(KnownWalTest, OnlyAnUnknownHashIsLeftOutOfTheComparison) {
+  const auto ends_in = [](const LogDigest& end) {
+    return KnownWal{.end = {.digest = end}}.EndsIn({{1}, {2}});
+  };
+  EXPECT_TRUE(ends_in({{1}, {2}}));
+  EXPECT_TRUE(ends_in({kUnknownHash, {2}}));
+  EXPECT_FALSE(ends_in({kUnknownHash, {3}}));
+  EXPECT_FALSE(ends_in({{3}, {2}}));
 }
 
 }  // namespace
