@@ -5,6 +5,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/replace.hpp>
 #include <iomanip>
+#include <regex>
 #include <sstream>
 
 namespace pgdiode {
@@ -80,15 +81,24 @@ Result<> WriteMemberships(Connection& session, const Oids& roles, const std::str
   return {};
 }
 
-// A custom setting can be a right, since a policy may go by it. Those that are none belong to the past.
+// A custom setting can be a right, since a policy may go by it. The listed ones change no answer, but an old
+// value could shut a reader out, or escape today's limits and logging. All others belong to the past.
+bool IsTakenFromToday(const std::string& setting) {
+  static const std::regex listed(
+      "role|(default_)?transaction_.*|.*_preload_libraries|dynamic_library_path|.*_timeout|temp_.*|"
+      ".*work_mem|max_stack_depth|max_parallel_.*|jit.*|log_.*");
+  const std::string name = setting.substr(0, setting.find('='));
+  return name.find('.') != std::string::npos || DecidesOnLargeObjects(setting) ||
+         std::regex_match(name, listed);
+}
+
 RoleDefinition::Settings WithTodaysRights(const RoleDefinition::Settings& then,
                                           const RoleDefinition::Settings& today) {
   RoleDefinition::Settings mixed;
   const auto take = [&](const RoleDefinition::Settings& from, bool rights) {
     for (const auto& [database, settings] : from) {
       for (const std::string& setting : settings) {
-        const bool is_right = setting.find('.') < setting.find('=') || DecidesOnLargeObjects(setting);
-        if (is_right == rights) mixed[database].insert(setting);
+        if (IsTakenFromToday(setting) == rights) mixed[database].insert(setting);
       }
     }
   };

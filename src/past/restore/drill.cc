@@ -14,14 +14,18 @@ namespace {
 // The third column says whether a B-tree has an entry for every row. The fourth has an expression for the
 // hash of each column. A value that is larger than a page lies in the TOAST table, which is hashed by itself.
 // format() calls a type's output function, where a cast could run a function that the plant's users wrote.
+// The fifth is like the fourth, but takes only the size of values whose type is not built in.
 constexpr const char* kTables = R"(
   SELECT t.oid::regclass, relkind <> 't' AND t.oid >= 16384, EXISTS (
     SELECT FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_am a ON a.oid = i.relam
-    WHERE indrelid = t.oid AND indisvalid AND indpred IS NULL AND amname = 'btree'), (
-    SELECT coalesce(string_agg(format('CASE WHEN pg_column_size(%1$I) > 8192 THEN pg_column_size(%1$I) '
-      'ELSE hashtextextended(format(''%%L'', %1$I) COLLATE "C", 0) END', attname), ', ' ORDER BY attnum), '0')
-    FROM pg_attribute WHERE attrelid = t.oid AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v')
-  FROM pg_class t WHERE relkind IN ('r', 'm', 't') AND relpersistence = 'p' AND relispopulated)";
+    WHERE indrelid = t.oid AND indisvalid AND indpred IS NULL AND amname = 'btree'), hashes.*
+  FROM pg_class t, LATERAL (
+    SELECT coalesce(string_agg(hash, ', ' ORDER BY attnum), '0'),
+      coalesce(string_agg(CASE WHEN atttypid < 16384 THEN hash ELSE size END, ', ' ORDER BY attnum), '0')
+    FROM pg_attribute, format('pg_column_size(%I)', attname) size, format('CASE WHEN %1$s > 8192 THEN %1$s '
+      'ELSE hashtextextended(format(''%%L'', %2$I) COLLATE "C", 0) END', size, attname) hash
+    WHERE attrelid = t.oid AND attnum > 0 AND NOT attisdropped AND attgenerated <> 'v') hashes
+  WHERE relkind IN ('r', 'm', 't') AND relpersistence = 'p' AND relispopulated)";
 
 struct Totals {
   uint64_t tables = 0;  // These are the plant's own, without the catalogs.
@@ -41,13 +45,26 @@ Result<Row> ReadTable(Connection& session, const std::string& table, const std::
   return OnlyRow(TRY(session.Finish()), 2);
 }
 
+// A type's library may be only on the plant's machine. `table` is a row of kTables.
+Result<Row> HashTable(Connection& session, const Row& table, const std::stop_token& stop) {
+  const auto read = [&](const std::string& columns) {
+    const std::string hash = fmt::format("sum(hashtextextended(concat(ctid, ARRAY[{}]), 0))", columns);
+    return ReadTable(session, table[0], hash, /*by_index=*/false, stop);
+  };
+  constexpr const char* kUndefinedFile = "58P01";
+  constexpr const char* kUndefinedFunction = "42883";
+  Result<Row> content = read(table[3]);
+  if (content || (content.error().code != kUndefinedFile && content.error().code != kUndefinedFunction))
+    return content;
+  return read(table[4]);
+}
+
 Result<> CheckTables(Connection& session, const std::string& database, Totals& totals,
                      const std::stop_token& stop) {
   TRY(session.Query(
       "SET lock_timeout = '1min'; SET enable_bitmapscan = off; SET jit = off; SET search_path = pg_catalog"));
   for (const Row& table : TRY(session.Query(kTables))) {
-    const std::string hash = fmt::format("sum(hashtextextended(concat(ctid, ARRAY[{}]), 0))", table[3]);
-    const Row content = TRY(ReadTable(session, table[0], hash, /*by_index=*/false, stop));
+    const Row content = TRY(HashTable(session, table, stop));
     totals.contents[fmt::format("{} in database {}", table[0], database)] = content;
     const int64_t rows = TRY(ParseInteger(content[0]));
     const int64_t entries =
