@@ -87,11 +87,10 @@ TEST(ExpiryTest, APinnedCopyStaysWithAllWalSince) {
   vault.Days(2);
   const WalHistory& wal = vault.plant.wal;
   ByteWriter(expected).Raw(wal.Read(wal.layout().SegmentStart(copy.start), wal.end()));
-  const Lsn end = wal.end();
   const PinnedCopy pinned = PinnedCopy::Open(vault.period(), copy).value();
   const auto stored = PeriodWal::Open(vault.period()).value();
   vault.Days(2);
-  ASSERT_TRUE(vault.plant.SendCopy(vault.period()));
+  const SnapshotId next = vault.plant.SendCopy(vault.period()).value();
   ASSERT_TRUE(vault.Expire(0s));
   Bytes content;
   const auto add = [&](const Frame& frame) -> Result<> {
@@ -99,12 +98,26 @@ TEST(ExpiryTest, APinnedCopyStaysWithAllWalSince) {
     return {};
   };
   ASSERT_TRUE(pinned.ForEachFrame(add));
-  for (Lsn at = wal.layout().SegmentStart(copy.start); at < end;) {
+  for (Lsn at = wal.layout().SegmentStart(copy.start); at < stored->total()->end;) {
     const Frame frame = SignedFrameHolding(*stored, at).value();
     ASSERT_TRUE(add(frame));
     at = frame.header().end;
   }
   EXPECT_TRUE(content == expected);
+
+  const Period first = vault.period();
+  vault.writer = vault.plant.Begin(vault.store, wal.end());
+  vault.Days(1);
+  ASSERT_TRUE(vault.Expire(0s));
+  std::vector<SnapshotId> copies;
+  const std::vector<Period> periods = Period::List(vault.store).value();
+  for (const Period& period : periods)
+    std::ranges::copy_if(period.Snapshots().value(), std::back_inserter(copies), &SnapshotId::signed_copy);
+  ASSERT_FALSE(copies.empty());
+  EXPECT_EQ(copies.back(), next);
+  content.clear();
+  ASSERT_TRUE(PinnedCopy::Open(first, next).value().ForEachFrame(add));
+  EXPECT_FALSE(content.empty());
 }
 
 TEST(ExpiryTest, OneSignedCopyAWeekIsKept) {

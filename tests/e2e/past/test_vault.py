@@ -44,11 +44,11 @@ def take_snapshot(h):
     assert "has a snapshot" in h.mirrors[0].run("past", "--snapshot").stdout
 
 
-def verify(lab, vault):
+def verify(lab, vault, gaps=()):
     done = pgdiode(lab, "verify", vault, "--json", "--keys", lab.historian.key_file("auditor"), check=False)
     report = json.loads(done.stdout)
-    assert done.returncode == bool(report["faults"] or report["gaps"])
-    assert len(report["gaps"]) < len(report["periods"])
+    assert report["gaps"] == list(gaps)
+    assert done.returncode == bool(report["faults"] or gaps)
     return report["faults"]
 
 
