@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "link/wire/unknown_hash.h"
+
 namespace pgdiode {
 namespace {
 
@@ -141,7 +143,13 @@ Result<std::optional<LogHasher>> BranchWriter::Rehash(Lsn start) {
     const auto leg = branch_.LegAt(at);
     const auto frame = leg ? TRY(parts_.spool.Read(leg->first, at, cursor)) : std::nullopt;
     if (!frame) return std::nullopt;
-    if (!hasher) hasher.emplace(branch_.layout, start, frame->header().digest.previous);
+    if (!hasher) {
+      // A backfill's first frames lack the previous segment's hash, which the tip may have.
+      const LogDigest::Hash previous = frame->header().digest.previous;
+      const bool tip_knows =
+          previous == kUnknownHash && start == branch_.layout.SegmentStart(branch_.tip.point.lsn - 1);
+      hasher.emplace(branch_.layout, start, tip_knows ? branch_.tip.point.digest.previous : previous);
+    }
     const Frame::Opened opened = TRY(frame->Open());
     const ByteView wal = ByteView(opened.content).subspan(at - frame->header().start);
     hasher->Add(wal);
