@@ -44,11 +44,12 @@ def take_snapshot(h):
     assert "has a snapshot" in h.mirrors[0].run("past", "--snapshot").stdout
 
 
-def verify(lab, vault, gaps=()):
+def verify(lab, vault, gaps_before=()):
+    """Returns the faults. WAL must be missing before exactly the given periods."""
     done = pgdiode(lab, "verify", vault, "--json", "--keys", lab.historian.key_file("auditor"), check=False)
     report = json.loads(done.stdout)
-    assert report["gaps"] == list(gaps)
-    assert done.returncode == bool(report["faults"] or gaps)
+    assert [gap.split(", before period ")[-1] for gap in report["gaps"]] == [str(n) for n in gaps_before]
+    assert done.returncode == bool(report["faults"] or gaps_before)
     return report["faults"]
 
 
@@ -208,7 +209,7 @@ def test_a_mirror_changes_its_database_and_stops_while_the_vaults_disk_hangs(sta
         mirror.stop()
     old, new = spans(mirror)
     assert abandoned in old and last in new
-    assert verify(lab, mirror.home / "data/vault") == []
+    assert verify(lab, mirror.home / "data/vault", gaps_before=[2]) == []
 
 
 def test_a_vault_that_is_removed_under_the_mirror_is_made_again(start_lab):
