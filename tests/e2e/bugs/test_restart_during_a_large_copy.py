@@ -13,7 +13,8 @@ from lab.plant import PATIENCE
 
 @pytest.mark.long
 @pytest.mark.parametrize(
-    "restarts", [False, pytest.param(True, marks=open_bug("a mirror empties the vault's inbox as it starts"))]
+    "restarts",
+    [False, pytest.param(True, marks=open_bug("a mirror empties the vault's inbox as it starts", race=True))],
 )
 def test_a_vault_has_the_signed_copy_or_warns(new_lab, restarts):
     config = {**KEEPS_PAST, "sender": {"copy.max_mb_per_s": 8}, "receiver": {"spool.quota_mb": 64}}
