@@ -4,7 +4,7 @@ from small_labs import FOR_PLANT, bring_up
 from steps import add_standby, brief, lsn_number, pgdiode, restart_cleanly, shows, state, within
 from story import commit, wait_for_cause, wait_for_copy, wait_for_row
 from test_signed_history import switch
-from verdict import promise
+from verdict import open_bug, promise
 
 from lab import plant
 from lab.disk import Snapshot
@@ -112,5 +112,23 @@ def test_an_empty_sender_ships_what_was_unsent_before_the_promotion(new_lab):
     h.primary.sql("CHECKPOINT")
     plant.fail_over(h, standby, crash=False)
     standby.sql("CHECKPOINT")
+    h.sender.start()
+    promise_arrival(h, row)
+
+
+@open_bug("on timeline 1, a sender with neither its disk nor its slot is taken for a first installation")
+def test_an_empty_sender_without_its_slot_ships_what_the_plant_has_kept(new_lab):
+    lab = new_lab(FOR_PLANT, primary_settings={"wal_keep_size": "256MB"})
+    h = lab.historian
+    bring_up(lab)
+    wait_for_copy(h)
+    wait_for_row(h.mirrors[0], commit(h))
+    h.sender.kill()
+    h.sender.wipe()
+    drop = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
+    assert within(PATIENCE, lambda: h.primary.sql(drop) == [])
+    switch(h.primary, 4)
+    row = commit(h)
+    h.primary.sql("CHECKPOINT")
     h.sender.start()
     promise_arrival(h, row)

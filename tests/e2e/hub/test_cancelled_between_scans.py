@@ -1,8 +1,10 @@
 """Replay on a live mirror cancels a statement's transaction between two of its scans."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from hub_tools import HUB_SERVERS, change, fails, hub_over, needs_hub, outcome, rows
-from verdict import promise
+from verdict import open_bug, promise
 
 from lab import wait_for
 
@@ -10,6 +12,7 @@ pytestmark = needs_hub
 
 _RESCANS = "SELECT (SELECT sum(n) FROM tags WHERE id = g) FROM generate_series(1, 9) g"
 _HOLDERS = "SELECT pid FROM pg_locks WHERE relation = 'tags'::regclass"
+_AT_THE_GATE = "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
 
 
 @pytest.fixture(scope="module")
@@ -53,3 +56,22 @@ def test_a_statement_fails_if_an_earlier_scan_would_now_give_other_rows(site, al
     cancel_by_replay(site[0])
     with fails("40001", 'historian "north" could not finish'):
         alice.execute("FETCH sums")
+
+
+@open_bug("the statement's moment is gone from the mirror, and the hub does not run it again")
+def test_a_statement_that_has_sent_no_row_outlasts_a_change_of_its_rows(site):
+    lab, hub = site
+    change(lab, "UPDATE tags SET n = 1")
+    query = """SELECT sum((SELECT sum(n) FROM tags WHERE id = g)) FROM generate_series(1, 9) g
+        WHERE g <> 7 OR pg_advisory_xact_lock(g)::text = ''"""
+    with ThreadPoolExecutor(1) as pool, hub.session() as reader, hub.session() as gate:
+        gate.execute("SELECT pg_advisory_lock(7)")
+        answer = pool.submit(outcome, reader, query)
+        wait_for(lambda: rows(gate, _AT_THE_GATE), "six scans", 120)
+        change(lab, "UPDATE tags SET n = 2 WHERE id IN (1, 7)")
+        cancel_by_replay(lab)
+        gate.execute("SELECT pg_advisory_unlock(7)")
+        got = answer.result()
+    right = got in ([(9,)], [(11,)])
+    assert right or got.sqlstate == "40001", got
+    promise(right, got)

@@ -1,8 +1,8 @@
 """A hub does not work a query out by its own catalogs where the plant's would give another answer."""
 
 import pytest
-from hub_tools import HUB_SERVERS, change, fails, hub_over, needs_hub, outcome
-from verdict import promise
+from hub_tools import HUB_SERVERS, change, fails, hub_over, is_refusal, needs_hub, outcome
+from verdict import open_bug, promise
 
 from lab import wait_for
 
@@ -21,6 +21,9 @@ CREATE FUNCTION round(real) RETURNS int LANGUAGE sql IMMUTABLE RETURN round($1::
 
 CREATE TABLE logged_actions (relid oid, userid oid);
 INSERT INTO logged_actions VALUES ('setpoints'::regclass, 'postgres'::regrole);
+
+CREATE TYPE phase AS ENUM ('a', 'b');
+CREATE TABLE relays AS SELECT '<on/>'::xml AS config, '{a,b}'::phase[] AS phases;
 
 CREATE FUNCTION halve(real, int) RETURNS real LANGUAGE sql RETURN 0;
 CREATE OPERATOR / (LEFTARG = real, RIGHTARG = int, FUNCTION = halve);
@@ -104,3 +107,31 @@ def test_a_plant_may_hide_those_catalogs(lab, hub):
     finally:
         change(lab, "GRANT SELECT ON pg_proc, pg_ts_dict TO PUBLIC; DROP TABLE more")
         wait_for(lambda: "german" not in hub.value("SHOW pgdiode.unlike_searches"), "the hub to follow")
+
+
+def promise_right_or_refused(lab, hub, query):
+    right = lab.historian.primary.sql(query)
+    with hub.session() as alice:
+        got = outcome(alice, query)
+    promise(is_refusal(got) or got == right, f"the hub gives {got} for the plant's {right}")
+
+
+@open_bug("functions that take any type see an opaque value as one piece of text")
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT xmlelement(name a, config)::text FROM relays",
+        "SELECT query_to_xml('SELECT config FROM relays', false, true, '')::text",
+        "SELECT array_ndims(array_agg(phases)) FROM relays",
+    ],
+)
+def test_opaque_xml_and_arrays_keep_their_meaning(lab, hub, query):
+    promise_right_or_refused(lab, hub, query)
+
+
+@open_bug("a plant that hides pg_proc is taken to have no overloads")
+def test_an_overload_counts_though_the_plant_hides_it(create_plant):
+    lab = create_plant(pg_bin=HUB_SERVERS[0])
+    lab.historian.primary.sql(f"{_PLANT}; REVOKE SELECT ON pg_proc FROM PUBLIC")
+    with hub_over({"north": lab}, HUB_SERVERS[0], allow_stale=True) as hub:
+        promise_right_or_refused(lab, hub, "SELECT round(value) FROM setpoints")

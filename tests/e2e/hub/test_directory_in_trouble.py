@@ -8,7 +8,7 @@ from certificates import issue
 from corporate_servers import Directory
 from hub_tools import hub_over, wait_until_ended
 from steps import ask, brief, ended, within
-from verdict import promise
+from verdict import open_bug, promise
 
 from lab import Options, wait_for
 
@@ -56,17 +56,32 @@ def test_a_leaver_is_shut_out_while_the_first_of_two_servers_hangs(own_hub, auth
                 promise(within(35, lambda: not lars_gets_in(), 1), brief(own_hub))
 
 
+def fail_searches_of_over_two(directory):
+    directory.stop()
+    settings = directory.directory / "slapd.conf"
+    limit = "sizelimit size.soft=2 size.hard=2 size.prtotal=2"
+    kept = [line for line in settings.read_text().splitlines() if not line.startswith(("rootdn", "access"))]
+    settings.write_text("\n".join([*kept, limit, "access to * by users read by anonymous auth\n"]))
+    directory.start()
+
+
+@open_bug("a group whose search fails keeps its last members")
+def test_a_leaver_is_shut_out_while_the_groups_own_search_fails(own_hub, authority, lars_gets_in):
+    people = {"lars": "grid", "lena": "grid", "nina": "none", "noel": "none"}
+    with Directory.running_in(own_hub.site, authority, people) as directory:
+        fail_searches_of_over_two(directory)
+        own_hub.reload({"ldap": {**directory.settings, "refresh_s": 2}})
+        wait_for(lars_gets_in, "lars to get in", interval=0.2)
+        directory.move("nina", "grid")
+        directory.move("noel", "grid")
+        directory.move("lars", "sales")
+        promise(within(12, lambda: not lars_gets_in(), 1), brief(own_hub))
+
+
 def test_a_leaver_is_shut_out_while_another_groups_search_fails(own_hub, authority, lars_gets_in):
     people = {"lars": "grid", "lena": "grid", "carl": "office", "cleo": "office", "nina": "none"}
     with Directory.running_in(own_hub.site, authority, people) as directory:
-        directory.stop()
-        settings = directory.directory / "slapd.conf"
-        limit = "sizelimit size.soft=2 size.hard=2 size.prtotal=2"
-        kept = [
-            line for line in settings.read_text().splitlines() if not line.startswith(("rootdn", "access"))
-        ]
-        settings.write_text("\n".join([*kept, limit, "access to * by users read by anonymous auth\n"]))
-        directory.start()
+        fail_searches_of_over_two(directory)
         own_hub.reload({"ldap": {**directory.settings, "refresh_s": 2}, "group": [ENGINEERS, CLERKS]})
         wait_for(lars_gets_in, "lars to get in", interval=0.2)
         directory.move("nina", "office")

@@ -6,7 +6,7 @@ import pytest
 from small_labs import FOR_READERS, bring_up
 from steps import ask, ended, within
 from test_rights_not_seen import postgres_from
-from verdict import promise
+from verdict import open_bug, promise
 
 from lab import wait_for
 from lab.plant import PATIENCE
@@ -174,3 +174,30 @@ def test_a_setting_that_a_policy_reads_counts(held, before, after):
     assert not reads(h.primary, "ann")
     promise(within(PATIENCE, lambda: not reads(mirror, "ann"), 0.5), "whether ann is kept from the secret")
     assert not ended(audit)
+
+
+@open_bug("neither a dropped view nor the rights of a view's owner count as the reader's loss")
+@pytest.mark.parametrize(
+    "setup, change",
+    [
+        ("", f"DROP VIEW memos; {VIEW} WHERE level = 1; {ONLY_VIEW}"),
+        (
+            "GRANT SELECT ON all_memos TO @_group; ALTER VIEW memos OWNER TO @_group",
+            "REVOKE SELECT ON all_memos FROM @_group",
+        ),
+    ],
+    ids=["made_again_narrower", "owner_loses_the_table"],
+)
+def test_a_loss_through_a_view_counts(held, setup, change):
+    h, mirror, _ = held({"ann": f"{HIDE}; {VIEW}; {ONLY_VIEW}; {setup}", "witness": ""})
+    run(h, "ann", change)
+    assert not reads(h.primary, "ann")
+    run(h, "witness", "REVOKE ALL ON memos FROM @")
+    wait_for(lambda: not reads(mirror, "witness"), "a later REVOKE to count", PATIENCE)
+
+    def kept_out():
+        """A login that only times out is no refusal."""
+        note, error = ask(mirror, "SELECT max(note) FROM memos", user="ann", password="ann")
+        return note != "secret" and "timeout" not in (error or "")
+
+    promise(within(10, kept_out, 0.5), "whether ann is kept from the secret")
