@@ -19,3 +19,17 @@ The lag is of 1f543575, and the rest of 83964551. Each bug's own costs are in [i
 
 The labs were on a tmpfs. Each of the hub's queries here scans a historian once. A statement with
 [several scans](bugs/one-statement-on-a-hub-saw-half-of-a-commit.md) costs more.
+
+The same runs were repeated for eeb390e4, which also passes a session's settings on to the mirrors, and tries a login after a restore.
+The host was busier this time, for both builds.
+
+| Case | 0.5.0 | eeb390e4 |
+|---|---|---|
+| p99 lag at peak, ms | 273, 282, 272 | 271, 274, 272 |
+| The top 20 of 14 historians, ms | 53.1, 53.4, 52.8 | 53.8, 53.7, 53.8 |
+| A point look-up on a hub, ms | 1.1, 1.8, 1.4 | 1.8, 1.9, 2.0 |
+| A hub session's first query, ms | 44, 56, 47 | 58, 47, 64 |
+| A restore's first answer, from the base copy, s | 1.72, 1.77, 1.50 | 1.62, 1.30, 1.51 |
+| The same from a snapshot, s | 1.24, 1.08, 1.13 | 1.04, 0.99, 1.15 |
+
+A drill now makes two restores and compares them. That was not timed.
