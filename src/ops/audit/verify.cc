@@ -51,7 +51,8 @@ Result<std::vector<Path>> FilesOf(Disk& disk, const std::vector<Path>& paths) {
 void FindSegment(Hashed& passage, const std::vector<Hashed>& all) {
   constexpr Lsn kSmallestSegment = 1 << 20;
   for (const Hashed& other : all) {
-    const Lsn from = std::max(passage.start, other.start), to = std::min(passage.end, other.end);
+    const Lsn from = std::max(passage.start, other.start);
+    const Lsn to = std::min(passage.end, other.end);
     if (other.system_id == passage.system_id && other.digest.previous != kUnknownHash &&
         (from < to ||
          (from == to && from % kSmallestSegment != 0 && other.digest.previous != passage.digest.current)))

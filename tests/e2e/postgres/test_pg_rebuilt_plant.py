@@ -6,16 +6,15 @@ import pytest
 from burnt_plant import Fire
 from steps import lsn_number
 
-from lab import Load, compare, plant
+from lab import Load, compare, plant, wait_for
 
 LONG_RECORD = """
     SELECT pg_logical_emit_message(true, 'long', string_agg(uuid_send(gen_random_uuid()), ''))::text
     FROM generate_series(1, 750000)"""
 
 
-def burn_inside_a_record(lab):
-    """The record spans segments, so the last that the mirror holds have no commit."""
-    h = lab.historian
+def pause_inside_a_record(h):
+    """Returns the record's end, or nothing if a late repair has brought all of it at once."""
     h.sender.stop()
     h.sender.configure({"link.rate_mbit": 24})
     start = lsn_number(h.primary.lsn())
@@ -25,6 +24,16 @@ def burn_inside_a_record(lab):
         lambda status: lsn_number(status["received_lsn"]) > start + 3e6, "get a part", 120
     )
     h.sender.pause()
+    h.mirrors[0].wait_until(lambda status: status["plant"]["silent"], "hear no more")
+    if lsn_number(h.mirrors[0].status()["received_lsn"]) < end:
+        return end
+    h.sender.resume()
+
+
+def burn_inside_a_record(lab):
+    """The record spans segments, so the last that the mirror holds have no commit."""
+    h = lab.historian
+    end = wait_for(lambda: pause_inside_a_record(h), "a pause inside a record", 240)
     fire = Fire(lab)
     assert lsn_number(h.mirrors[0].status()["received_lsn"]) < end
     h.sender.configure({"link.rate_mbit": lab.options.link_mbit})
