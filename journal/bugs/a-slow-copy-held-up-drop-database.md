@@ -7,5 +7,6 @@
 **Fix.** While a backup neither reaches its limit nor ends a file, the sender asks every 1.6 s whether a command may be waiting. After two such answers it ends the pass, and goes on with a limit below the rate that it saw.
 
 **Cost.** The next pass reads the plant from the start, more slowly. A long `CREATE DATABASE` holds the same lock, and can cost that pass too. If the link holds the copy back too, it takes four answers, or about 7 s, lest a sound copy be ended on a busy machine. A disk that delivers nothing at all still holds the command up.
+At first the limit only doubled with each finished copy, and a model-run trial of the fixes saw the next copy take four times as long. Now a finished copy restores the full limit.
 
-**Tests.** `test_slow_copy_holds_up_a_drop.py`, `backup_watch_test.cc`.
+**Tests.** `test_slow_copy_holds_up_a_drop.py`, `test_rate_after_a_slow_copy.py`, `backup_watch_test.cc`.

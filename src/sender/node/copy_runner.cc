@@ -93,7 +93,7 @@ void RunCopies(Sender& sender, const std::string& conninfo, const Guarded<Server
     if (sent) {
       sender.troubles().Set("base copy", "");
       retry = {};
-      options.max_bytes_per_second = std::min(2 * options.max_bytes_per_second, full_rate);
+      options.max_bytes_per_second = full_rate;
       continue;
     }
     attempt.took = Now() - began;
