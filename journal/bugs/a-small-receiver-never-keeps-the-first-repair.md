@@ -36,7 +36,8 @@ The sender would have to spend more on visits, at a cost in CPU to every plant, 
 It stops at the plant's first beacon, since nothing else tells it the sender's quota, and `check` fails. The cut above halted the mirror at 64 and 65 MB, and healed at 96, 97, 128 and 129 MB, in one run each.
 The same rule ends a receiver of 16 MB that took twice its quota, since the segment that was arriving filled it and could not be evicted.
 
-**Cost.** Such a receiver no longer runs, also where a slow or shared link makes segments smaller. One that is running stops if the sender's quota is raised that far.
+**Cost.** Such a receiver no longer runs, also where a slow or shared link makes segments smaller.
+At first any beacon could stop it, and a model-run trial of the fixes showed that a takeover by a spare with a larger quota then stopped all receivers. Now only the first trusted beacon after a start counts, and later the status warns.
 
 **What is left.** A receiver still cannot heal, under load, a cut whose WAL is near its whole quota. To refuse every quota below the sender's would stop sites whose cuts are all far smaller, so those are only warned of.
 

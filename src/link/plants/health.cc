@@ -63,10 +63,11 @@ std::optional<Error> QuotaTrouble(const Beacon& beacon, uint64_t quota) {
   const uint64_t senders = beacon.limits.spool_quota_bytes;
   if (quota >= senders) return std::nullopt;
   return Error{
-      fmt::format(
-          "the spool's quota of {} MB is below the sender's, by which repair is sized. So {}", quota >> 20,
-          quota < LeastQuota(beacon) ? "even a short cut could leave a gap, and the receiver does not run"
-                                     : "an outage or a backlog can leave a gap"),
+      fmt::format("the spool's quota of {} MB is below the sender's, by which repair is sized. So {}",
+                  quota >> 20,
+                  quota < LeastQuota(beacon)
+                      ? "even a short cut could leave a gap, and the receiver will not start with this quota"
+                      : "an outage or a backlog can leave a gap"),
       fmt::format("set spool.quota_mb to {} or more", (senders + (1 << 20) - 1) >> 20)};
 }
 

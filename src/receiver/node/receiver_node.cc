@@ -70,10 +70,13 @@ class ReceiverNode final : public Node {
   }
 
   // Only a beacon tells the sender's quota. One that may be a clone's or a recording stops nothing.
+  // Only the first trusted one counts, or a spare with a larger quota would stop all receivers at once.
   std::optional<Error> Fatal() override {
     const auto heard = receiver_->beacon();
-    if (!heard || config_.settings.quota >= LeastQuota(heard->beacon)) return std::nullopt;
+    if (quota_accepted_ || !heard) return std::nullopt;
     if (!heard->timely || !receiver_->roll().Vouched(heard->beacon.run)) return std::nullopt;
+    quota_accepted_ = config_.settings.quota >= LeastQuota(heard->beacon);
+    if (quota_accepted_) return std::nullopt;
     return QuotaTrouble(heard->beacon, config_.settings.quota);
   }
 
@@ -279,6 +282,7 @@ class ReceiverNode final : public Node {
   Guarded<HoleWatch> holes_;
   std::atomic<uint64_t> gathered_bytes_ = 0;
   std::atomic<uint64_t> other_keys_when_heard_ = 0;
+  bool quota_accepted_ = false;
   DiskWatch disk_watch_;
   HealthLog health_log_;
   std::unique_ptr<ChannelServer> server_;

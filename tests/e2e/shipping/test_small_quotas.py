@@ -3,8 +3,8 @@
 import time
 
 import pytest
-from small_labs import FOR_LINK, bring_up
-from steps import brief, lsn_number, noise, repeating, serving, shows, state, within
+from small_labs import FOR_LINK, FOR_PLANT, bring_up
+from steps import brief, follows, lsn_number, noise, repeating, serving, shows, state, within
 from story import NO_CHANCE_BURSTS, commit, during, wait_for_row
 from verdict import promise
 
@@ -64,9 +64,24 @@ def test_a_receiver_refuses_a_quota_in_which_a_short_cut_would_not_heal(new_lab)
         set_quota(receiver, quota)
         wait_for(lambda: not receiver.running, "the receiver to refuse its quota", 30)
         last = receiver.log_tail(3)
-        assert f"quota of {quota} MB" in last and "does not run" in last and BELOW_THE_SENDERS in last
+        assert f"quota of {quota} MB" in last and "will not start" in last and BELOW_THE_SENDERS in last
     set_quota(receiver, 128)
     wait_for_row(h.mirrors[0], commit(h))
+
+
+@pytest.mark.long
+def test_a_takeover_by_a_spare_with_a_larger_quota_stops_no_receiver(new_lab):
+    lab = new_lab(FOR_PLANT, senders=2, receivers=2, spool_mb=64)
+    h = lab.historian
+    bring_up(lab)
+    working, spare = h.wait_for_spare()
+    set_quota(spare, 256)
+    assert h.wait_for_spare() == (working, spare) and follows(h)
+    working.kill()
+    for receiver in h.receivers:
+        receiver.wait_until(lambda s: BELOW_THE_SENDERS in s.get("trouble", ""), "name the spare's quota")
+    stopped = within(3, lambda: not all(receiver.running for receiver in h.receivers))
+    promise(not stopped and follows(h, 120), h.receivers[0].log_tail(3))
 
 
 def test_a_sender_says_that_a_flood_outgrows_its_spool_before_it_evicts_any_of_that(new_lab):
