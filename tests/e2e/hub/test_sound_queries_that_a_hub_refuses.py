@@ -1,0 +1,106 @@
+"""A hub's checks of settings and versions leave alone the queries that do not depend on them."""
+
+import pytest
+from hub_tools import BY_AGE, HUB_SERVERS, hub_over, needs_hub, outcome, rows
+from verdict import open_bug, promise
+
+from lab.hub import major_of
+
+pytestmark = needs_hub
+
+_SERVERS = {major_of(server): server for server in BY_AGE}
+_PLANT = """
+CREATE TABLE readings AS SELECT n::float8 AS value FROM generate_series(1, 200000) n;
+CREATE TABLE notes AS SELECT timestamptz '2026-01-05 09:00Z' AS ts, 'Breaker tripped' AS note, 3 AS n;
+CREATE SCHEMA nights CREATE VIEW notes AS SELECT 7 AS n;
+GRANT USAGE ON SCHEMA nights TO PUBLIC;
+GRANT SELECT ON nights.notes TO PUBLIC;
+CREATE USER crew PASSWORD 'crew' IN ROLE pgdiode_readers;
+ALTER ROLE crew SET search_path = nights, public;
+CREATE TABLE bills AS SELECT unnest('{ours, theirs}'::text[]) AS tenant;
+ALTER TABLE bills ENABLE ROW LEVEL SECURITY;
+CREATE POLICY own ON bills USING (tenant = current_setting('app.tenant'));
+ALTER ROLE reader SET app.tenant = ours"""
+_FILE = """
+CREATE FUNCTION is_alarm(value float8) RETURNS boolean IMMUTABLE RETURN value > 199990;
+CREATE TEXT SEARCH CONFIGURATION own (COPY = english)"""
+_TRIPS = "SELECT count(*) FROM notes WHERE to_tsvector(note) @@ to_tsquery('trip')"
+
+
+@pytest.fixture(scope="module")
+def plant_with(create_plant):
+    def create(server=HUB_SERVERS[0], **settings):
+        settings |= {"default_text_search_config": "english"}
+        lab = create_plant(pg_bin=server, primary_settings=settings)
+        lab.historian.primary.sql(_PLANT)
+        return lab
+
+    return create
+
+
+@pytest.fixture(scope="module")
+def shared_hub(plant_with):
+    """The plants differ only in a setting that no query here uses."""
+    labs = {"north": plant_with(bytea_output="hex"), "south": plant_with(bytea_output="escape")}
+    with hub_over(labs, HUB_SERVERS[0], allow_stale=True, postgres={"max_pull_mb": 1}) as hub:
+        (hub.sql_dir / "shared.sql").write_text(_FILE)
+        hub.reload()
+        yield hub
+
+
+@open_bug("no SQL function is inlined while the plants differ in any setting")
+def test_a_filter_in_a_shared_function_runs_on_the_mirrors(shared_hub):
+    query = "SELECT count(*) FROM readings WHERE is_alarm(value)"
+    with shared_hub.session() as alice:
+        got = outcome(alice, query)
+        alice.execute("SET bytea_output = hex")
+        assert rows(alice, query) == [(20,)]
+    promise(got == [(20,)], got)
+
+
+@open_bug("the name of a configuration that only the hub has is set on the mirrors")
+@pytest.mark.parametrize("query", [_TRIPS, "SELECT count(*) FROM notes"])
+def test_a_session_may_search_by_a_configuration_of_the_hubs(shared_hub, query):
+    with shared_hub.session() as alice:
+        assert rows(alice, query) == [(2,)]
+        alice.execute("SET default_text_search_config = own")
+        got = outcome(alice, query)
+    promise(got == [(2,)], got)
+
+
+@open_bug("search paths are compared even if the query names the schema")
+def test_a_name_with_its_schema_needs_no_search_path(shared_hub):
+    crew = {"person": [shared_hub.person("bea")], "mapping": [{"for": ["bea"], "role": "crew"}]}
+    with shared_hub.also(**crew), shared_hub.session("bea") as bea:
+        assert rows(bea, "SELECT max(n) FROM nights.notes") == [(7,)]
+        got = outcome(bea, "SELECT max(n) FROM public.notes")
+    promise(got == [(3,)], got)
+
+
+@open_bug("a session's own setting overrules the one that the plant has given its role")
+def test_a_person_keeps_to_the_rows_of_their_role(shared_hub):
+    query = "SELECT DISTINCT tenant FROM bills"
+    with shared_hub.session() as alice:
+        assert rows(alice, query) == [("ours",)]
+        alice.execute("SET app.tenant = theirs")
+        got = outcome(alice, query)
+    promise(got != [("theirs",)], got)
+
+
+@open_bug("the check of versions refuses what has not changed")
+@pytest.mark.parametrize(
+    "plants, hubs, query",
+    [
+        (14, 15, _TRIPS),
+        (14, 15, "SELECT ts - interval '1.5 years' FROM notes"),
+        (14, 15, "SELECT ts + interval '1 h' x, n * 0.5 y FROM notes"),
+        (15, 18, "SELECT ts AT TIME ZONE 'Asia/Kolkata' AS ist FROM notes"),
+    ],
+)
+def test_what_two_versions_read_alike_is_answered(plant_with, plants, hubs, query):
+    if not {plants, hubs} <= _SERVERS.keys():
+        pytest.skip(f"it needs PostgreSQL {plants} and {hubs}")
+    lab = plant_with(_SERVERS[plants], timezone="Asia/Kolkata")
+    with hub_over({"north": lab}, _SERVERS[hubs], allow_stale=True) as hub, hub.session() as alice:
+        got = outcome(alice, query)
+    promise(got == lab.historian.primary.sql(query), got)
