@@ -20,3 +20,6 @@ A view or policy now follows `postgres.timezone` and a reader's `SET`, as it fol
 
 **Tests.** `test_settings_that_drivers_send.py`, `test_zone_that_no_plant_has.py` and `test_settings_of_the_plants.py`, in `tests/e2e/hub`.
 `test_answers.py` had asserted the split, by copying a view's rows once for sessions of all zones. Its local union now has the same view and condition.
+
+**Later.** A model-run trial of the fixes found that choosing a text search configuration of the hub's own failed every scan. A mirror that lacks it now keeps the plant's.
+`test_sound_queries_that_a_hub_refuses.py` has that, and the trial's other finds as open bugs.

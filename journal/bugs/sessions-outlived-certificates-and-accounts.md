@@ -14,3 +14,5 @@ An expired revocation list ends no session, since it would end everybody's. Nor 
 Active Directory's and 389's attributes have only unit tests. A session still outlasts its Kerberos ticket, and the hub cannot ask a KDC about an account.
 
 **Tests.** `test_sessions_by_certificate.py`, `test_directory_in_trouble.py`, `closed_accounts_test.cc`.
+
+**Later.** A model-run trial of the fixes found that an account whose name the hub may search for, but not read, counted as closed. Such an entry is now kept (`test_sound_directories_that_a_hub_refuses.py`).

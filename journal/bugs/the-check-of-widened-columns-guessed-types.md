@@ -13,3 +13,6 @@
 **What failed.** A view and an inlined function have no text, so there `n::numeric / 2` and `n / 1e3` are refused. A parameter without a type cannot be told from one that has the wider type, and to refuse both would fail every float that a client sends. No code was tried for these two, which are open bugs.
 
 **Test.** `tests/e2e/hub/test_widened_columns.py`.
+
+**Later.** Another model-run trial of the fixes found that 20,000 rows of `VALUES` planned for 29 to 75 s, since each value was looked for among all casts. Casts and values are now kept in buckets.
+It also found `sum(wh) / 1000` refused, since a `bigint` was taken for an `integer`. They are now told apart. `test_what_the_check_of_widths_misjudges.py` has both, and its other finds as open bugs.

@@ -115,6 +115,7 @@ CREATE VIEW pgdiode.wanted_columns AS
          CASE WHEN typcollation <> 0 AND enum_type IS NULL AND NOT is_composite
               THEN coalesce((chosen).collation_oid, typcollation) ELSE 0 END AS collation_oid,
          array_remove(ARRAY[CASE WHEN has_integer AND typname IN ('numeric', 'float4', 'float8') THEN 'integer' END,
+                            CASE WHEN has_integer AND NOT has_short_integer AND typname = 'numeric' THEN 'bigint' END,
                             CASE WHEN has_real AND typname = 'float8' THEN 'real' END], NULL) AS widened_from,
          coalesce(fields_order_fault, (chosen).order_fault, '') AS order_fault,
          coalesce(fields_letters_fault, (chosen).letters_fault, '') AS letters_fault
@@ -127,6 +128,7 @@ CREATE VIEW pgdiode.wanted_columns AS
                                           FILTER (WHERE collated NOT LIKE '% nondeterministic')) AS chosen,
                count(composite) > 0 AS is_composite,
                bool_or(type = ANY ('{int2, int4, int8}'::regtype[])) AS has_integer,
+               bool_or(type = ANY ('{int2, int4}'::regtype[])) AS has_short_integer,
                bool_or(type = 'float4'::regtype) AS has_real,
                pgdiode.absent_at(pgdiode.array_cat_agg(historians), schema_name, table_name, plant_name) AS absent_at
         FROM pgdiode.plant_columns,

@@ -18,6 +18,7 @@ namespace {
 
 constexpr SettingSet kDateStyle = SettingsNamed({"DateStyle"});
 constexpr SettingSet kSearchPath = SettingsNamed({"search_path"});
+constexpr SettingSet kTextSearch = SettingsNamed({"default_text_search_config"});
 
 std::span<config_generic*> EverySetting() {
 #if PG_VERSION_NUM >= 160000
@@ -78,6 +79,19 @@ const char* SearchPathSql(const char* path) {
   return psprintf(
       "pg_catalog.btrim(pg_catalog.concat(%s, ',', pg_catalog.set_config('search_path', NULL, true)), ', ')",
       quote_literal_cstr(path));
+}
+
+// A mirror that lacks a text search configuration of the hub's SQL files gets null, and keeps the plant's.
+const char* ChosenValueSql(SettingSet one) {
+  const char* const value = HubsValue(one);
+  if (one == kSearchPath) return SearchPathSql(value);
+  if (one != kTextSearch || strchr(PlainSpelling(FirstSetting(one), value), '.') == nullptr)
+    return quote_literal_cstr(value);
+  return psprintf(
+      "(SELECT name FROM pg_catalog.pg_ts_config, "
+      "pg_catalog.format('%%s.%%I', cfgnamespace::pg_catalog.regnamespace, cfgname) name "
+      "WHERE name OPERATOR(pg_catalog.=) %s)",
+      quote_literal_cstr(value));
 }
 
 // The session's own settings, such as app.units. The mirror refuses any that the plant's role may not set.
@@ -144,7 +158,7 @@ MirrorSettings MirrorSettings::For(SettingSet used, const char* schema, const ch
   ForEachSetting(kAllSettings, [&](SettingSet one) {
     const char* value_sql = nullptr;
     if ((chosen & one) != 0) {
-      value_sql = one == kSearchPath ? SearchPathSql(HubsValue(one)) : quote_literal_cstr(HubsValue(one));
+      value_sql = ChosenValueSql(one);
     } else if (one == kDateStyle && IsSetBySession(one)) {
       value_sql = quote_literal_cstr(pnstrdup(HubsValue(one), strcspn(HubsValue(one), ",")));
     }

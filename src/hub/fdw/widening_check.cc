@@ -138,11 +138,12 @@ class NarrowPlant {
       return {written_.MayBeUntyped(As<Const>(node), scope) ? UNKNOWNOID : type,
               {},
               IsRoundedAsReal(As<Const>(node))};
-    for (const Resolved* earlier : Each<Resolved>(resolved_)) {
+    const auto address = reinterpret_cast<uintptr_t>(node);
+    for (const Resolved* earlier : Each<Resolved>(resolved_.Near(address))) {
       if (earlier->node == node) return earlier->number;
     }
     auto* const entry = New<Resolved>(Resolved{node, {.type = UNKNOWNOID, .circular = true}});
-    resolved_ = lappend(resolved_, entry);
+    resolved_.Add(address, entry);
     PlantNumber number = Derive(node, scope);
     if (!OidIsValid(number.type) || written_.IsCast(node, scope)) number = {type, {}, type == NUMERICOID};
     if (number.type == type) number.column = {};
@@ -190,8 +191,10 @@ class NarrowPlant {
   }
 
   PlantNumber OfColumn(const PlantColumn& column) const {
-    if (IsOneOf(name_, ListOption(GetForeignColumnOptions(column.table, column.number), "widened_from")))
-      return {narrow_, column};
+    // "bigint" stands beside "integer" if no plant has a shorter one.
+    const List* const narrower =
+        ListOption(GetForeignColumnOptions(column.table, column.number), "widened_from");
+    if (IsOneOf(name_, narrower)) return {IsOneOf("bigint", narrower) ? INT8OID : narrow_, column};
     const Oid type = get_atttype(column.table, column.number);
     return {type, {}, type == NUMERICOID};
   }
@@ -259,7 +262,7 @@ class NarrowPlant {
   const Oid narrow_;
   const char* const name_;
   WrittenTypes& written_;
-  List* resolved_ = NIL;
+  Buckets resolved_;
 };
 
 }  // namespace

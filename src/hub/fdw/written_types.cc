@@ -66,7 +66,7 @@ bool WrittenTypes::IsCast(Node* value, const QueryScope& scope) {
   parsed_ = true;
   const Oid type = ItemType(value);
   const char* const name = type == NUMERICOID ? "numeric" : type == FLOAT8OID ? "float8" : "float4";
-  for (const TypeCast* cast : Each<TypeCast>(casts_)) {
+  for (const TypeCast* cast : Each<TypeCast>(casts_.Near(place))) {
     if (OwnLocation(cast->arg) == place && strcmp(strVal(llast(cast->typeName->names)), name) == 0)
       return true;
   }
@@ -91,7 +91,8 @@ int WrittenTypes::PlaceOf(Node* value, const QueryScope& scope) const {
 
 void WrittenTypes::FindCasts(Node* raw) {
   if (raw == nullptr) return;
-  if (IsA(raw, TypeCast) && !IsA(As<TypeCast>(raw)->arg, TypeCast)) casts_ = lappend(casts_, raw);
+  if (IsA(raw, TypeCast) && !IsA(As<TypeCast>(raw)->arg, TypeCast))
+    casts_.Add(OwnLocation(As<TypeCast>(raw)->arg), raw);
   raw_expression_tree_walker(raw, AsWalker([](Node* child, void* self) {
                                As<WrittenTypes>(self)->FindCasts(child);
                                return false;

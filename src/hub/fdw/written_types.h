@@ -1,6 +1,8 @@
 // What a query's text says of types, and its analysed tree no longer shows.
 #pragma once
 
+#include <array>
+
 #include "hub/fdw/query_tree.h"
 
 namespace pgdiode::hub {
@@ -10,6 +12,19 @@ inline Oid ItemType(const Node* value) {
   const Oid item = get_base_element_type(exprType(value));
   return getBaseType(OidIsValid(item) ? item : exprType(value));
 }
+
+// Items in short lists by a key, since a query may have very many. Several keys share each list.
+class Buckets {
+ public:
+  const List* Near(uintptr_t key) const { return lists_[key % lists_.size()]; }
+  void Add(uintptr_t key, void* item) {
+    List*& list = lists_[key % lists_.size()];
+    list = lappend(list, item);
+  }
+
+ private:
+  std::array<List*, 1021> lists_{};  // A prime spreads aligned addresses.
+};
 
 // A view or an inlined function has no text here, so its casts and quotes are not known.
 class WrittenTypes {
@@ -31,7 +46,7 @@ class WrittenTypes {
   const char* text_;
   int length_;
   bool parsed_ = false;
-  List* casts_ = NIL;  // TypeCasts.
+  Buckets casts_;  // TypeCasts, by the place of what they cast.
 };
 
 }  // namespace pgdiode::hub

@@ -87,8 +87,7 @@ Result<std::string> SearchPage(LDAP* handle, const LdapConfig& config, const std
   TRY(Expect(code, doing));
   for (LDAPMessage* entry = ldap_first_entry(handle, answer); entry != nullptr;
        entry = ldap_next_entry(handle, entry)) {
-    DirectoryEntry names = ValuesOf(handle, entry, config.attribute.c_str());
-    if (!names.empty() && !IsClosed(handle, entry)) entries.insert(std::move(names));
+    if (!IsClosed(handle, entry)) entries.insert(ValuesOf(handle, entry, config.attribute.c_str()));
   }
 
   LDAPControl** controls = nullptr;

@@ -7,7 +7,7 @@
 
 namespace pgdiode {
 
-// One person's user names. The attribute may have several values.
+// One person's user names. The attribute may have several values, or none that the hub may read.
 using DirectoryEntry = std::set<std::string>;
 
 // The accounts that each filter matches, by filter. Those that are disabled or have expired are left out.

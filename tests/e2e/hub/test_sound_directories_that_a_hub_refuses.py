@@ -5,7 +5,7 @@ from certificates import issue
 from corporate_servers import Directory
 from hub_tools import hub_over
 from steps import ask, brief, within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import Options, wait_for
 
@@ -26,7 +26,6 @@ def admit_lena(hub, ldap):
     wait_for(lambda: log_in(hub)[0], "lena to get in", 20, 0.2)
 
 
-@open_bug("an entry whose name may be searched for and not read counts as a closed account")
 def test_a_directory_need_not_show_names(site):
     hub, directory = site
     admit_lena(hub, {**directory.settings, "refresh_s": 1})

@@ -12,6 +12,8 @@ _SERVERS = {major_of(server): server for server in BY_AGE}
 _PLANT = """
 CREATE TABLE readings AS SELECT n::float8 AS value FROM generate_series(1, 200000) n;
 CREATE TABLE notes AS SELECT timestamptz '2026-01-05 09:00Z' AS ts, 'Breaker tripped' AS note, 3 AS n;
+CREATE TEXT SEARCH CONFIGURATION "Plain" (COPY = simple);
+CREATE VIEW stems AS SELECT to_tsvector('tripped')::text AS words;
 CREATE SCHEMA nights CREATE VIEW notes AS SELECT 7 AS n;
 GRANT USAGE ON SCHEMA nights TO PUBLIC;
 GRANT SELECT ON nights.notes TO PUBLIC;
@@ -23,6 +25,7 @@ CREATE POLICY own ON bills USING (tenant = current_setting('app.tenant'));
 ALTER ROLE reader SET app.tenant = ours"""
 _FILE = """
 CREATE FUNCTION is_alarm(value float8) RETURNS boolean IMMUTABLE RETURN value > 199990;
+CREATE TEXT SEARCH CONFIGURATION "Plain" (COPY = simple);
 CREATE TEXT SEARCH CONFIGURATION own (COPY = english)"""
 _TRIPS = "SELECT count(*) FROM notes WHERE to_tsvector(note) @@ to_tsquery('trip')"
 
@@ -58,7 +61,13 @@ def test_a_filter_in_a_shared_function_runs_on_the_mirrors(shared_hub):
     promise(got == [(20,)], got)
 
 
-@open_bug("the name of a configuration that only the hub has is set on the mirrors")
+def test_a_configuration_that_the_plants_have_too_reaches_their_views(shared_hub):
+    with shared_hub.session() as alice:
+        for name, words in ('"Plain"', "'tripped':1"), ("own", "'trip':1"):
+            alice.execute("SELECT set_config('default_text_search_config', %s, false)", [name])
+            assert rows(alice, "SELECT DISTINCT words FROM stems") == [(words,)]
+
+
 @pytest.mark.parametrize("query", [_TRIPS, "SELECT count(*) FROM notes"])
 def test_a_session_may_search_by_a_configuration_of_the_hubs(shared_hub, query):
     with shared_hub.session() as alice:

@@ -1,6 +1,6 @@
 """A query of a column that is wider on one plant gets the narrower plant's answer, or fails with reason."""
 
-import time
+from pathlib import Path
 
 import pytest
 from hub_tools import HUB_SERVERS, hub_over, is_refusal, needs_hub, outcome, rows
@@ -48,9 +48,10 @@ def test_a_cast_of_a_grouped_column_counts(sessions_of_18):
     require_answer(sessions_of_18, "SELECT n::numeric / 2 FROM readings GROUP BY n")
 
 
-@open_bug("a bigint is taken for an integer, whose sum is no numeric")
 def test_a_sum_of_bigints_may_be_divided(sessions):
     require_answer(sessions, "SELECT sum(wh) / 1000, sum(wh) / count(*) FROM readings")
+    for quotient in "wh / 2", "wh / n", "sum(n) / 2", "max(wh) / 2":
+        require_answer(sessions, f"SELECT {quotient} FROM readings", may_fail=True)
 
 
 @open_bug("a fallback that a real would round is refused even beside a number that is far from it")
@@ -64,14 +65,19 @@ def test_an_integer_beside_a_decimal_is_exact_or_fails(sessions, value):
     require_answer(sessions, f"SELECT {value} FROM readings", may_fail=True)
 
 
-@open_bug("each constant is looked for among all casts, with no check for a cancel")
-def test_a_long_list_of_limits_keeps_to_the_timeout(sessions):
-    limits = ", ".join(f"({tag}::int, {tag}.5::float8, {tag}.25::numeric)" for tag in range(20000))
-    query = f"""SELECT count(*) FROM readings JOIN (VALUES {limits}) limits (tag, low, high) USING (tag)
-      WHERE value > low AND n > high"""
-    sessions[0].execute("SET statement_timeout = '3s'")
-    began = time.monotonic()
-    got = outcome(sessions[0], query)
-    took_s = time.monotonic() - began
-    sessions[0].execute("RESET statement_timeout")
-    promise(got == [(1,)], f"after {took_s:.0f} s: {got}")
+def cpu_ticks(session):
+    fields = Path(f"/proc/{session.info.backend_pid}/stat").read_text().rpartition(")")[2].split()
+    return int(fields[11])
+
+
+def test_a_long_list_of_limits_costs_about_as_much_as_its_parts(sessions):
+    def ticks_for(count):
+        limits = ", ".join(f"({tag}::int, {tag}.5::float8, {tag}.25::numeric)" for tag in range(count))
+        query = f"""SELECT count(*) FROM readings JOIN (VALUES {limits}) limits (tag, low, high) USING (tag)
+          WHERE value > low AND n > high"""
+        before = cpu_ticks(sessions[0])
+        assert rows(sessions[0], query) == [(1,)]
+        return cpu_ticks(sessions[0]) - before
+
+    parts, whole = sum(ticks_for(count) for count in range(150, 250)), ticks_for(20000)
+    promise(whole < 10 * parts + 200, f"{whole} ticks of the processor for the parts' {parts}")
