@@ -1,0 +1,32 @@
+"""A command that returns rows is bound to a named portal, and FETCH runs it."""
+
+import pytest
+from small_labs import FOR_READERS, bring_up
+from steps import add_readings, records
+from test_records_for_auditors import bind
+from verdict import open_bug, promise
+
+from lab import wait_for
+from lab.plant import PATIENCE
+
+NO_EXECUTOR = open_bug("a Bind of a utility command starts no executor, whose hook writes the record")
+
+
+@pytest.mark.parametrize(
+    "text", [pytest.param("CALL total(NULL)", marks=NO_EXECUTOR), "SELECT count(*) AS total FROM readings"]
+)
+def test_the_log_has_its_text(new_lab, text):
+    lab = new_lab(FOR_READERS, config={"mirror": {"log.readers": "statements"}})
+    h, mirror = lab.historian, lab.historian.mirrors[0]
+    add_readings(h)
+    h.primary.sql("CREATE PROCEDURE total(INOUT n bigint) LANGUAGE sql AS 'SELECT count(*) FROM readings'")
+    bring_up(lab)
+    with mirror.connect() as session:
+        session.execute("BEGIN")
+        session.pgconn.prepare(b"bound", text.encode())
+        bind(session, b"bound")
+        assert session.execute("FETCH bound").fetchone() == (100,)
+        session.execute("SELECT 'the end'")
+    wait_for(lambda: "the end" in str(records(mirror)), "the session's records", PATIENCE)
+    texts = [record.get("text") for record in records(mirror)]
+    promise(text in texts, texts[-4:])

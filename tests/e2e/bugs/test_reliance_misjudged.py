@@ -1,0 +1,97 @@
+"""Behind an audit, a mirror misjudges from whom a changed function, view or partition hides rows."""
+
+import contextlib
+
+import pytest
+from steps import ended, within
+from test_rights_lost_behind_an_audit import DETACH, HIDE, ONLY_VIEW, held, reads, run
+from verdict import open_bug, promise
+
+from lab import wait_for
+from lab.plant import PATIENCE
+
+__all__ = ["held"]
+
+pytestmark = pytest.mark.long
+
+CLOSED = "CREATE SCHEMA closed; REVOKE ALL ON SCHEMA closed FROM pgdiode_readers"
+TIDY = "CREATE OR REPLACE FUNCTION closed.tidy() RETURNS int SECURITY DEFINER RETURN {}"
+JOINED = "CREATE OR REPLACE VIEW memos AS SELECT note FROM all_memos m JOIN levels l ON l.level = m.level"
+WITH_JOIN = f"{HIDE}; CREATE TABLE levels AS SELECT 3 AS level; {JOINED}; {ONLY_VIEW}"
+GRANT = "GRANT SELECT ON secret_memos TO @"
+LISTED = "CREATE OR REPLACE VIEW memos AS SELECT * FROM closed.listed()"
+
+
+def case(name, setup, change, bug=None, race=False):
+    return pytest.param(setup, change, id=name, marks=[open_bug(bug, race)] if bug else [])
+
+
+def change_and_wait(h, mirror, change):
+    """Until a detachment in the same commit has counted, which is the slowest of all losses."""
+    run(h, "ann", f"{change}; ALTER TABLE witness.memos DETACH PARTITION witness.secret_memos")
+    wait_for(lambda: not reads(mirror, "witness"), "the commit to count", PATIENCE)
+
+
+@pytest.mark.parametrize(
+    "setup, change",
+    [
+        case(
+            "closed_function",
+            f"{CLOSED}; {TIDY.format(1)}",
+            TIDY.format(2),
+            "schemas are not looked at",
+            race=True,
+        ),
+        case(
+            "revoked_function",
+            f"{CLOSED}; {TIDY.format(1)}; REVOKE ALL ON FUNCTION closed.tidy FROM PUBLIC",
+            TIDY.format(2),
+        ),
+        case(
+            "same_join_after_a_new_column",
+            WITH_JOIN,
+            f"ALTER TABLE all_memos ADD x int; {JOINED}",
+            "a join's stored form lists all columns of its tables, and is hashed",
+            race=True,
+        ),
+        case("same_join", WITH_JOIN, JOINED),
+    ],
+)
+def test_a_reader_who_loses_nothing_goes_on(held, setup, change):
+    h, mirror, _ = held({"ann": setup, "witness": ""})
+    with contextlib.closing(mirror.connect(user="ann", password="ann")) as session:
+        change_and_wait(h, mirror, change)
+        assert reads(h.primary, "ann")
+        promise(not within(2, lambda: ended(session)), "whether ann's session was ended")
+
+
+@pytest.mark.parametrize(
+    "setup, change",
+    [
+        case("detached", "", f"{DETACH} secret_memos"),
+        case(
+            "detached_in_a_closed_schema",
+            f"{GRANT}; {CLOSED}; ALTER TABLE secret_memos SET SCHEMA closed",
+            f"{DETACH} closed.secret_memos",
+            "a grant on the partition clears the doubt, though its schema is closed",
+        ),
+        case(
+            "detached_with_row_security",
+            f"{GRANT}; ALTER TABLE secret_memos ENABLE ROW LEVEL SECURITY",
+            f"{DETACH} secret_memos",
+            "a grant on the partition clears the doubt, though row security hides its rows",
+        ),
+        case(
+            "view_of_a_closed_function",
+            f"""{HIDE}; {CLOSED}; CREATE FUNCTION closed.listed() RETURNS TABLE (level int, note text)
+            SECURITY DEFINER BEGIN ATOMIC TABLE all_memos; END; {LISTED}; {ONLY_VIEW}""",
+            f"{LISTED} WHERE level = 1",
+            "a view that names no table is taken to hide nothing",
+        ),
+    ],
+)
+def test_a_reader_loses_what_the_plant_hides(held, setup, change):
+    h, mirror, _ = held({"ann": setup, "witness": ""})
+    change_and_wait(h, mirror, change)
+    assert not reads(h.primary, "ann")
+    promise(within(5, lambda: not reads(mirror, "ann")), "whether ann is kept from the secret")
