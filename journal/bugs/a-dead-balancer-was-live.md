@@ -9,4 +9,6 @@ One that fails is a problem, and is not recommended. HAProxy closes such a conne
 
 **Cost.** One connection a second to each balancer, which the page's machine must be able to reach. A balancer with only an audit port is not listed, and so is not tried.
 
-**Tests.** `tests/e2e/monitoring/test_balancer_in_the_status.py`, `tests/e2e/sites/test_addresses_of_machines.py`.
+**Later.** A model-run trial of the fixes found a false alarm: the page tried another machine's loopback address on its own machine. On a site of several machines, a balancer on loopback is now neither listed nor tried.
+
+**Tests.** `tests/e2e/sites/test_balancer_on_loopback.py`, `tests/e2e/monitoring/test_balancer_in_the_status.py`, `tests/e2e/sites/test_addresses_of_machines.py`.

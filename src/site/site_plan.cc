@@ -74,7 +74,10 @@ Fleet SitePlan::ToFleet() const {
             {historian.name, role, service.Reached("status_listen"),
              role == "mirror" ? service.values.Text("name") : "receiver " + service.machine->name});
       } else if (service.kind == &Kinds().balancer && service.values.Has("ordinary_listen")) {
-        fleet.balancers[historian.name].push_back(service.Reached("ordinary_listen"));
+        // Any machine may ask for the status, and a loopback address would lead each to itself.
+        const Endpoint address = service.Reached("ordinary_listen");
+        if (!address.IsLoopback() || machines.size() == 1 || address.host == service.machine->address)
+          fleet.balancers[historian.name].push_back(address);
       }
     }
   }

@@ -4,14 +4,12 @@ import pytest
 from small_site import FLEET, STRICT, wait_to_read
 from steps import within
 from test_addresses_of_machines import on_the_page
-from verdict import open_bug, promise
+from verdict import promise
 
 pytestmark = pytest.mark.long
 
-TRIED_HERE = open_bug("the page tries another machine's loopback address on its own machine")
 
-
-@pytest.mark.parametrize("host", [pytest.param("127.0.0.1", marks=TRIED_HERE), "0.0.0.0"])
+@pytest.mark.parametrize("host", ["127.0.0.1", "0.0.0.0"])
 def test_a_sound_balancer_is_no_problem(site, host):
     site.start(f'[balancer]\nmachines = ["corp-b"]\nordinary_listen = "{host}:20001"\n{FLEET}')
     site.join()
