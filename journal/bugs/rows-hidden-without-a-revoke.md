@@ -22,4 +22,7 @@ A detached partition counts 5 s late. The plant hashes its own views and functio
 **Left.** A view that is dropped and made again has a new OID, and rights on dropped objects do not count. For that reason a `REVOKE` that is followed by the drop
 within one reading is missed, and in a database that the sender may not enter, a drop still undoes a `REVOKE`.
 
-**Tests.** `test_rights_lost_behind_an_audit.py`.
+**Later.** A model-run trial of the fixes found that replacing a function in a closed schema ended audits. Such a function now counts only if a stored object, such as a view, calls it.
+It also found that sorting a million large objects at each reading delays revocations by 5 to 13 s, where they took 1.8 to 3.7 s. That is still open.
+
+**Tests.** `test_reliance_misjudged.py`, `test_rights_lost_behind_an_audit.py`.

@@ -14,6 +14,7 @@ namespace {
 //
 // A new membership only adds to what a policy shows if AND and OR alone take its truth values. A view hides
 // nothing from one who may read all that it reads, and a function nothing unless it runs as its owner.
+// A closed schema keeps a reader from a function, unless a stored object, such as a view, calls it.
 constexpr const char* kReliance = R"(
   WITH RECURSIVE causes AS (SELECT * FROM unnest($1::text[], $2::oid[]) c (cause, id)),
   sources (cause, id, class, oid) AS (
@@ -56,7 +57,11 @@ constexpr const char* kReliance = R"(
     SELECT class, g.oid, u.oid AS role FROM gates g, pg_authid u WHERE rolcanlogin AND NOT rolsuper AND CASE
       WHEN NOT EXISTS (SELECT FROM aclexplode(nullif(acl, '{}')) WHERE privilege_type IN ('SELECT', 'EXECUTE')
         AND (grantee = 0 OR pg_has_role(u.oid, grantee, 'MEMBER'))) THEN false
-      WHEN class <> 'pg_class'::regclass THEN true
+      WHEN class <> 'pg_class'::regclass THEN g.oid < 16384
+        OR EXISTS (SELECT FROM pg_depend WHERE refclassid = g.class AND refobjid = g.oid)
+        OR (SELECT has_schema_privilege(u.oid, pronamespace, 'USAGE') OR EXISTS (SELECT FROM pg_authid m
+            WHERE CASE WHEN pg_has_role(u.oid, m.oid, 'MEMBER') THEN has_schema_privilege(m.oid, pronamespace, 'USAGE') END)
+          FROM pg_proc p WHERE p.oid = g.oid) IS NOT FALSE
       ELSE (SELECT bool_and(has_table_privilege(u.oid, c.oid, 'SELECT') AND NOT relrowsecurity
           AND has_schema_privilege(u.oid, relnamespace, 'USAGE')) IS NOT TRUE
         FROM pg_rewrite w JOIN pg_depend ON (classid, objid) = (w.tableoid, w.oid)

@@ -19,6 +19,8 @@ TIDY = "CREATE OR REPLACE FUNCTION closed.tidy() RETURNS int SECURITY DEFINER RE
 JOINED = "CREATE OR REPLACE VIEW memos AS SELECT note FROM all_memos m JOIN levels l ON l.level = m.level"
 WITH_JOIN = f"{HIDE}; CREATE TABLE levels AS SELECT 3 AS level; {JOINED}; {ONLY_VIEW}"
 GRANT = "GRANT SELECT ON secret_memos TO @"
+LIST = """CREATE OR REPLACE FUNCTION closed.listed() RETURNS TABLE (level int, note text)
+    SECURITY DEFINER BEGIN ATOMIC SELECT * FROM all_memos WHERE {}; END"""
 LISTED = "CREATE OR REPLACE VIEW memos AS SELECT * FROM closed.listed()"
 
 
@@ -35,13 +37,7 @@ def change_and_wait(h, mirror, change):
 @pytest.mark.parametrize(
     "setup, change",
     [
-        case(
-            "closed_function",
-            f"{CLOSED}; {TIDY.format(1)}",
-            TIDY.format(2),
-            "schemas are not looked at",
-            race=True,
-        ),
+        case("closed_function", f"{CLOSED}; {TIDY.format(1)}", TIDY.format(2)),
         case(
             "revoked_function",
             f"{CLOSED}; {TIDY.format(1)}; REVOKE ALL ON FUNCTION closed.tidy FROM PUBLIC",
@@ -69,6 +65,11 @@ def test_a_reader_who_loses_nothing_goes_on(held, setup, change):
     "setup, change",
     [
         case("detached", "", f"{DETACH} secret_memos"),
+        case(
+            "closed_function_under_a_view",
+            f"{HIDE}; {CLOSED}; {LIST.format('true')}; {LISTED}; {ONLY_VIEW}",
+            LIST.format("level = 1"),
+        ),
         case(
             "detached_in_a_closed_schema",
             f"{GRANT}; {CLOSED}; ALTER TABLE secret_memos SET SCHEMA closed",
