@@ -1,6 +1,7 @@
 """An overloaded live mirror cancels a query, and no handler can hide that."""
 
 import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
@@ -64,10 +65,14 @@ def test_a_readers_own_cancel_can_be_caught_as_on_the_plant(new_lab, cleanup):
         "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT"
     )
     bring_up(lab)
-    holder, reader = (cleanup.enter_context(closing(lab.historian.mirrors[0].connect())) for _ in range(2))
+    mirror = lab.historian.mirrors[0]
+    holder, reader = (cleanup.enter_context(closing(mirror.connect())) for _ in range(2))
+    pid = reader.info.backend_pid
     holder.execute("SELECT pg_advisory_lock(1)")
     with ThreadPoolExecutor() as pool, closing(holder):
         answer = pool.submit(outcome_in, reader, "SELECT total()")
         wait_for(lambda: holder.execute(RUNNING).fetchone() == (1,), "it to be in the block", PATIENCE)
-        reader.cancel()
+        # For a cancel request, the postmaster sends this twice, and the second can come after the handler.
+        (backend,) = (process for process in mirror.processes() if process.pid == pid)
+        backend.send_signal(signal.SIGINT)
         assert answer.result(PATIENCE) == "0"
