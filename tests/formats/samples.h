@@ -9,5 +9,7 @@ namespace pgdiode {
 
 // The two configurations lend their keys.
 Result<> WriteSamples(const Path& directory, const SenderConfig& sender, const MirrorConfig& mirror);
+// `directory` is inside that of WriteSamples().
+Result<> WriteSamplesOfV6(const Path& directory, const SenderConfig& sender);
 
 }  // namespace pgdiode
