@@ -6,7 +6,7 @@ ZONES = "UTC CET America/New_York Asia/Kathmandu Australia/Lord_Howe <+03>-03 ES
 
 _COLUMNS = {
     "int": ["r.tag", "r.quality", "r.id", "r.counter"],
-    "float": ["r.value", "r.spread"],
+    "float": ["r.value::float8", "r.spread"],
     "numeric": ["r.energy", "r.odd"],
     "text": [
         "r.label",
@@ -61,7 +61,7 @@ _FORMS = {
         "left({text}, 1)",
         "{int}::text",
         "r.ts::text",
-        "r.value::text",
+        "r.value::float8::text",
     ],
     "time": [
         "date_trunc('day', {time})",
@@ -148,6 +148,10 @@ _SOURCES = [
 
 
 class Generator:
+    forms = _FORMS
+    sources = _SOURCES
+    aggregates = _AGGREGATES
+
     def __init__(self, seed, collations):
         self.random = random.Random(seed)
         self._collations = collations
@@ -170,7 +174,7 @@ class Generator:
         if self._depth < 3 and chance < (0.9 if kind == "bool" else 0.35):
             self._depth += 1
             shared = [f"coalesce({{{kind}}}, {{{kind}}})", f"CASE WHEN {{bool}} THEN {{{kind}}} END"]
-            expression = choose(_FORMS[kind] + shared).format_map(self)
+            expression = choose(self.forms[kind] + shared).format_map(self)
             self._depth -= 1
             return expression
         if chance > 0.75:
@@ -182,7 +186,7 @@ class Generator:
         self._collation = choose(self._collations)
         self._earlier = {}
         where = " AND ".join(self["bool"] for _ in range(choose([0, 1, 1, 2]))) or "true"
-        source = f"FROM {choose(_SOURCES)} WHERE {where}"
+        source = f"FROM {choose(self.sources)} WHERE {where}"
         values = [self._value() for _ in range(choose([1, 2, 3]))]
         shape = choose(["rows", "rows", "rows", "groups", "groups", "groups", "total", "total", "other"])
         if shape == "rows":
@@ -198,9 +202,8 @@ class Generator:
                 source += f" GROUP BY ROLLUP ({keys})" if self.random.random() < 0.1 else f" GROUP BY {keys}"
             source += choose(["", "", "", " HAVING count(*) > 2"])
             for _ in range(choose([1, 2, 4] if shape == "total" else [0, 1, 1, 3])):
-                values.append(
-                    (choose(_AGGREGATES) + choose(["", "", "", " FILTER (WHERE {bool})"])).format_map(self)
-                )
+                aggregate = choose(self.aggregates) + choose(["", "", "", " FILTER (WHERE {bool})"])
+                values.append(aggregate.format_map(self))
         query = f"SELECT {', '.join(values)} {source}"
         if "ROLLUP" in query:  # Before 18, PostgreSQL does not sort its rows by a key that seems constant.
             query = f"SELECT * FROM ({query}) rolled"
@@ -215,3 +218,68 @@ class Generator:
 
     def _value(self):
         return self[self.random.choice(list(_COLUMNS))]
+
+
+_MORE_FORMS = {
+    "int": [
+        "{float}::int8",
+        "{bool}::int",
+        "{int}::text::int8",
+        "(r.extra ->> 'n')::int",
+        "jsonb_array_length(r.extra -> 'list')",
+        "r.samples[2]",
+        "strpos({text}, {text})",
+        "array_position(enum_range(r.mode), r.mode)",
+        "(SELECT count(*) FROM ONLY readings x WHERE x.label {op} 'b')",
+    ],
+    "float": ["{int}::float8", "(r.extra -> 'n')::float4", "r.spread::text::float8"],
+    "numeric": ["{float}::numeric", "(r.extra #>> '{{list,0}}')::numeric", "({int}::numeric / 4)"],
+    "text": [
+        "lower({text})",
+        "initcap({text})",
+        "{text}::varchar(1)::text",
+        "{text}::char(2)::text",
+        "{date}::text",
+        "(r.extra -> 'k')::text",
+        "(to_jsonb(r) ->> 'label')",
+        "jsonb_build_object('a', {text}, 'b', r.mode)::text",
+        "greatest(r.mode, 'auto')::text",
+        "(SELECT max(label) FROM assets)",
+    ],
+    "time": ["'01/07/2026 12:00'::timestamptz", "{time}::timestamp::timestamptz"],
+    "date": ["'01/06/2026'::date", "{date}::text::date"],
+    "bool": [
+        "(r.extra ->> 'k' {op} 'b')",
+        "(r.extra -> 'k' {op} to_jsonb({text}))",
+        "(r.extra @> jsonb_build_object('k', {text}))",
+        "(r.extra @? '$.n ? (@ > 4)')",
+        "(r.mode BETWEEN 'manual' AND 'auto')",
+        "(r.mode IN ('arrêt', 'manual'))",
+        "(r.mode {op} (SELECT min(mode) FROM old_readings))",
+        "({text} ~* '^[[:alpha:]]$')",
+        "({int} {op} ALL (SELECT tag FROM setpoints))",
+        "({text} NOT IN (SELECT label FROM assets WHERE label IS NOT NULL))",
+        "EXISTS (SELECT FROM assets x WHERE (x.historian, x.tag) = (r.historian, r.tag))",
+    ],
+}
+
+
+class BroadGenerator(Generator):
+    """For test_generated_queries.py, whose `assets` are the plants' and whose `readings` have children."""
+
+    forms = {kind: _FORMS[kind] + more for kind, more in _MORE_FORMS.items()}
+    sources = [
+        *_SOURCES,
+        *["ONLY readings r", "ONLY old_readings r", "old_readings r"] * 2,
+        "ONLY readings r JOIN old_readings o USING (historian, mode, tag)",
+        "readings r JOIN assets a ON a.label = r.extra ->> 'k'",
+        "readings r JOIN (SELECT mode, max(id) AS id FROM ONLY readings GROUP BY 1) m USING (mode, id)",
+        "readings r JOIN (SELECT tag FROM assets EXCEPT SELECT tag - 2 FROM setpoints) e USING (tag)",
+    ]
+    aggregates = [*_AGGREGATES, "count(DISTINCT r.mode)", "count(DISTINCT r.extra)"]
+
+    def _new(self, kind):
+        """The hub's own text takes a column's collation, in place of any that the operator has chosen."""
+        value = super()._new(kind)
+        is_own = kind == "text" and value.startswith(("'", "r.historian"))
+        return f"(left(r.label, 0) || {value})" if is_own else value

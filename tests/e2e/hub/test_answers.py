@@ -3,8 +3,6 @@
 The three plants differ in version, time zone, date style, search path, collation, and their columns' types.
 """
 
-import decimal
-import math
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -12,6 +10,7 @@ import psycopg
 import pytest
 from generated_queries import ZONES, Generator
 from hub_tools import BY_AGE, HUB_SERVERS, fails, hub_over, last_query, needs_hub, rows
+from same_answers import answer, compare
 
 from lab import wait_for
 from lab.hub import login_of, major_of
@@ -221,34 +220,6 @@ def sessions(hub):
         yield fleet, union
 
 
-def _answer(session, query):
-    try:
-        result = session.execute(query).pgresult
-    except psycopg.Error as error:
-        raise AssertionError(f"{error}, in the database {session.info.dbname}: {query}") from error
-    types = [psycopg.postgres.types[result.ftype(column)].name for column in range(result.nfields)]
-    return types, [
-        [result.get_value(row, column) for column in range(result.nfields)] for row in range(result.ntuples)
-    ]
-
-
-def _same(kind, a, b):
-    """Floats are added in another order, and 1.0 may stand for a group that also has 1.00."""
-    if a == b or a is None or b is None:
-        return a == b
-    if kind.startswith("float"):
-        return math.isclose(float(a), float(b), rel_tol=1e-11, abs_tol=1e-11)
-    return kind == "numeric" and decimal.Decimal(a.decode()) == decimal.Decimal(b.decode())
-
-
-def _compare(sessions, query, context=""):
-    (wanted_types, wanted), (types, got) = (_answer(session, query) for session in reversed(sessions))
-    assert (types, len(got)) == (wanted_types, len(wanted)), f"{context} {query}"
-    for row, wanted_row in zip(got, wanted):
-        assert row == wanted_row or all(map(_same, types, row, wanted_row)), f"{context} {query}"
-    return got
-
-
 @pytest.mark.parametrize("count", [100, pytest.param(10_000, marks=pytest.mark.long)])
 def test_generated_queries_equal_those_of_a_local_union(hub, sessions, count):
     generator = Generator(f"{hub.major} {count}", ["C", "en-x-icu"] if hub.value(_HAS_ICU) else ["C"])
@@ -257,7 +228,7 @@ def test_generated_queries_equal_those_of_a_local_union(hub, sessions, count):
         zone = f"SET timezone = '{generator.random.choice(ZONES)}';"
         for session in sessions:
             session.execute(zone)
-        with_rows += bool(_compare(sessions, generator.query(), zone))
+        with_rows += bool(compare(sessions, generator.query(), zone))
     assert with_rows > count * 0.6
 
 
@@ -265,7 +236,7 @@ def test_awkward_queries_do_too(sessions):
     for hash_joins in ("on", "off"):
         sessions[0].execute(f"SET enable_hashjoin = {hash_joins}")
         for query in Path(__file__).with_name("awkward_queries.sql").read_text().split(";")[:-1]:
-            _compare(sessions, query)
+            compare(sessions, query)
 
 
 # Each with the most rows that any one mirror may send, of its 200.
@@ -302,7 +273,7 @@ def test_mirrors_filter_limit_aggregate_and_match_keys(sessions):
     for session in sessions:
         session.execute("SET timezone = 'CET'")  # Also an abbreviation, which has no summer time.
     for query, most in _PUSHED_DOWN.items():
-        _compare(sessions, query)
+        compare(sessions, query)
         assert max(last_query(sessions[0], "rows").values()) <= most, query
 
 
@@ -317,18 +288,18 @@ def test_local_time_follows_the_hubs_rules_whatever_a_mirrors_are(sessions):
             query = f"""SELECT ts, ts::timestamp, date_trunc('Hours', ts), date_trunc('day', ts),
                 date_trunc('year', ts, '{named}'), local AT TIME ZONE '{named}'
                 FROM instants {years} GROUP BY 1, 2, 3, 4, 5, 6 ORDER BY 1"""
-            _compare(sessions, query, zone)
+            compare(sessions, query, zone)
             assert "GROUP BY" in str(rows(sessions[0], f"EXPLAIN {query}"))
 
 
 def test_times_far_ahead_are_right_or_fail(sessions):
     ahead = "SELECT count(*), max((day + interval '{} years') AT TIME ZONE '{}') FROM readings"
-    _compare(sessions, ahead.format(90_000, "Asia/Tokyo"))
+    compare(sessions, ahead.format(90_000, "Asia/Tokyo"))
     with fails("22008", "cannot work out summer time after the year 10000"):
         sessions[0].execute(ahead.format(90_000, "Europe/Oslo"))
-    _compare(sessions, "SELECT count(*) FROM readings WHERE ts < '300000-01-01'::date")
+    compare(sessions, "SELECT count(*) FROM readings WHERE ts < '300000-01-01'::date")
     # The mirrors are asked twice, and must get the join's keys both times.
-    assert _compare(
+    assert compare(
         sessions,
         """SELECT id FROM readings JOIN assets a ON a.tag = id
         WHERE (day + interval '900 years') AT TIME ZONE 'Europe/Oslo' > ts ORDER BY 1""",
@@ -341,7 +312,7 @@ def test_composite_values_are_rows_as_on_the_plants(sessions):
         "SELECT min(id), (one).value FROM samples GROUP BY one ORDER BY one",
         "SELECT DISTINCT id FROM samples WHERE one IS NULL OR (many[1]).value < 1 ORDER BY 1",
     ):
-        assert _compare(sessions, query)
+        assert compare(sessions, query)
 
 
 def test_a_join_that_locks_local_rows_needs_only_the_columns_that_it_names(sessions):
@@ -349,7 +320,7 @@ def test_a_join_that_locks_local_rows_needs_only_the_columns_that_it_names(sessi
         "UPDATE assets a SET tag = s.tag FROM setpoints s WHERE s.tag = a.tag RETURNING a.tag",
         "SELECT tag FROM assets a JOIN setpoints USING (tag) FOR UPDATE OF a",
     ):
-        assert _compare(sessions, f"WITH locked AS ({query}) SELECT tag FROM locked ORDER BY 1")
+        assert compare(sessions, f"WITH locked AS ({query}) SELECT tag FROM locked ORDER BY 1")
 
 
 @pytest.mark.parametrize(
@@ -368,7 +339,7 @@ def test_a_parameter_is_not_worked_out_where_the_query_guards_against_it(session
     for session in sessions:
         session.execute(f"SET plan_cache_mode = force_generic_plan; PREPARE guarded (text) AS {query}")
     for value in ("3", ""):
-        _compare(sessions, f"EXECUTE guarded ('{value}')")
+        compare(sessions, f"EXECUTE guarded ('{value}')")
         assert set(last_query(sessions[0], "rows").values()) <= {1}
 
 
@@ -380,7 +351,7 @@ def test_a_prepared_statement_goes_on_leaving_its_work_to_mirrors(sessions):
         for session in sessions:
             session.execute(f"DEALLOCATE ALL; PREPARE zoned (text) AS SELECT id FROM readings {rest}")
         for _ in range(7):  # PostgreSQL considers a generic plan after five.
-            _compare(sessions, "EXECUTE zoned ('Asia/Tokyo')")
+            compare(sessions, "EXECUTE zoned ('Asia/Tokyo')")
         assert max(last_query(sessions[0], "rows").values()) <= 1, rest
 
 
@@ -391,7 +362,7 @@ def test_nesting_does_not_make_a_mirrors_statement_huge(sessions):
             value = form.format(value)
         query = f"SELECT sum({value}) FROM readings"
         assert len(str(rows(sessions[0], f"EXPLAIN {query}"))) < 20_000
-        _compare(sessions, query)
+        compare(sessions, query)
 
 
 def test_only_the_historians_that_can_match_are_asked(sessions):
@@ -415,7 +386,7 @@ def test_only_the_historians_that_can_match_are_asked(sessions):
         "SELECT count(*) FROM readings r JOIN assets a ON (a.historian, a.tag) = (r.historian, r.id)"
         " WHERE kind = 'pump'": {"north": 1, "south": 1},
     }.items():
-        _compare(sessions, query)
+        compare(sessions, query)
         assert last_query(fleet, "rows") == asked, query
 
 
@@ -425,9 +396,9 @@ def test_a_join_is_right_with_too_many_keys_and_with_keys_that_cannot_be_read_tw
             "CREATE TEMP TABLE many AS SELECT repeat(i::text, 1 << 20) label FROM generate_series(10, 19) i"
         )
         session.execute("INSERT INTO many VALUES ('a'); CREATE TEMP SEQUENCE turns")
-    _compare(sessions, "SELECT count(*) FROM readings JOIN many USING (label)")
+    compare(sessions, "SELECT count(*) FROM readings JOIN many USING (label)")
     assert set(last_query(sessions[0], "rows").values()) == {200}
-    _compare(
+    compare(
         sessions,
         "SELECT count(*) FROM readings JOIN assets a ON a.tag = id WHERE nextval('turns') + 0 * a.tag < 8",
     )
@@ -436,8 +407,8 @@ def test_a_join_is_right_with_too_many_keys_and_with_keys_that_cannot_be_read_tw
 def test_every_portable_type_crosses_between_any_two_versions(hub, sessions):
     fleet, union = sessions
     columns = ", ".join(f"c{i}" for i in range(len(_VALUES)))
-    types, (row,) = _answer(union, "TABLE typed")
-    assert _answer(fleet, f"SELECT {columns} FROM typed") == (types, [row] * 3)
+    types, (row,) = answer(union, "TABLE typed")
+    assert answer(fleet, f"SELECT {columns} FROM typed") == (types, [row] * 3)
     if hub.major < 17 <= major_of(BY_AGE[-1]):
         with fails("22008", "infinite interval"):
             fleet.execute("SELECT span FROM forever WHERE historian = 'east'")
