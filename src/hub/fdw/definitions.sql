@@ -114,7 +114,8 @@ CREATE VIEW pgdiode.wanted_columns AS
               THEN 'plant_historian' END AS column_name,
          CASE WHEN typcollation <> 0 AND enum_type IS NULL AND NOT is_composite
               THEN coalesce((chosen).collation_oid, typcollation) ELSE 0 END AS collation_oid,
-         array_remove(ARRAY[CASE WHEN has_integer AND typname IN ('numeric', 'float4', 'float8') THEN 'integer' END,
+         array_remove(ARRAY[CASE WHEN has_integer AND typname IN ('numeric', 'float4', 'float8')
+                                   OR has_short_integer AND typname = 'int8' THEN 'integer' END,
                             CASE WHEN has_integer AND NOT has_short_integer AND typname = 'numeric' THEN 'bigint' END,
                             CASE WHEN has_real AND typname = 'float8' THEN 'real' END], NULL) AS widened_from,
          coalesce(fields_order_fault, (chosen).order_fault, '') AS order_fault,

@@ -39,6 +39,10 @@ BEGIN
 END
 $$;
 
+-- Gives its argument, or fails if a real would round it. widening_check.cc puts it around a parameter.
+CREATE FUNCTION pgdiode.exact_as_real(anyelement) RETURNS anyelement
+  LANGUAGE c IMMUTABLE STRICT AS 'pgdiode_hub', 'pgdiode_exact_as_real';
+
 CREATE TYPE pgdiode.answer AS (
   historian text, outcome text, state text, reason text, data_from timestamptz, lsn pg_lsn, mirror text,
   rows bigint, attempts int, lacks text

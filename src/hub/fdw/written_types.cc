@@ -1,11 +1,49 @@
 #include "hub/fdw/written_types.h"
 
+#include "hub/fdw/options.h"
+#include "hub/fdw/untyped_parameters.h"
+
 extern "C" {
+#include <access/genam.h>
+#include <access/table.h>
+#include <catalog/pg_foreign_table.h>
+#include <foreign/foreign.h>
+#include <optimizer/optimizer.h>
 #include <parser/parser.h>
+#include <tcop/utility.h>
+#include <utils/inval.h>
 }
 
 namespace pgdiode::hub {
 namespace {
+
+constexpr CoercionForm kOwnType = COERCE_EXPLICIT_CAST;
+constexpr CoercionForm kUntyped = COERCE_SQL_SYNTAX;
+
+bool HubHasWidenedColumn() {
+  static uint64 changes = 0;
+  static uint64 known_at = 0;
+  static bool found = false;
+  if (changes == 0) {
+    CacheRegisterSyscacheCallback(
+        FOREIGNTABLEREL, [](auto...) { ++changes; }, 0);
+    ++changes;
+  }
+  if (const uint64 now = changes; known_at != now) {
+    Relation tables = table_open(ForeignTableRelationId, AccessShareLock);
+    SysScanDesc scan = systable_beginscan(tables, InvalidOid, false, nullptr, 0, nullptr);
+    found = false;
+    for (HeapTuple row = nullptr; !found && (row = systable_getnext(scan)) != nullptr;) {
+      bool is_null = false;
+      const Datum options = SysCacheGetAttr(FOREIGNTABLEREL, row, Anum_pg_foreign_table_ftoptions, &is_null);
+      found = !is_null && IsOneOf("has_widened=true", TextList(options));
+    }
+    systable_endscan(scan);
+    table_close(tables, AccessShareLock);
+    known_at = now;
+  }
+  return found;
+}
 
 // NIL if the text is not of that kind.
 List* ParseOrNil(const char* text, RawParseMode mode) {
@@ -34,6 +72,8 @@ Node* RawQueryOf(Node* statement) {
       return RawQueryOf(As<ExplainStmt>(statement)->query);
     case T_PrepareStmt:
       return RawQueryOf(As<PrepareStmt>(statement)->query);
+    case T_ViewStmt:
+      return RawQueryOf(As<ViewStmt>(statement)->query);
     case T_SelectStmt:
     case T_InsertStmt:
     case T_UpdateStmt:
@@ -51,53 +91,199 @@ int OwnLocation(Node* node) {
   return IsA(node, OpExpr) ? As<OpExpr>(node)->location : exprLocation(node);
 }
 
-}  // namespace
+// Of an operator, a function or COALESCE, raw or analysed.
+List* OperandsOf(Node* node) {
+  switch (nodeTag(node)) {
+    case T_A_Expr: {
+      const auto* const operation = As<A_Expr>(node);
+      if (operation->kind != AEXPR_OP) return NIL;
+      return lappend(operation->lexpr == nullptr ? NIL : lappend(NIL, operation->lexpr), operation->rexpr);
+    }
+    case T_FuncCall:
+      return As<FuncCall>(node)->args;
+    case T_CoalesceExpr:
+      return As<CoalesceExpr>(node)->args;
+    case T_FuncExpr:
+      return As<FuncExpr>(node)->args;
+    case T_OpExpr:
+      return As<OpExpr>(node)->args;
+    default:
+      return NIL;
+  }
+}
 
-bool WrittenTypes::IsCast(Node* value, const QueryScope& scope) {
-  const int place = PlaceOf(value, scope);
-  if (place < 0) return false;
-  for (const RawParseMode mode : {RAW_PARSE_DEFAULT, RAW_PARSE_PLPGSQL_EXPR, RAW_PARSE_PLPGSQL_ASSIGN1}) {
-    if (parsed_) break;
-    for (const RawStmt* statement : Each<RawStmt>(ParseOrNil(text_, mode))) {
-      FindCasts(RawQueryOf(statement->stmt));
-      parsed_ = true;
+bool MayHoldWidened(Node* node) {
+  return (MakesValue(node) || IsA(node, NullIfExpr) || IsA(node, CaseExpr) || IsA(node, CoalesceExpr) ||
+          IsA(node, MinMaxExpr) || IsA(node, ArrayExpr) || IsA(node, SubscriptingRef) ||
+          IsA(node, FieldSelect)) &&
+         MayBeWidened(ItemType(node));
+}
+
+Node* Marked(Node* value, CoercionForm mark) {
+  return As(makeRelabelType(As<Expr>(value), exprType(value), exprTypmod(value), InvalidOid, mark));
+}
+
+class TypeMarker {
+ public:
+  TypeMarker(const ParseState& parser, const Query& statement)
+      : parser_(parser), statement_(statement), start_(Max(statement.stmt_location, 0)) {}
+
+  // A query is changed in its place.
+  Node* Mark(Node* node) {
+    if (node == nullptr) return nullptr;
+    Node* (*const typed)(Node*, void*) = [](Node* child, void* self) {
+      return As<TypeMarker>(self)->Mark(child);
+    };
+#if PG_VERSION_NUM >= 160000
+    const auto mutator = typed;
+#else
+    const auto mutator = reinterpret_cast<Node* (*)()>(reinterpret_cast<void (*)()>(typed));
+#endif
+    if (IsA(node, Query)) {
+      query_tree_mutator(As<Query>(node), mutator, this, QTW_DONT_COPY_QUERY);
+      MoveMarksOfGroups(*As<Query>(node));
+      return node;
+    }
+    const int place = MakesValue(node) || MayHoldWidened(node) ? OwnLocation(node) : -1;
+    node = expression_tree_mutator(node, mutator, this);
+    if (place < start_) return node;
+    // From 18 on, a grouped value has no place of its own.
+    const List* const operands = OperandsOf(node);
+    for (int i = 0; i < list_length(operands); ++i) {
+      void*& operand = lfirst(list_nth_cell(operands, i));
+      if (IsA(operand, Var) && IsCast(As(operand), place, i)) operand = Marked(As(operand), kOwnType);
+    }
+    if (IsCast(node, place, kItself) || IsBareNumeric(node, place)) return Marked(node, kOwnType);
+    return IsUntypedParameter(node) ? Marked(node, kUntyped) : node;
+  }
+
+ private:
+  static constexpr int kItself = -1;
+
+  // What is at `place`, or that operand of it, is cast to `type`.
+  struct Cast {
+    int place;
+    int operand;
+    const char* type;
+  };
+
+  // From 18 on, a query has each grouped value once, as it was written in the output that GROUP BY refers to.
+  static void MoveMarksOfGroups([[maybe_unused]] const Query& query) {
+#if PG_VERSION_NUM >= 180000
+    for (const RangeTblEntry* entry : Each<RangeTblEntry>(query.rtable)) {
+      for (int i = 0; i < list_length(entry->groupexprs); ++i) {
+        void*& value = lfirst(list_nth_cell(entry->groupexprs, i));
+        if (!MarksOwnType(As(value))) continue;
+        Node* const inner = As(As<RelabelType>(value)->arg);
+        if (exprType(inner) != exprType(As(value)) || exprTypmod(inner) != exprTypmod(As(value))) continue;
+        value = inner;
+        TargetEntry* const output =
+            get_sortgroupclause_tle(As<SortGroupClause>(list_nth(query.groupClause, i)), query.targetList);
+        output->expr = As<Expr>(Marked(As(output->expr), kOwnType));
+      }
+    }
+#endif
+  }
+
+  bool IsCast(Node* value, int place, int operand) {
+    if (!MayHoldWidened(value)) return false;
+    Parse();
+    const Oid type = ItemType(value);
+    const char* const name = type == NUMERICOID  ? "numeric"
+                             : type == FLOAT8OID ? "float8"
+                             : type == INT8OID   ? "int8"
+                                                 : "float4";
+    for (const Cast* cast : Each<Cast>(casts_.Near(place))) {
+      if (cast->place == place && cast->operand == operand && strcmp(cast->type, name) == 0) return true;
+    }
+    return false;
+  }
+
+  bool IsBareNumeric(Node* value, int place) {
+    if (!IsA(value, Const) || exprType(value) != NUMERICOID) return false;
+    Parse();
+    return place - start_ < length_ && strchr("-.0123456789", parser_.p_sourcetext[place]) != nullptr;
+  }
+
+  bool IsUntypedParameter(Node* value) {
+    if (!IsA(value, Param) || As<Param>(value)->paramkind != PARAM_EXTERN || !MayHoldWidened(value))
+      return false;
+    Parse();
+    const int number = As<Param>(value)->paramid;
+    if (prepare_ != nullptr) return number > list_length(prepare_->argtypes);
+    if (untyped_ == nullptr) untyped_ = New<UntypedParameters>(UntypedParameters(parser_, statement_));
+    return untyped_->MayInclude(number);
+  }
+
+  void Parse() {
+    if (length_ >= 0) return;
+    const char* text = parser_.p_sourcetext + start_;
+    if (statement_.stmt_location >= 0 && statement_.stmt_len > 0) text = pnstrdup(text, statement_.stmt_len);
+    length_ = static_cast<int>(strlen(text));
+    for (const RawParseMode mode : {RAW_PARSE_DEFAULT, RAW_PARSE_PLPGSQL_EXPR, RAW_PARSE_PLPGSQL_ASSIGN1}) {
+      const List* const statements = ParseOrNil(text, mode);
+      for (const RawStmt* statement : Each<RawStmt>(statements)) {
+        if (IsA(statement->stmt, PrepareStmt)) prepare_ = As<PrepareStmt>(statement->stmt);
+        FindCasts(RawQueryOf(statement->stmt));
+      }
+      if (statements != NIL) return;
     }
   }
-  parsed_ = true;
-  const Oid type = ItemType(value);
-  const char* const name = type == NUMERICOID ? "numeric" : type == FLOAT8OID ? "float8" : "float4";
-  for (const TypeCast* cast : Each<TypeCast>(casts_.Near(place))) {
-    if (OwnLocation(cast->arg) == place && strcmp(strVal(llast(cast->typeName->names)), name) == 0)
-      return true;
+
+  void FindCasts(Node* raw) {
+    if (raw == nullptr) return;
+    const auto add = [&](Node* cast, Node* at, int operand) {
+      const int place = start_ + OwnLocation(at);
+      casts_.Add(place, New<Cast>(Cast{place, operand, strVal(llast(As<TypeCast>(cast)->typeName->names))}));
+    };
+    if (IsA(raw, TypeCast) && !IsA(As<TypeCast>(raw)->arg, TypeCast)) {
+      add(raw, As<TypeCast>(raw)->arg, kItself);
+      if (IsA(As<TypeCast>(raw)->arg, ParamRef)) add(raw, raw, kItself);  // It may take the place of CAST.
+    }
+    int number = 0;
+    for (Node* operand : Each<Node>(OperandsOf(raw))) {
+      if (IsA(operand, TypeCast)) add(operand, raw, number);
+      ++number;
+    }
+    raw_expression_tree_walker(raw, AsWalker([](Node* child, void* self) {
+                                 As<TypeMarker>(self)->FindCasts(child);
+                                 return false;
+                               }),
+                               this);
   }
-  return false;
+
+  const ParseState& parser_;
+  const Query& statement_;
+  const int start_;  // Of the statement, in the parser's text.
+  int length_ = -1;  // Until it is parsed.
+  const PrepareStmt* prepare_ = nullptr;
+  const UntypedParameters* untyped_ = nullptr;
+  Buckets casts_;
+};
+
+}  // namespace
+
+bool HasWidenedColumn(Oid table) {
+  const char* const widened = TextOption(GetForeignTable(table)->options, "has_widened");
+  return widened != nullptr && IsOneOf(widened, {"true"});
 }
 
-bool WrittenTypes::MayBeUntyped(Const* constant, const QueryScope& scope) {
-  if (IsCast(As(constant), scope)) return false;
-  if (const int place = PlaceOf(As(constant), scope); place >= 0)
-    return strchr("-.0123456789", text_[place]) == nullptr;
-  if (constant->consttype != NUMERICOID || constant->constisnull) return true;
-  // An integer's place takes no fraction in quotes.
-  return strchr(DatumGetCString(DirectFunctionCall1(numeric_out, constant->constvalue)), '.') == nullptr;
+void MarkWrittenTypes(const ParseState& parser, Query& statement) {
+  Query* const query =
+      statement.utilityStmt == nullptr ? &statement : UtilityContainsQuery(statement.utilityStmt);
+  if (query == nullptr || parser.p_sourcetext == nullptr || (query->rtable == NIL && !query->hasSubLinks))
+    return;
+  // As they run, EXPLAIN and its like bring their query here again, with a parser that has not made it.
+  if (statement.rtable != NIL && parser.p_rtable == NIL) return;
+  if (HubHasWidenedColumn()) TypeMarker(parser, statement).Mark(As(query));
 }
 
-int WrittenTypes::PlaceOf(Node* value, const QueryScope& scope) const {
-  for (const QueryScope* each = &scope; each != nullptr; each = each->outer) {
-    if (OidIsValid(each->function)) return -1;
-  }
-  return OwnLocation(value) < length_ ? OwnLocation(value) : -1;
+bool MarksOwnType(Node* node) {
+  return IsA(node, RelabelType) && As<RelabelType>(node)->relabelformat == kOwnType;
 }
 
-void WrittenTypes::FindCasts(Node* raw) {
-  if (raw == nullptr) return;
-  if (IsA(raw, TypeCast) && !IsA(As<TypeCast>(raw)->arg, TypeCast))
-    casts_.Add(OwnLocation(As<TypeCast>(raw)->arg), raw);
-  raw_expression_tree_walker(raw, AsWalker([](Node* child, void* self) {
-                               As<WrittenTypes>(self)->FindCasts(child);
-                               return false;
-                             }),
-                             this);
+bool MarksUntyped(Node* node) {
+  return IsA(node, RelabelType) && As<RelabelType>(node)->relabelformat == kUntyped;
 }
 
 }  // namespace pgdiode::hub

@@ -1,17 +1,31 @@
-// What a query's text says of types, and its analysed tree no longer shows.
+// Marks in a query's analysed tree what its text says of numbers' types, and the parser has dropped.
+//
+// A mark is a RelabelType to the type that its value has already. Views keep it, and the planner removes it.
 #pragma once
 
 #include <array>
 
 #include "hub/fdw/query_tree.h"
 
+extern "C" {
+#include <parser/parse_node.h>
+}
+
 namespace pgdiode::hub {
 
-// The base type of a value, or of its items if it is an array.
-inline Oid ItemType(const Node* value) {
-  const Oid item = get_base_element_type(exprType(value));
-  return getBaseType(OidIsValid(item) ? item : exprType(value));
+// The base type, or that of the items if it is an array.
+inline Oid ItemType(Oid type) {
+  const Oid item = get_base_element_type(type);
+  return getBaseType(OidIsValid(item) ? item : type);
 }
+inline Oid ItemType(const Node* value) { return ItemType(exprType(value)); }
+
+// Whether a plant may have a narrower type where the hub has this one, which can change an answer.
+inline bool MayBeWidened(Oid type) {
+  return type == INT8OID || type == NUMERICOID || type == FLOAT4OID || type == FLOAT8OID;
+}
+
+bool HasWidenedColumn(Oid table);
 
 // Items in short lists by a key, since a query may have very many. Several keys share each list.
 class Buckets {
@@ -26,27 +40,12 @@ class Buckets {
   std::array<List*, 1021> lists_{};  // A prime spreads aligned addresses.
 };
 
-// A view or an inlined function has no text here, so its casts and quotes are not known.
-class WrittenTypes {
- public:
-  explicit WrittenTypes(const char* text)
-      : text_(text != nullptr ? text : ""), length_(static_cast<int>(strlen(text_))) {}
+// It does nothing while the hub has no widened column.
+void MarkWrittenTypes(const ParseState& parser, Query& statement);
 
-  // Whether `value` is cast to the type that it has already. The parser drops such a cast.
-  bool IsCast(Node* value, const QueryScope& scope);
-  // Whether a constant, which is a float, a numeric or an array of those, may have taken its type from its
-  // place.
-  bool MayBeUntyped(Const* constant, const QueryScope& scope);
-
- private:
-  // Where the value is in the text, or -1.
-  int PlaceOf(Node* value, const QueryScope& scope) const;
-  void FindCasts(Node* raw);
-
-  const char* text_;
-  int length_;
-  bool parsed_ = false;
-  Buckets casts_;  // TypeCasts, by the place of what they cast.
-};
+// The mark of a value that has its type on every plant: it is cast, or is a literal such as 1e3.
+bool MarksOwnType(Node* node);
+// The mark of a parameter that may have taken its type from its place.
+bool MarksUntyped(Node* node);
 
 }  // namespace pgdiode::hub

@@ -14,7 +14,7 @@ SELECT count(*) FROM readings r JOIN unnest(ARRAY[1,2]) u ON u=r.tag;
 SELECT unnest(samples), count(*) FROM readings GROUP BY 1 ORDER BY 1;
 SELECT generate_series(1,2), count(*) FROM readings GROUP BY 1 ORDER BY 1;
 SELECT generate_series(1,2), count(*) FROM readings ORDER BY 1;
-SELECT tag, rank() OVER (ORDER BY sum(value)), sum(count(*)) OVER () FROM readings GROUP BY 1 ORDER BY 1;
+SELECT tag, rank() OVER (ORDER BY sum(value::float8)), sum(count(*)) OVER () FROM readings GROUP BY 1 ORDER BY 1;
 SELECT 1 FROM readings HAVING true;
 SELECT 1 FROM readings GROUP BY ();
 SELECT count(*) FROM readings WHERE false;

@@ -13,7 +13,6 @@ pytestmark = needs_hub
 
 _TABLE = "CREATE TABLE readings AS SELECT 99.9::{} AS value, 7::{} AS n, 2.5::float8 AS price"
 _ENUM = "CREATE TYPE {0}_state AS ENUM ('on', 'off'); CREATE TABLE {0}s AS SELECT 'on'::{0}_state AS state"
-_UNTYPED = open_bug("a hub cannot tell that a parameter has taken its type from a column")
 _NORTH = " WHERE historian = 'north'"
 
 
@@ -67,10 +66,10 @@ def test_what_means_the_same_on_all_plants_is_answered(sessions, value):
 @pytest.mark.parametrize(
     "value, parameters",
     [
-        pytest.param("value > %s", ["99.9"], marks=_UNTYPED),
-        pytest.param("value IN (%s, %s)", ["0.1", "99.9"], marks=_UNTYPED),
+        ("value > %s", ["99.9"]),
+        ("value IN (%s, %s)", ["0.1", "99.9"]),
         ("value IN (%s, %s)", [Decimal("0.1"), Decimal("99.9")]),
-        pytest.param("n / %s", ["2"], marks=_UNTYPED),
+        ("n / %s", ["2"]),
         ("n / '2'", []),
         ("CASE value WHEN '99.9' THEN 1 END", []),
         ("(value, price) > ('99.9', 5)", []),
@@ -90,6 +89,11 @@ def test_what_means_the_same_on_all_plants_is_answered(sessions, value):
         ("(WITH RECURSIVE r (a) AS (SELECT n UNION SELECT a + 0 FROM r) SELECT a / 2 FROM r)", []),
         ("value::numeric::float8", []),
         ("value - '99.9'", []),
+        ("value * value", []),
+        ("value::text", []),
+        ("value || ' kV'", []),
+        ("value = ANY (%s)", ["{99.9}"]),
+        ("(SELECT sum(v) FROM (VALUES (value), (value), (value)) t (v))", []),
         ("'99.9' IN (SELECT value)", []),
     ],
 )
@@ -111,11 +115,61 @@ def test_a_cast_counts_in_any_command(sessions):
     assert rows(session, "EXECUTE half") == rows(session, "TABLE half") == [(3.5,)]
 
 
-@open_bug("a view keeps no cast to the type that a column has on the hub")
 def test_a_cast_counts_in_a_view(sessions):
     sessions[0].execute(f"CREATE TEMP VIEW halves AS SELECT n::numeric / 2 FROM readings {_NORTH}")
     got = outcome(sessions[0], "TABLE halves")
     promise(got == [(3.5,)], got)
+
+
+def test_a_parameter_fails_only_if_it_has_no_type_and_a_real_would_round_it(sessions):
+    session, plant = sessions
+    for value, parameter in (
+        ("value > %s", 99.9),
+        ("value > %s", "99.5"),
+        ("value > CAST(%s AS float8)", "99.9"),
+        ("value * %s", 0.1),
+        ("price > %s", "0.1"),
+        ("n > %s", "2"),
+        ("n / %s", Decimal(2)),
+        ("n / %s::numeric", "2"),
+    ):
+        query = f"SELECT {value} FROM readings"
+        assert rows(session, query + _NORTH, parameter) == rows(plant, query, parameter), value
+
+
+@pytest.mark.parametrize("plans", ["force_custom_plan", "force_generic_plan"])
+def test_a_prepared_statement_still_knows_that_when_it_is_analysed_again(sessions, plans):
+    session, query = sessions[0], f"SELECT value >= $1 AS {plans} FROM readings {_NORTH}"
+    session.execute(f"DEALLOCATE ALL; SET plan_cache_mode = {plans}")
+    session.execute(f"PREPARE typed (float8) AS {query}; PREPARE untyped AS {query}")
+    session.pgconn.prepare(b"parsed", query.encode())
+    for _ in range(2):
+        assert rows(session, "EXECUTE typed (99.9)") == [(True,)]
+        for name in "untyped", "parsed":
+            assert rows(session, f"EXECUTE {name} (50)") == [(True,)]
+            with fails("42804", "a parameter without a type"):
+                session.execute(f"EXECUTE {name} (99.9)")
+        session.execute("DISCARD PLANS")
+    session.execute("RESET plan_cache_mode")
+
+
+@open_bug("a hub cannot see a parameter's type if it has converted the statement's encoding")
+def test_a_parameters_type_counts_in_any_encoding(sessions):
+    session = sessions[0]
+    session.execute("SET client_encoding = LATIN9")
+    try:
+        got = rows(session, f"SELECT value > %s FROM readings {_NORTH}", 99.9)
+    except psycopg.errors.DatatypeMismatch as error:
+        got = error
+    session.execute("RESET client_encoding")
+    promise(got == [(True,)], got)
+
+
+@open_bug("a real that is only shown, by itself or in its row, has the digits of a double precision")
+def test_a_real_is_written_as_on_its_plant(sessions):
+    query = "SELECT value, to_jsonb(r) ->> 'value' FROM readings r"
+    got = outcome(sessions[0], query + _NORTH)
+    promise(got == rows(sessions[1], query), got)
 
 
 def test_two_enums_of_one_plant_stay_apart(sessions):
