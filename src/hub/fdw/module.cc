@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "hub/fdw/hidden_catalogs.h"
 #include "hub/fdw/join_planner.h"
 #include "hub/fdw/lease.h"
 #include "hub/fdw/logins.h"
@@ -209,6 +210,12 @@ PG_FUNCTION_INFO_V1(pgdiode_plain_spelling);
 Datum pgdiode_plain_spelling(PG_FUNCTION_ARGS) {
   return CStringGetTextDatum(pgdiode::hub::PlainSpelling(TextDatumGetCString(PG_GETARG_DATUM(0)),
                                                          TextDatumGetCString(PG_GETARG_DATUM(1))));
+}
+
+PG_FUNCTION_INFO_V1(pgdiode_unless_hidden_sql);
+Datum pgdiode_unless_hidden_sql(PG_FUNCTION_ARGS) {
+  return CStringGetTextDatum(pgdiode::hub::UnlessHiddenSql(TextDatumGetCString(PG_GETARG_DATUM(0)),
+                                                           TextDatumGetCString(PG_GETARG_DATUM(1))));
 }
 
 PG_FUNCTION_INFO_V1(pgdiode_widest_type);

@@ -1,10 +1,9 @@
 -- Finds where the plants' functions, operators and text search are not the hub's. catalog_check.cc acts on it.
 
 -- A query of the texts that `query` gives, or of none if the plant hides one of those catalogs.
--- A query that names a hidden catalog fails even in an unused branch, so ts_stat() runs it.
-CREATE FUNCTION pgdiode.unless_hidden_sql(catalogs text[], query text) RETURNS text LANGUAGE sql STABLE RETURN format($$
-  SELECT word FROM ts_stat(CASE WHEN (SELECT every(has_table_privilege(c, 'SELECT')) FROM unnest(%L::text[]) c) THEN %L END)
-  ORDER BY word COLLATE "C"$$, catalogs, format('SELECT array_to_tsvector(ARRAY[word]) FROM (%s) q (word)', query));
+CREATE FUNCTION pgdiode.unless_hidden_sql(catalogs text, query text) RETURNS text
+  LANGUAGE c IMMUTABLE STRICT AS 'pgdiode_hub', 'pgdiode_unless_hidden_sql';
+REVOKE ALL ON FUNCTION pgdiode.unless_hidden_sql FROM PUBLIC;
 
 -- Each built-in text search configuration's name, a space, and a digest of all that decides what it does.
 -- PostgreSQL 15 to 17 have the same stemmers.

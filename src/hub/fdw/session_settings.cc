@@ -3,13 +3,13 @@
 #include <bit>
 #include <utility>
 
+#include "hub/fdw/custom_settings.h"
 #include "hub/fdw/settings.h"
 #include "hub/fdw/sql_text.h"
 
 extern "C" {
 #include <catalog/namespace.h>
 #include <catalog/pg_class.h>
-#include <utils/guc_tables.h>
 #include <utils/varlena.h>
 }
 
@@ -19,16 +19,6 @@ namespace {
 constexpr SettingSet kDateStyle = SettingsNamed({"DateStyle"});
 constexpr SettingSet kSearchPath = SettingsNamed({"search_path"});
 constexpr SettingSet kTextSearch = SettingsNamed({"default_text_search_config"});
-
-std::span<config_generic*> EverySetting() {
-#if PG_VERSION_NUM >= 160000
-  int count = 0;
-  config_generic** const all = get_guc_variables(&count);
-  return {all, static_cast<size_t>(count)};
-#else
-  return {get_guc_variables(), static_cast<size_t>(GetNumConfigOptions())};
-#endif
-}
 
 config_generic* FindSetting(const char* name) {
   for (config_generic* setting : EverySetting()) {
@@ -42,9 +32,6 @@ template <typename Visit>
 void ForEachSetting(SettingSet set, const Visit& visit) {
   for (; set != 0; set &= set - 1) visit(set & -set);
 }
-
-// By ALTER ROLE, at the login or by SET.
-bool IsReaders(GucSource source) { return source >= PGC_S_USER; }
 
 bool IsSetBySession(SettingSet one) {
   static std::array<const config_generic*, kFollowedSettings.size()> found{};
@@ -94,21 +81,26 @@ const char* ChosenValueSql(SettingSet one) {
       quote_literal_cstr(value));
 }
 
-// The session's own settings, such as app.units. The mirror refuses any that the plant's role may not set.
-void AddCustomSettings(SqlList& calls) {
-  constexpr std::string_view kOurs = "pgdiode.";
-  for (const config_generic* setting : EverySetting()) {
-    if ((setting->flags & GUC_CUSTOM_PLACEHOLDER) == 0 ||
-        pg_strncasecmp(setting->name, kOurs.data(), kOurs.size()) == 0)
-      continue;
-    calls.Add(psprintf("pg_catalog.set_config(%s, %s, true)", quote_literal_cstr(setting->name),
-                       IsReaders(setting->source)
-                           ? quote_literal_cstr(GetConfigOption(setting->name, false, false))
-                           : "NULL"));
-  }
+// Runs a query of objections with pg_catalog as the search path. A later call must put that back.
+void AddObjections(SqlList& calls, const char* query) {
+  calls.Add(
+      psprintf("pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true), "
+               "pg_catalog.set_config('jit', 'off', true), (%s LIMIT 1) AS objection, "
+               "pg_catalog.set_config('jit', NULL, true)",
+               query));
 }
 
 }  // namespace
+
+std::span<config_generic*> EverySetting() {
+#if PG_VERSION_NUM >= 160000
+  int count = 0;
+  config_generic** const all = get_guc_variables(&count);
+  return {all, static_cast<size_t>(count)};
+#else
+  return {get_guc_variables(), static_cast<size_t>(GetNumConfigOptions())};
+#endif
+}
 
 SettingSet SettingsIn(const char* names) {
   List* listed = NIL;
@@ -155,6 +147,10 @@ MirrorSettings MirrorSettings::For(SettingSet used, const char* schema, const ch
   const SettingSet chosen = ChosenBySession(kAllSettings) | SettingsIn(settings.chosen_settings);
   const SettingSet compared = used & ~chosen;
   SqlList calls;
+  if (const char* objections = CustomSettingObjectionsSql(schema, table)) {
+    AddObjections(calls, objections);
+    ever_passed |= kSearchPath;
+  }
   ForEachSetting(kAllSettings, [&](SettingSet one) {
     const char* value_sql = nullptr;
     if ((chosen & one) != 0) {
@@ -177,13 +173,14 @@ MirrorSettings MirrorSettings::For(SettingSet used, const char* schema, const ch
                  "0)).object_names[1] AS search_path",
                  RelationRelationId, quote_literal_cstr(Quoted(table))));
   }
-  AddCustomSettings(calls);
   return {calls.empty() ? nullptr : psprintf("SELECT %s", calls.sql()), compared, schema};
 }
 
 const char* MirrorSettings::Difference(const PGresult* result) const {
   for (int i = 0; i < PQnfields(result) && PQntuples(result) == 1; ++i) {
     const char* const name = PQfname(result, i);
+    if (IsOneOf(name, {"objection"}) && PQgetisnull(result, 0, i) == 0)
+      return pstrdup(PQgetvalue(result, 0, i));
     const SettingSet one = SettingsIn(name) & compared;
     if (one == 0) continue;
     const char* const plants = PQgetvalue(result, 0, i);

@@ -9,6 +9,10 @@
 #include "hub/fdw/followed_settings.h"
 #include "hub/fdw/server.h"
 
+extern "C" {
+#include <utils/guc_tables.h>
+}
+
 namespace pgdiode::hub {
 
 // A bit for each of kFollowedSettings.
@@ -24,6 +28,11 @@ consteval SettingSet SettingsNamed(std::initializer_list<std::string_view> names
   }
   return set;
 }
+
+std::span<config_generic*> EverySetting();
+
+// By ALTER ROLE, at the login or by SET.
+inline bool IsReaders(GucSource source) { return source >= PGC_S_USER; }
 
 // `names` has commas between them.
 SettingSet SettingsIn(const char* names);

@@ -136,8 +136,6 @@ def test_only_a_value_that_names_an_order_chooses_one(site_of_two_orders):
         "bytea_output = escape",
         "default_text_search_config = simple",
         "search_path = spare, public",
-        "app.units = imperial",
-        r"app.unit = 'o''k\\'",
     ],
 )
 def test_a_plants_views_have_the_sessions_settings(site, setting):

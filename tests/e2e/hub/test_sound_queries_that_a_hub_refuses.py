@@ -18,11 +18,7 @@ CREATE SCHEMA nights CREATE VIEW notes AS SELECT 7 AS n;
 GRANT USAGE ON SCHEMA nights TO PUBLIC;
 GRANT SELECT ON nights.notes TO PUBLIC;
 CREATE USER crew PASSWORD 'crew' IN ROLE pgdiode_readers;
-ALTER ROLE crew SET search_path = nights, public;
-CREATE TABLE bills AS SELECT unnest('{ours, theirs}'::text[]) AS tenant;
-ALTER TABLE bills ENABLE ROW LEVEL SECURITY;
-CREATE POLICY own ON bills USING (tenant = current_setting('app.tenant'));
-ALTER ROLE reader SET app.tenant = ours"""
+ALTER ROLE crew SET search_path = nights, public"""
 _FILE = """
 CREATE FUNCTION is_alarm(value float8) RETURNS boolean IMMUTABLE RETURN value > 199990;
 CREATE TEXT SEARCH CONFIGURATION "Plain" (COPY = simple);
@@ -84,16 +80,6 @@ def test_a_name_with_its_schema_needs_no_search_path(shared_hub):
         assert rows(bea, "SELECT max(n) FROM nights.notes") == [(7,)]
         got = outcome(bea, "SELECT max(n) FROM public.notes")
     promise(got == [(3,)], got)
-
-
-@open_bug("a session's own setting overrules the one that the plant has given its role")
-def test_a_person_keeps_to_the_rows_of_their_role(shared_hub):
-    query = "SELECT DISTINCT tenant FROM bills"
-    with shared_hub.session() as alice:
-        assert rows(alice, query) == [("ours",)]
-        alice.execute("SET app.tenant = theirs")
-        got = outcome(alice, query)
-    promise(got != [("theirs",)], got)
 
 
 @open_bug("the check of versions refuses what has not changed")

@@ -1,0 +1,81 @@
+#include "hub/fdw/custom_settings.h"
+
+#include "hub/fdw/hidden_catalogs.h"
+#include "hub/fdw/session_settings.h"
+#include "hub/fdw/sql_text.h"
+
+extern "C" {
+#include <mb/pg_wchar.h>
+}
+
+namespace pgdiode::hub {
+namespace {
+
+// A function's text has no dependencies, so it is taken to use all that it names, or with EXECUTE anything.
+// A library is taken to read the settings that begin with its name.
+constexpr const char* kCodeMayReadSql = R"sql(
+  WITH RECURSIVE used (class, id) AS (
+    SELECT 'pg_class'::regclass::oid, scanned::oid
+    UNION
+    SELECT next.* FROM used, LATERAL (
+      SELECT r.tableoid, r.oid FROM pg_class c JOIN pg_rewrite r ON ev_class = c.oid
+      WHERE (c.tableoid, c.oid, relkind) = (class, id, 'v')
+      UNION ALL
+      SELECT tableoid, oid FROM pg_policy
+      WHERE class = 'pg_class'::regclass AND polrelid = id AND polcmd IN ('r', '*') AND row_security_active(polrelid)
+      UNION ALL
+      SELECT refclassid, refobjid FROM pg_depend WHERE (classid, objid) = (class, id) AND class <> 'pg_class'::regclass
+      UNION ALL
+      SELECT other.tableoid, other.oid
+      FROM pg_proc p, (SELECT tableoid, oid, proname FROM pg_proc UNION ALL SELECT tableoid, oid, oprname FROM pg_operator
+                       UNION ALL SELECT tableoid, oid, relname FROM pg_class WHERE relkind = 'v' OR relrowsecurity) other
+      WHERE (p.tableoid, p.oid) = (class, id) AND probin IS NULL AND other.oid >= 16384
+        AND (strpos(lower(prosrc), lower(other.proname)) > 0 OR prosrc ~* '[[:<:]]execute[[:>:]]')) next),
+  code (source, library) AS (
+    SELECT pg_get_ruledef(id) COLLATE "C", NULL FROM used WHERE class = 'pg_rewrite'::regclass
+    UNION ALL
+    SELECT pg_get_expr(polqual, polrelid), NULL FROM used JOIN pg_policy p ON (p.tableoid, oid) = (class, id)
+    UNION ALL
+    SELECT concat(prosrc, pg_get_function_sqlbody(oid), ' ', pg_get_function_arguments(oid)), probin
+    FROM used JOIN pg_proc p ON (p.tableoid, oid) = (class, id))
+  SELECT FROM code
+  WHERE source ~* ('(?<![a-z0-9_.])' || replace(replace(name, '.', '"?[.]"?'), '$', '[$]') || '(?![a-z0-9_.])')
+     OR source ~* 'current_setting"?[[:space:]]*[(](?![[:space:]]*''[^'']*''(::"?text"?)?[[:space:]]*[,)])'
+     OR strpos(library, split_part(lower(name), '.', 1)) > 0)sql";
+
+constexpr const char* kTableHasCodeSql =
+    "SELECT FROM pg_class WHERE oid = scanned AND (relkind = 'v' OR row_security_active(oid))";
+
+// The plant's encoding may lack its characters.
+const char* Utf8BytesSql(const char* text) {
+  const std::string_view bytes = pg_server_to_any(text, static_cast<int>(strlen(text)), PG_UTF8);
+  char* const digits = NewArray<char>(2 * bytes.size() + 1).data();
+  hex_encode(bytes.data(), bytes.size(), digits);
+  return psprintf("decode('%s', 'hex')", digits);
+}
+
+}  // namespace
+
+const char* CustomSettingObjectionsSql(const char* schema, const char* table) {
+  constexpr std::string_view kOurs = "pgdiode.";
+  SqlList own;
+  for (const config_generic* setting : EverySetting()) {
+    if ((setting->flags & GUC_CUSTOM_PLACEHOLDER) == 0 || !IsReaders(setting->source) ||
+        pg_strncasecmp(setting->name, kOurs.data(), kOurs.size()) == 0)
+      continue;
+    own.Add(psprintf("(%s, %s)", quote_literal_cstr(setting->name),
+                     Utf8BytesSql(GetConfigOptionByName(setting->name, nullptr, false))));
+  }
+  if (own.empty()) return nullptr;
+  const auto objections = [&](const char* readers) {
+    return psprintf(R"(
+      SELECT format('a view or a policy there may read %%s, which a hub does not pass on. RESET it', name)
+      FROM to_regclass(%s) scanned, (VALUES %s) own (name, value)
+      WHERE convert_to(coalesce(current_setting(name, true), ''), 'UTF8') <> value AND EXISTS (%s))",
+                    quote_literal_cstr(psprintf("%s.%s", Quoted(schema), Quoted(table))), own.sql(), readers);
+  };
+  return UnlessHiddenSql("{pg_depend, pg_operator, pg_policy, pg_proc, pg_rewrite}",
+                         objections(kCodeMayReadSql), objections(kTableHasCodeSql));
+}
+
+}  // namespace pgdiode::hub
