@@ -14,6 +14,8 @@ A sum was null, 15 or 1, though it was 10 before and after that commit.
 **A new policy** changes no row that the snapshot shows, and no built-in function lists a table's present policies. So in a hub's transaction, the mirror's extension compares a table's rows of `pg_policy` in the snapshot with the present ones.
 That costs two index scans for each table with row security. A mirror of 0.5.0 does not do it.
 
-**Still open.** The coarse look, for a plant that hides `pg_depend`, sees no replaced function.
+**Later.** The coarse look, for a plant that hides `pg_depend` or `pg_lock_status()`, saw no replaced function. It now counts any, by `pg_proc` or `pg_depend`, whichever it may read.
+
+**Still open.** A plant that hides both shows no trace of a replaced function.
 
 **Test.** `tests/e2e/hub/test_old_rows_by_new_rules.py`.

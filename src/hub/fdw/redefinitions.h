@@ -10,7 +10,7 @@ namespace pgdiode::hub {
 
 // Statements to run in turn, which cover all the transaction's scans so far. A row from any of them names
 // something that was redefined. With `coarse`, they need only the rights by which a hub follows the plant's
-// tables, and any change of any table counts.
+// tables, and any change of any table or function counts.
 // `prepared` says that the connection has run them before.
 List* RedefinitionCheckSql(bool coarse, bool prepared);
 

@@ -80,3 +80,17 @@ def test_two_sums_that_every_commit_leaves_equal_are_equal(hub, lab, table):
 )
 def test_a_statement_outlasts_a_commit_that_leaves_its_rules_alone(hub, lab, table, meanwhile):
     assert sums_around(hub, lab, table, meanwhile) == _RIGHT
+
+
+@pytest.mark.parametrize("hidden", [["pg_depend"], ["pg_proc", "FUNCTION pg_lock_status"]], ids=str)
+def test_a_replaced_function_counts_though_the_plant_hides_a_catalog(create_plant, hidden):
+    lab = create_plant()
+    lab.historian.primary.sql(_PLANT)
+    with hub_over({"north": lab}, HUB_SERVERS[0], allow_stale=True) as hub:
+        change(lab, "; ".join(f"REVOKE ALL ON {each} FROM PUBLIC" for each in hidden))
+        hub.admin.sql(f"SET search_path = public; {_GATE}")
+        with lab.historian.primary.connect() as keeper:
+            keeper.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")
+            assert sums_around(hub, lab, "scaled", "CREATE FUNCTION another() RETURNS int RETURN 1") == _RIGHT
+            test_two_sums_that_every_commit_leaves_equal_are_equal(hub, lab, "scaled")
+    lab.stop()
