@@ -7,10 +7,10 @@
 **Cause.** Nothing compared the versions.
 
 **Fix.** The hub knows its plants' oldest and newest versions, and refuses what is known to have changed between them and its own: stems, a zone's own abbreviations, powers of `numeric`, fractions of years, and an interval's quarter.
-Stems count as the same only within one version, or within 15 to 17.
+Stems count as the same only within one version, or within 14 to 17.
 
 **Still open.** That is a list of known changes, and no proof of the rest. A list of all that is the same would have to cover some 3,000 functions, and refusing every other version would shut out plants on 14.
-Literals are values by the time that a hook sees them, so the hub goes by the query's words, and misses those in parameters, columns and shared views.
+[Input is now checked as it is read](a-hub-refused-dates-that-all-plants-read-alike.md), but a parameter or a column that names the zone of `AT TIME ZONE` is not.
 
 **Cost.** Those queries fail on a site of mixed versions. Text search there needs `simple`, or a configuration from an SQL file.
 

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "hub/fdw/date_input.h"
 #include "hub/fdw/hidden_catalogs.h"
 #include "hub/fdw/join_planner.h"
 #include "hub/fdw/lease.h"
@@ -205,6 +206,9 @@ Datum pgdiode_refuse_opaque(FunctionCallInfo /*fcinfo*/) {
           errmsg("a value of type pgdiode.opaque can only be read, since the hub lacks the plant's type"),
           errhint("Cast it to text to use it as text."));
 }
+
+PG_FUNCTION_INFO_V1(pgdiode_date_input);
+Datum pgdiode_date_input(PG_FUNCTION_ARGS) { return pgdiode::hub::ReadAsThePlantsDo(fcinfo); }
 
 PG_FUNCTION_INFO_V1(pgdiode_plain_spelling);
 Datum pgdiode_plain_spelling(PG_FUNCTION_ARGS) {

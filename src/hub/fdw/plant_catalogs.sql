@@ -6,12 +6,12 @@ CREATE FUNCTION pgdiode.unless_hidden_sql(catalogs text, query text) RETURNS tex
 REVOKE ALL ON FUNCTION pgdiode.unless_hidden_sql FROM PUBLIC;
 
 -- Each built-in text search configuration's name, a space, and a digest of all that decides what it does.
--- PostgreSQL 15 to 17 have the same stemmers.
+-- PostgreSQL 14 to 17 have the same stemmers.
 CREATE FUNCTION pgdiode.searches_sql() RETURNS text LANGUAGE sql STABLE
 RETURN pgdiode.unless_hidden_sql('{pg_ts_config, pg_ts_config_map, pg_ts_dict, pg_ts_template}', $$
   SELECT cfgname || ' ' || encode(sha256(convert_to(string_agg(
            concat_ws(' ', cfgparser, maptokentype, tmplname, dictinitoption,
-                     CASE WHEN tmplname = 'snowball' AND major NOT BETWEEN 15 AND 17 THEN major END),
+                     CASE WHEN tmplname = 'snowball' AND major NOT BETWEEN 14 AND 17 THEN major END),
            ';' ORDER BY maptokentype, mapseqno), 'SQL_ASCII')), 'hex')
   FROM pg_ts_config c JOIN pg_ts_config_map ON mapcfg = c.oid JOIN pg_ts_dict d ON d.oid = mapdict
        JOIN pg_ts_template t ON t.oid = dicttemplate, int4div(current_setting('server_version_num')::int, 10000) major

@@ -36,6 +36,21 @@ CREATE FUNCTION pgdiode.plain_spelling(name text, value text) RETURNS text
   LANGUAGE c IMMUTABLE STRICT AS 'pgdiode_hub', 'pgdiode_plain_spelling';
 REVOKE ALL ON FUNCTION pgdiode.plain_spelling FROM PUBLIC;
 
+-- No hook sees a literal or a parameter before it has become a value, so date_input.cc takes the place of these types' input.
+DO $$
+DECLARE
+  name name;
+BEGIN
+  FOREACH name IN ARRAY '{date, timestamp, timestamptz, timetz, interval}'::name[] LOOP
+    EXECUTE format($sql$
+      CREATE FUNCTION pgdiode.%1$s_in(cstring, oid, int) RETURNS %1$s
+        LANGUAGE c STABLE STRICT PARALLEL SAFE AS 'pgdiode_hub', 'pgdiode_date_input';
+      REVOKE ALL ON FUNCTION pgdiode.%1$s_in FROM PUBLIC;
+      UPDATE pg_type SET typinput = 'pgdiode.%1$s_in'::regproc WHERE oid = %1$L::regtype$sql$, name);
+  END LOOP;
+END
+$$;
+
 -- Whether the hub's PostgreSQL takes the value. The session's own stays as it is.
 CREATE FUNCTION pgdiode.accepts_setting(name text, value text) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN

@@ -9,6 +9,7 @@
 #include "hub/fdw/widening_check.h"
 
 extern "C" {
+#include <access/xact.h>
 #include <catalog/pg_language.h>
 #include <catalog/pg_proc.h>
 #include <optimizer/planner.h>
@@ -61,7 +62,7 @@ SettingSet CheckRules(Query* query, const char* text) {
   const SettingSet used = SettingsOfValues(query) | (tables == NIL ? 0 : kSettingsOfSyntax);
   RequireChosenSettings(used);
   RequirePlantsDefinitions(query);
-  RequireSameMeaningInVersions(query, text, used);
+  RequireSameMeaningInVersions(query, used);
   if (has_code) settings_of_code |= used;
   return used;
 }
@@ -91,6 +92,10 @@ void CheckCodeOfCommand(const Node& command, Callback<> run) {
   if (!IsA(&command, DoStmt)) return run();
   ++running_code;
   Finally(run, [] { --running_code; });
+}
+
+int RefusalCode() {
+  return running_code > 0 && IsSubTransaction() ? ERRCODE_ASSERT_FAILURE : ERRCODE_FEATURE_NOT_SUPPORTED;
 }
 
 SettingSet SettingsOfPlannedQuery() { return settings_of_query; }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "hub/fdw/custom_settings.h"
+#include "hub/fdw/setting_check.h"
 #include "hub/fdw/settings.h"
 #include "hub/fdw/sql_text.h"
 
@@ -16,8 +17,6 @@ extern "C" {
 namespace pgdiode::hub {
 namespace {
 
-constexpr SettingSet kDateStyle = SettingsNamed({"DateStyle"});
-constexpr SettingSet kSearchPath = SettingsNamed({"search_path"});
 constexpr SettingSet kTextSearch = SettingsNamed({"default_text_search_config"});
 
 config_generic* FindSetting(const char* name) {
@@ -48,6 +47,9 @@ List* styles_with_order = NIL;
 GucStringCheckHook complete_date_style = nullptr;
 
 bool HasChosenDateOrder() { return list_member_ptr(styles_with_order, HubsValue(kDateStyle)); }
+
+// The part of a value of DateStyle that is not its order.
+const char* OutputStyle(const char* value) { return pnstrdup(value, strcspn(value, ",")); }
 
 bool NoteDateOrder(char** value, void** extra, GucSource source) {
   bool chosen = HasChosenDateOrder();
@@ -156,7 +158,7 @@ MirrorSettings MirrorSettings::For(SettingSet used, const char* schema, const ch
     if ((chosen & one) != 0) {
       value_sql = ChosenValueSql(one);
     } else if (one == kDateStyle && IsSetBySession(one)) {
-      value_sql = quote_literal_cstr(pnstrdup(HubsValue(one), strcspn(HubsValue(one), ",")));
+      value_sql = quote_literal_cstr(OutputStyle(HubsValue(one)));
     }
     if (value_sql != nullptr) ever_passed |= one;
     if (((ever_passed | (compared & ~kSearchPath)) & one) == 0) return;
@@ -191,6 +193,8 @@ const char* MirrorSettings::Difference(const PGresult* result) const {
                       plants, schema);
     }
     if (strcmp(PlainSpelling(name, plants), PlainSpelling(name, HubsValue(one))) == 0) continue;
+    if (one == kDateStyle && LacksDateOrder() && IsOneOf(OutputStyle(plants), {OutputStyle(HubsValue(one))}))
+      continue;
     return psprintf(
         "the answer may depend on %s, which is '%s' for this reader on the plant and '%s' in this session. "
         "SET it, or connect again if the plant has just changed it",

@@ -29,6 +29,9 @@ consteval SettingSet SettingsNamed(std::initializer_list<std::string_view> names
   return set;
 }
 
+constexpr SettingSet kDateStyle = SettingsNamed({"DateStyle"});
+constexpr SettingSet kSearchPath = SettingsNamed({"search_path"});
+
 std::span<config_generic*> EverySetting();
 
 // By ALTER ROLE, at the login or by SET.

@@ -96,10 +96,19 @@ SettingSet UnchosenSettings() {
   return unchosen & ~ChosenBySession(unchosen);
 }
 
+bool LacksDateOrder() {
+  return strstr(settings.unchosen_settings, FirstSetting(kDateStyle)) != nullptr &&
+         ChosenBySession(kDateStyle) == 0;
+}
+
 void RequireChosenSettings(SettingSet used) {
-  const SettingSet lacking = used & UnchosenSettings();
-  if (lacking == 0) return;
-  const char* const name = FirstSetting(lacking);
+  if (DateStyle == USE_ISO_DATES)
+    used &= ~kDateStyle;  // Its output has no order, and date_input.cc checks input.
+  if (const SettingSet lacking = used & UnchosenSettings()) RefuseUnchosenSetting(lacking & -lacking);
+}
+
+void RefuseUnchosenSetting(SettingSet one) {
+  const char* const name = FirstSetting(one);
   ereport(
       ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
       errmsg("the answer may depend on %s, and the plants have no common value that the hub can take", name),

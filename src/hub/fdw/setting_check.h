@@ -17,6 +17,10 @@ SettingSet SettingsOfValues(Query* query);
 // Those of pgdiode.unchosen_settings that the session has not chosen either.
 SettingSet UnchosenSettings();
 
+// Whether DateStyle is among them. The hub then reads only dates that are the same in every order.
+bool LacksDateOrder();
+
 void RequireChosenSettings(SettingSet used);
+void RefuseUnchosenSetting(SettingSet one);
 
 }  // namespace pgdiode::hub

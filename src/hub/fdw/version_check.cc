@@ -1,5 +1,6 @@
 #include "hub/fdw/version_check.h"
 
+#include <cmath>
 #include <ctime>
 #include <optional>
 #include <utility>
@@ -66,38 +67,54 @@ std::optional<int64> ListedOffset(char* abbreviation) {
   return kind == TZ || kind == DTZ ? std::optional<int64>(offset_s) : std::nullopt;
 }
 
-// From 18 on, the session's zone comes before the list.
-void RequireSameAbbreviation(char* word) {
-  const std::optional<int64> in_zone = OffsetInZone(word, session_timezone);
-  if (!in_zone || ListedOffset(word).value_or(*in_zone) == *in_zone) return;
-  RefuseChangeIn(18, psprintf("the meaning of \"%s\" in this time zone", word), "Give an offset");
+// From 15 on, a fraction is rounded to a month and not cut off. `before` is the text up to its unit.
+// Version 14 cuts off the sum so far, so with a minus sign anywhere only whole months are the same.
+void RequireSameMonths(std::string_view before, int years_in_unit, bool has_minus) {
+  before = before.substr(0, before.find_last_of("0123456789") + 1);
+  const size_t point = before.find_last_not_of("0123456789");
+  if (point == std::string_view::npos || before[point] != '.') return;
+  const double fraction = strtod(pnstrdup(&before[point], before.size() - point), nullptr);
+  const double months = fraction * MONTHS_PER_YEAR * years_in_unit;
+  if ((has_minus ? months : trunc(months)) != rint(fraction * years_in_unit * MONTHS_PER_YEAR))
+    RefuseChangeIn(15, "a fraction of a year", "Give months");
 }
 
-// From 15 on, it is rounded to a month and not cut off. `before` is the text up to `word`.
-void RequireWholeYears(std::string_view before, char* word) {
+// 0 if `word` is no unit of a year or more.
+int YearsInUnit(char* word) {
   int unit = 0;
-  if (DecodeUnits(0, word, &unit) != UNITS ||
-      (unit != DTK_YEAR && unit != DTK_DECADE && unit != DTK_CENTURY && unit != DTK_MILLENNIUM))
-    return;
-  const size_t point = before.find_last_not_of("0123456789 ");
-  if (point == std::string_view::npos || point + 1 == before.size() || before[point] != '.' ||
-      before[point + 1] == ' ')
-    return;
-  RefuseChangeIn(15, "a fraction of a year", "Give months");
+  if (DecodeUnits(0, word, &unit) != UNITS) return 0;
+  for (const auto& [each, years] :
+       {std::pair{DTK_YEAR, 1}, {DTK_DECADE, 10}, {DTK_CENTURY, 100}, {DTK_MILLENNIUM, 1000}}) {
+    if (unit == each) return years;
+  }
+  return 0;
 }
 
-// The parser has made values of the literals, so this goes by the query's words.
-void CheckWords(const char* text, SettingSet used) {
-  const bool zones = Divides(18) && (used & SettingsNamed({"TimeZone"})) != 0;
-  const bool intervals = Divides(15) && (used & SettingsNamed({"IntervalStyle"})) != 0;
-  if (text == nullptr || !(zones || intervals)) return;
-  constexpr const char* kLetters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ_";
-  for (const char* at = strpbrk(text, kLetters); at != nullptr;
-       at = strpbrk(at + strspn(at, kLetters), kLetters)) {
-    char* const word = asc_tolower(at, strspn(at, kLetters));
-    if (zones) RequireSameAbbreviation(word);
-    if (intervals) RequireWholeYears({text, at}, word);
-  }
+// The argument that names a time zone, or null.
+Node* ZoneOf(const FunctionUse& use) {
+  const int count = list_length(use.arguments);
+  if (count == 2 && use.IsNamed({"timezone"})) return As(linitial(use.arguments));
+  const bool is_last = (count == 3 && use.IsNamed({"date_trunc", "date_add", "date_subtract"})) ||
+                       (count == 4 && use.IsNamed({"generate_series"})) ||
+                       (count == 7 && use.IsNamed({"make_timestamptz"}));
+  return is_last ? As(llast(use.arguments)) : nullptr;
+}
+
+// A zone that is not a constant, or that a function of the hub's uses, may be any of the query's texts.
+void CheckZoneNames(Query* query, bool has_times) {
+  const auto check = [](Node* node, const QueryScope& /*scope*/) {
+    if (IsA(node, Const) && !As<Const>(node)->constisnull &&
+        (exprType(node) == TEXTOID || exprType(node) == VARCHAROID))
+      RequireSameAbbreviationInVersions(TextDatumGetCString(As<Const>(node)->constvalue));
+  };
+  bool may_be_any = false;
+  VisitQuery(query, [&](Node* node, const QueryScope& scope) {
+    const FunctionUse use = FunctionUse::Of(node);
+    Node* const zone = ZoneOf(use);
+    if (zone != nullptr) check(zone, scope);
+    may_be_any |= zone != nullptr ? !IsA(zone, Const) : has_times && use.function >= FirstNormalObjectId;
+  });
+  if (may_be_any) VisitQuery(query, check);
 }
 
 void CheckCall(const FunctionUse& use) {
@@ -112,9 +129,33 @@ void CheckCall(const FunctionUse& use) {
 
 }  // namespace
 
-void RequireSameMeaningInVersions(Query* query, const char* text, SettingSet used) {
-  if (!Divides(PG_MAJORVERSION_NUM) && !Divides(PG_MAJORVERSION_NUM + 1)) return;
-  CheckWords(text, used);
+bool VersionsDiffer() { return Divides(PG_MAJORVERSION_NUM) || Divides(PG_MAJORVERSION_NUM + 1); }
+
+// From 18 on, the session's zone comes before the list.
+void RequireSameAbbreviationInVersions(const char* word) {
+  if (!Divides(18)) return;
+  char* const lower = asc_tolower(word, strlen(word));
+  const std::optional<int64> in_zone = OffsetInZone(lower, session_timezone);
+  if (!in_zone || ListedOffset(lower).value_or(*in_zone) == *in_zone) return;
+  RefuseChangeIn(18, psprintf("the meaning of \"%s\" in this time zone", lower), "Give an offset");
+}
+
+void RequireSameIntervalInVersions(const char* text, int32 typmod) {
+  if (!Divides(15) || strchr(text, '.') == nullptr) return;
+  constexpr const char* kLetters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ";
+  const bool has_minus = strchr(text, '-') != nullptr;
+  while (const char* word = strpbrk(text, kLetters)) {
+    const size_t length = strspn(word, kLetters);
+    if (const int years = YearsInUnit(asc_tolower(word, length)))
+      RequireSameMonths({text, word}, years, has_minus);
+    text = word + length;
+  }
+  if (typmod >= 0 && INTERVAL_RANGE(typmod) == INTERVAL_MASK(YEAR)) RequireSameMonths(text, 1, has_minus);
+}
+
+void RequireSameMeaningInVersions(Query* query, SettingSet used) {
+  if (!VersionsDiffer()) return;
+  CheckZoneNames(query, (used & SettingsNamed({"TimeZone"})) != 0);
   VisitQuery(query, [](Node* node, const QueryScope& /*scope*/) { CheckCall(FunctionUse::Of(node)); });
 }
 

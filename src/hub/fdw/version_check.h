@@ -5,7 +5,13 @@
 
 namespace pgdiode::hub {
 
-// `text` is the query's source, or null. `used` has the settings of its values, which tell their kinds.
-void RequireSameMeaningInVersions(Query* query, const char* text, SettingSet used);
+bool VersionsDiffer();
+
+// `used` has the settings of the query's values, which tell their kinds.
+void RequireSameMeaningInVersions(Query* query, SettingSet used);
+
+// These two check input.
+void RequireSameAbbreviationInVersions(const char* word);
+void RequireSameIntervalInVersions(const char* text, int32 typmod);
 
 }  // namespace pgdiode::hub

@@ -2,19 +2,28 @@
 
 import pytest
 from hub_tools import BY_AGE, HUB_SERVERS, hub_over, is_refusal, outcome
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab.hub import major_of
 
 pytestmark = pytest.mark.skipif(len(HUB_SERVERS) < 2, reason="it needs several versions of PostgreSQL")
 
 _PLANT = """
-CREATE TABLE log AS SELECT timestamptz '2026-01-05 09:00' AS ts, 'Oil added' AS note, 0.0012345 AS risk"""
+CREATE TABLE log AS SELECT timestamptz '2026-01-05 09:00' AS ts, 'Oil added' AS note, 0.0012345 AS risk,
+  '1.9 years' AS period, '2026-01-05 08:00 CST' AS noted"""
 _QUERIES = [
     "SELECT count(*) FROM log WHERE ts >= '2026-01-05 08:00 CST'",
     "SELECT count(*) FROM log WHERE to_tsvector('english', note) @@ to_tsquery('english', 'add')",
     "SELECT count(*) FROM log WHERE risk ^ 8 > 0",
     "SELECT ts + interval '1.9 years' FROM log",
+    "SELECT ts + interval 'P1.9Y' FROM log",
+    "SELECT ts + interval '-5 months 0.1 years' FROM log",
+    "SELECT ts + interval '1.99' year FROM log",
+    "SELECT ts + period::interval FROM log",
+    "SELECT ts - noted::timestamptz FROM log",
+    """SELECT ts >= ANY ('{"2026-01-05 08:00 CST"}') FROM log""",
+    "SELECT ts AT TIME ZONE 'CST' FROM log",
+    "SELECT date_trunc('day', ts, z) FROM log, (VALUES ('cst')) v (z)",
     "SELECT extract(quarter FROM -interval '5 months') FROM log",
 ]
 _ALIKE = """SELECT ts >= '2026-01-05 08:00 EST', ts >= '2026-01-05 08:00+08', risk::float8 ^ 8,
@@ -39,7 +48,6 @@ def test_a_hub_of_any_version_gives_the_plants_answer_or_fails(lab, server):
             promise(got == right or (differ and is_refusal(got)), f"{got} for the plant's {right}: {query}")
 
 
-@open_bug("the hub looks for what its version reads otherwise only in a query's own text")
 def test_a_parameter_is_read_as_the_plants_version_does(create_plant):
     old, new = min(HUB_SERVERS, key=major_of), BY_AGE[-1]
     if not major_of(old) < 18 <= major_of(new):

@@ -89,11 +89,52 @@ def test_a_driver_does_not_choose_the_order_of_dates(site_of_two_orders, ask):
     december = "SELECT count(*) FROM shifts WHERE day >= '01/12/2026'"
     of_north = f"{december} AND historian = 'north'"
     assert ask(plant, december) == 31
-    with hub.session() as by_libpq:
-        answer = outcome(by_libpq, of_north)
+    with hub.session() as alice:
+        answer = outcome(alice, of_north)
         assert is_refusal(answer) or answer == [(31,)]
     got = ask(hub.dsn, of_north)
     promise(got in (31, _REFUSED), f"the hub gives {got} for the plant's 31")
+
+
+def by_libpq(dsn, query):
+    with psycopg.connect(dsn) as session:
+        return rows(session, query)[0][0]
+
+
+@pytest.mark.parametrize("ask", [by_jdbc, by_odbc, by_libpq])
+def test_dates_that_every_order_reads_alike_need_no_choice(site_of_two_orders, ask):
+    plant, hub = site_of_two_orders
+    query = """SELECT count(*) FROM readings WHERE (ts > now() - interval '1 day' OR ts >= '2026-01-02 09:00')
+      AND ts < date 'January 5, 2026' AND ts::text::date <> 'today' AND ts < 'infinity'"""
+    assert ask(hub.dsn, query) == ask(plant, query) == 63
+
+
+@pytest.mark.parametrize(
+    "day, parameters",
+    [
+        ("%s", ["01/12/2026"]),
+        ("('01/12/' || extract(year FROM day))::date", []),
+        ("ANY ('{01/12/2026}')", []),
+        ("lower('[01/12/2026,)'::tsrange)", []),
+        ("""(SELECT d FROM jsonb_to_record('{"d": "26-12-01"}') r (d timestamptz))""", []),
+    ],
+)
+def test_a_date_whose_order_matters_is_refused_however_it_comes(site_of_two_orders, day, parameters):
+    with site_of_two_orders[1].session() as alice, fails("0A000", "may depend on DateStyle"):
+        rows(alice, f"SELECT count(*) FROM shifts WHERE day >= {day}", *parameters)
+
+
+def test_no_handler_takes_such_a_date_for_bad_input(site_of_two_orders):
+    with site_of_two_orders[1].session() as alice:
+        alice.execute(
+            """CREATE FUNCTION pg_temp.try(t text) RETURNS date LANGUAGE plpgsql
+            AS 'BEGIN RETURN t::date; EXCEPTION WHEN OTHERS THEN RETURN NULL; END'"""
+        )
+        query = "SELECT count(*) FROM shifts WHERE day >= pg_temp.try(%s)"
+        assert rows(alice, query, "2026-12-01") == [(31,)]
+        assert rows(alice, query, "never") == [(0,)]
+        with pytest.raises(psycopg.Error, match="may depend on DateStyle"):
+            rows(alice, query, "01/12/2026")
 
 
 @pytest.mark.parametrize("ask", [by_jdbc, by_odbc])

@@ -82,7 +82,6 @@ def test_a_name_with_its_schema_needs_no_search_path(shared_hub):
     promise(got == [(3,)], got)
 
 
-@open_bug("the check of versions refuses what has not changed")
 @pytest.mark.parametrize(
     "plants, hubs, query",
     [
