@@ -2,6 +2,7 @@
 
 #include "hub/fdw/options.h"
 #include "hub/fdw/query_tree.h"
+#include "hub/fdw/setting_check.h"
 #include "hub/fdw/settings.h"
 
 extern "C" {
@@ -30,7 +31,7 @@ int PlaceInSearchPath(const char* schema) {
   for (int i = 0; i < list_length(path); ++i) {
     if (strcmp(As<char>(list_nth(path, i)), schema) == 0) return i;
   }
-  return -1;
+  return (UnchosenSettings() & kSearchPath) != 0 ? list_length(path) : -1;  // It may be on any plant's.
 }
 
 FuncCandidateList NewCandidate(const Oid* types, int count, FuncCandidateList next) {

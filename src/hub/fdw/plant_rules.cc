@@ -2,14 +2,15 @@
 
 #include <utility>
 
+#include "hub/fdw/bare_names.h"
 #include "hub/fdw/catalog_check.h"
+#include "hub/fdw/inlined_body.h"
 #include "hub/fdw/setting_check.h"
 #include "hub/fdw/text_check.h"
 #include "hub/fdw/version_check.h"
 #include "hub/fdw/widening_check.h"
 
 extern "C" {
-#include <access/xact.h>
 #include <catalog/pg_language.h>
 #include <catalog/pg_proc.h>
 #include <optimizer/planner.h>
@@ -24,7 +25,14 @@ planner_hook_type planner_after_rules = nullptr;
 // plants' rows and queries that name no plant's table.
 int running_code = 0;
 SettingSet settings_of_code = 0;  // Of all that the session has planned, since code keeps its plans.
-SettingSet settings_of_query = 0;
+
+// What the checks have found of a query.
+struct Findings {
+  SettingSet settings = 0;     // Those that it may depend on.
+  List* checked_bodies = NIL;  // The OIDs of functions that the planner may inline.
+  List* named_bare = NIL;      // The OIDs of the tables that the search path may have found.
+};
+Findings planned_query;
 
 // The supervisor's own functions and the SQL files must run whatever the plants have.
 bool IsReadersSession() { return !superuser_arg(GetSessionUserId()); }
@@ -43,12 +51,30 @@ bool MustWatch(Oid function) {
   const FormData_pg_proc* const code = CodeOf(function);
   if (code == nullptr || !IsReadersSession()) return false;
   if (code->prolang != SQLlanguageId) return true;
-  const bool is_visited = code->proretset && !code->proisstrict && code->provolatile != PROVOLATILE_VOLATILE;
+  const bool is_visited =
+      list_member_oid(planned_query.checked_bodies, function) ||
+      (code->proretset && !code->proisstrict && code->provolatile != PROVOLATILE_VOLATILE);
   return !is_visited && (UnchosenSettings() & ~kSettingsOfSyntax) != 0;
 }
 
-// Returns the settings that the query may depend on.
-SettingSet CheckRules(Query* query, const char* text) {
+// The rules that need no plant's column, for `query` and for the expressions that may be inlined in it.
+void CheckValues(Query* query, Findings& found) {
+  const SettingSet used = SettingsOfValues(query);
+  found.settings |= used;
+  RequireChosenSettings(found.settings);
+  RequirePlantsDefinitions(query);
+  RequireSameMeaningInVersions(query, used);
+  VisitQuery(query, [&](Node* node, const QueryScope& /*scope*/) {
+    const Oid function = FunctionUse::Of(node).function;
+    if (list_member_oid(found.checked_bodies, function)) return;
+    if (Query* body = ScalarBodyOf(node)) {
+      found.checked_bodies = lappend_oid(found.checked_bodies, function);
+      CheckValues(body, found);
+    }
+  });
+}
+
+Findings CheckRules(Query* query, const char* text) {
   List* tables = NIL;
   bool has_code = running_code > 0;
   VisitQuery(query, [&](Node* node, const QueryScope& /*scope*/) {
@@ -56,23 +82,25 @@ SettingSet CheckRules(Query* query, const char* text) {
       tables = list_append_unique_oid(tables, As<RangeTblEntry>(node)->relid);
     has_code = has_code || CodeOf(FunctionUse::Of(node).function) != nullptr;
   });
-  if (tables == NIL && !(has_code && IsReadersSession())) return 0;
+  if (tables == NIL && !(has_code && IsReadersSession())) return {};
   RequirePlantsTextRules(query, tables);
   RequireSameMeaningOfWidened(query, text, tables);
-  const SettingSet used = SettingsOfValues(query) | (tables == NIL ? 0 : kSettingsOfSyntax);
-  RequireChosenSettings(used);
-  RequirePlantsDefinitions(query);
-  RequireSameMeaningInVersions(query, used);
-  if (has_code) settings_of_code |= used;
-  return used;
+  Findings found;
+  if (tables != NIL) {
+    found.named_bare = TablesWithBareNames(query, text, tables);
+    found.settings = found.named_bare == NIL ? kSettingsOfSyntax & ~kSearchPath : kSettingsOfSyntax;
+  }
+  CheckValues(query, found);
+  if (has_code) settings_of_code |= found.settings & ~kSearchPath;
+  return found;
 }
 
 // The planner's other arguments differ between versions.
 template <typename... Others>
 PlannedStmt* CheckRulesAndPlan(Query* query, const char* text, Others... others) {
-  const SettingSet outer = std::exchange(settings_of_query, CheckRules(query, text));
+  const Findings outer = std::exchange(planned_query, CheckRules(query, text));
   PlannedStmt* plan = nullptr;
-  Finally([&] { plan = planner_after_rules(query, text, others...); }, [&] { settings_of_query = outer; });
+  Finally([&] { plan = planner_after_rules(query, text, others...); }, [&] { planned_query = outer; });
   return plan;
 }
 
@@ -94,11 +122,10 @@ void CheckCodeOfCommand(const Node& command, Callback<> run) {
   Finally(run, [] { --running_code; });
 }
 
-int RefusalCode() {
-  return running_code > 0 && IsSubTransaction() ? ERRCODE_ASSERT_FAILURE : ERRCODE_FEATURE_NOT_SUPPORTED;
+SettingSet SettingsOfPlannedQuery(Oid table) {
+  return planned_query.settings &
+         (list_member_oid(planned_query.named_bare, table) ? kAllSettings : ~kSearchPath);
 }
-
-SettingSet SettingsOfPlannedQuery() { return settings_of_query; }
 
 // A plan's invalItems list the functions that are not built in.
 SettingSet SettingsOfCodeAround(const PlannedStmt& plan) {

@@ -15,12 +15,8 @@ void InstallPlantRules();
 // Calls `run`, which runs a utility command. The queries of a DO are checked as those of a function.
 void CheckCodeOfCommand(const Node& command, Callback<> run);
 
-// The SQLSTATE for input that the plants may read otherwise. Where code may have a handler, it is one that
-// WHEN OTHERS does not catch, since that would take the input for bad.
-int RefusalCode();
-
-// The settings that the query which is being planned may depend on.
-SettingSet SettingsOfPlannedQuery();
+// The settings that the query which is being planned may depend on, in its scans of that table.
+SettingSet SettingsOfPlannedQuery(Oid table);
 
 // The settings that the functions which run `plan`, or which it calls, may depend on.
 SettingSet SettingsOfCodeAround(const PlannedStmt& plan);

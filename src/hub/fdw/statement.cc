@@ -150,7 +150,7 @@ PlannedStatement* StatementWriter::Finish() {
   if (list_length(statement_.targets) >= MaxTupleAttributeNumber) return nullptr;  // RowStore adds a column.
   statement_.table = relation_.table;
   statement_.only = relation_.only;
-  statement_.settings = SettingsOfPlannedQuery();
+  statement_.settings = SettingsOfPlannedQuery(relation_.table);
   statement_.zones = deparser_.zones();
   statement_.columns = deparser_.columns();
   return New<PlannedStatement>(

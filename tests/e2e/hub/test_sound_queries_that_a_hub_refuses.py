@@ -1,8 +1,8 @@
 """A hub's checks of settings and versions leave alone the queries that do not depend on them."""
 
 import pytest
-from hub_tools import BY_AGE, HUB_SERVERS, hub_over, needs_hub, outcome, rows
-from verdict import open_bug, promise
+from hub_tools import BY_AGE, HUB_SERVERS, fails, hub_over, needs_hub, outcome, rows
+from verdict import promise
 
 from lab.hub import major_of
 
@@ -17,10 +17,16 @@ CREATE VIEW stems AS SELECT to_tsvector('tripped')::text AS words;
 CREATE SCHEMA nights CREATE VIEW notes AS SELECT 7 AS n;
 GRANT USAGE ON SCHEMA nights TO PUBLIC;
 GRANT SELECT ON nights.notes TO PUBLIC;
-CREATE USER crew PASSWORD 'crew' IN ROLE pgdiode_readers;
-ALTER ROLE crew SET search_path = nights, public"""
+CREATE USER crew PASSWORD 'crew' IN ROLE pgdiode_readers"""
 _FILE = """
 CREATE FUNCTION is_alarm(value float8) RETURNS boolean IMMUTABLE RETURN value > 199990;
+CREATE FUNCTION over(a anyelement, b int DEFAULT 0) RETURNS boolean LANGUAGE sql AS 'SELECT is_alarm(a - b)';
+CREATE FUNCTION dump(t text) RETURNS text STABLE RETURN t::bytea::text;
+CREATE FUNCTION dumped(t text) RETURNS text STABLE LANGUAGE sql AS 'SELECT dump(t)';
+CREATE FUNCTION folded() RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT dump(t) FROM lower('a') t$$;
+CREATE FUNCTION refolded() RETURNS text IMMUTABLE RETURN folded();
+CREATE FUNCTION numbers() RETURNS SETOF int STABLE LANGUAGE sql AS 'SELECT n FROM notes';
+CREATE VIEW shared_notes AS TABLE notes;
 CREATE TEXT SEARCH CONFIGURATION "Plain" (COPY = simple);
 CREATE TEXT SEARCH CONFIGURATION own (COPY = english)"""
 _TRIPS = "SELECT count(*) FROM notes WHERE to_tsvector(note) @@ to_tsquery('trip')"
@@ -39,17 +45,24 @@ def plant_with(create_plant):
 
 @pytest.fixture(scope="module")
 def shared_hub(plant_with):
-    """The plants differ only in a setting that no query here uses."""
+    """The plants differ only in bytea_output, and in the search path of crew."""
     labs = {"north": plant_with(bytea_output="hex"), "south": plant_with(bytea_output="escape")}
+    labs["north"].historian.primary.sql("ALTER ROLE crew SET search_path = nights, public")
     with hub_over(labs, HUB_SERVERS[0], allow_stale=True, postgres={"max_pull_mb": 1}) as hub:
         (hub.sql_dir / "shared.sql").write_text(_FILE)
         hub.reload()
         yield hub
 
 
-@open_bug("no SQL function is inlined while the plants differ in any setting")
-def test_a_filter_in_a_shared_function_runs_on_the_mirrors(shared_hub):
-    query = "SELECT count(*) FROM readings WHERE is_alarm(value)"
+@pytest.mark.parametrize("call", ["dump(note)", "dumped(note)", "refolded()"])
+def test_a_function_that_depends_on_the_difference_is_refused(shared_hub, call):
+    with fails("0A000", "may depend on bytea_output"):
+        shared_hub.sql(f"SELECT {call} FROM notes")
+
+
+@pytest.mark.parametrize("call", ["is_alarm(value)", "over(a => value)"])
+def test_a_filter_in_a_shared_function_runs_on_the_mirrors(shared_hub, call):
+    query = f"SELECT count(*) FROM readings WHERE {call}"
     with shared_hub.session() as alice:
         got = outcome(alice, query)
         alice.execute("SET bytea_output = hex")
@@ -73,13 +86,24 @@ def test_a_session_may_search_by_a_configuration_of_the_hubs(shared_hub, query):
     promise(got == [(2,)], got)
 
 
-@open_bug("search paths are compared even if the query names the schema")
 def test_a_name_with_its_schema_needs_no_search_path(shared_hub):
     crew = {"person": [shared_hub.person("bea")], "mapping": [{"for": ["bea"], "role": "crew"}]}
     with shared_hub.also(**crew), shared_hub.session("bea") as bea:
         assert rows(bea, "SELECT max(n) FROM nights.notes") == [(7,)]
-        got = outcome(bea, "SELECT max(n) FROM public.notes")
-    promise(got == [(3,)], got)
+        for query in (
+            "SELECT max(n) FROM public.notes",
+            """SELECT max(notes.n) AS notes FROM "public"."notes" notes WHERE note <> 'from notes'""",
+            "SELECT max(n) FROM public.notes, stems",
+            "SELECT max(n) FROM shared_notes",
+        ):
+            got = outcome(bea, query)
+            promise(got == [(3,)], got)
+        bea.execute("CREATE TEMP VIEW mine AS TABLE notes; PREPARE ready AS TABLE notes")
+        for other in (", notes b", 'CROSS JOIN ONLY "notes" b', ", (TABLE NOTES) b", ", mine", ", numbers()"):
+            with fails("HV000", "search_path finds"):
+                bea.execute(f"SELECT 1; SELECT FROM public.notes a {other}")
+        with fails("HV000", "search_path finds"):
+            bea.execute("EXECUTE ready")
 
 
 @pytest.mark.parametrize(
