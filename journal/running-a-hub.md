@@ -11,7 +11,7 @@ These were chosen by argument and by PostgreSQL's source, and the losers were no
 
 | Matter | Chosen | Rejected, and why |
 |---|---|---|
-| The cluster | `initdb` at every start | Keeping it needs migrations of our SQL, `pg_upgrade`, `fsync`, and a rule for whatever somebody left there. The price is that a hub which starts while a historian is down lacks the tables that only that historian has |
+| The cluster | `initdb` at every start | Keeping it needs migrations of our SQL, `pg_upgrade`, `fsync`, and a rule for whatever somebody left there. Only what the plants' catalogs said is kept, in a file |
 | A reload | The server's files are written, and checked through `pg_file_settings` and `pg_hba_file_rules` before any `SIGHUP`. Then one transaction applies the differences | Dropping and making everything again would close each session's connections to all mirrors |
 | Removing a person | The role is renamed, and loses its login and memberships | `DROP ROLE` fails while the person has a temporary table, so they could block their own removal |
 | Ending sessions | A sweep at every look, for a minute after a new password | A single sweep misses a login that has read the old verifier and is not yet in `pg_stat_activity` |

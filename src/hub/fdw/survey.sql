@@ -137,15 +137,21 @@ CREATE VIEW pgdiode.current_tables AS
   FROM pgdiode.plant_tables;
 
 -- The supervisor keeps this text, and gives it to the next database before that asks any plant.
-CREATE VIEW pgdiode.known_tables AS
-  SELECT coalesce(json_agg(t), '[]')::text
-  FROM (SELECT array_agg(historian) AS historians, schema_name, table_name, column_names, lost_at
-        FROM (TABLE pgdiode.former_tables UNION ALL SELECT *, NULL FROM pgdiode.current_tables) k GROUP BY 2, 3, 4, 5) t;
-CREATE PROCEDURE pgdiode.recall_tables(known jsonb)
+CREATE VIEW pgdiode.known_tables AS SELECT json_build_object(
+  'databases', ARRAY(SELECT s FROM pgdiode.surveyed s),
+  'tables', ARRAY(SELECT t FROM (SELECT array_agg(historian) AS historians, schema_name, table_name, encoding, columns
+                                 FROM pgdiode.plant_tables GROUP BY 2, 3, 4, 5) t),
+  'lost', ARRAY(SELECT t FROM (SELECT array_agg(historian) AS historians, schema_name, table_name, column_names, lost_at
+                               FROM pgdiode.former_tables GROUP BY 2, 3, 4, 5) t))::text;
+CREATE PROCEDURE pgdiode.recall_tables(known json)
 BEGIN ATOMIC
+  INSERT INTO pgdiode.surveyed SELECT * FROM json_populate_recordset(NULL::pgdiode.surveyed, known -> 'databases');
+  INSERT INTO pgdiode.plant_tables
+    SELECT unnest(historians), schema_name, table_name, encoding, columns FROM json_to_recordset(known -> 'tables')
+      AS (historians text[], schema_name text, table_name text, encoding text, columns jsonb);
   INSERT INTO pgdiode.former_tables
     SELECT unnest(historians), schema_name, table_name, column_names, least(lost_at, now())
-    FROM jsonb_to_recordset(known)
+    FROM json_to_recordset(known -> 'lost')
       AS (historians text[], schema_name text, table_name text, column_names jsonb, lost_at timestamptz);
 END;
 

@@ -1,15 +1,14 @@
 """A hub starts while the only historian that has some table is down."""
 
-from hub_tools import HUB_SERVERS, hub_over, needs_hub
+from hub_tools import HUB_SERVERS, fails, hub_over, needs_hub
 from steps import ask, within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
 pytestmark = needs_hub
 
 
-@open_bug("each start makes the hub's tables anew, from the historians that answer")
 def test_a_hub_that_starts_while_a_historian_is_down_has_its_tables(create_plant):
     labs = {"north": create_plant(), "south": create_plant()}
     for name, lab in labs.items():
@@ -21,3 +20,9 @@ def test_a_hub_that_starts_while_a_historian_is_down_has_its_tables(create_plant
         hub.start()
         wait_for(lambda: ask(hub, "SELECT to_regclass('south_only')")[0], "the other's table", 120, 0.2)
         promise(within(10, lambda: hub.value("SELECT to_regclass('north_only')")), "whether it has the table")
+        with fails("HV00N", 'historian "north"'):
+            hub.sql("TABLE north_only")
+        labs["north"].historian.primary.sql("ALTER TABLE north_only RENAME TO renamed")
+        labs["north"].start()
+        wait_for(lambda: hub.value("SELECT to_regclass('renamed')"), "the hub to follow", 120, 0.2)
+        assert hub.value("SELECT to_regclass('north_only')") is None

@@ -98,6 +98,7 @@ def require_same(hub, lab, queries):
 
 def start_before_the_mirror(hub, lab):
     hub.stop()
+    hub.wipe()
     lab.historian.mirrors[0].stop()
     hub.start()
     hub.wait_until(lambda status: status["cause"] == "no_historian", "run without a historian", 120)
