@@ -16,10 +16,8 @@ Passing every setting on would have been less code. But a person whose role has 
 **Cost.** One small statement for each scan, which was not timed. Queries that depend on a setting fail for up to 10 s after the plants change it.
 A view or policy now follows `postgres.timezone` and a reader's `SET`, as it follows the role's `SET` on the plant. A chosen zone or locale that a mirror lacks fails every query of that historian.
 
-**Still open.** A person whose role has other settings than the last mapping's must `SET` them. The hub reads the plants as one role, and a query is parsed before a mirror tells the person's own.
-
 **Tests.** `test_settings_that_drivers_send.py`, `test_zone_that_no_plant_has.py` and `test_settings_of_the_plants.py`, in `tests/e2e/hub`.
 `test_answers.py` had asserted the split, by copying a view's rows once for sessions of all zones. Its local union now has the same view and condition.
 
 **Later.** A model-run trial of the fixes found that choosing a text search configuration of the hub's own failed every scan. A mirror that lacks it now keeps the plant's.
-`test_sound_queries_that_a_hub_refuses.py` has that, and the trial's other finds as open bugs.
+`test_sound_queries_that_a_hub_refuses.py` has that. [Custom settings](a-set-on-a-hub-overruled-the-plants-setting.md) are no longer passed on, and [people get their roles' settings](a-person-on-a-hub-lacked-their-own-settings.md).

@@ -128,8 +128,8 @@ void RefuseDump(Node* command) {
   }
 }
 
-// PostgreSQL lets any role change its own password, and drop the user mappings, grants and policies of its
-// groups. On a hub, only the configuration decides those.
+// PostgreSQL lets any role change its own password and settings, and drop the user mappings, grants and
+// policies of its groups. On a hub, only the configuration decides those.
 void GuardConfiguration(PlannedStmt* statement, const char* text, bool read_only_tree,
                         ProcessUtilityContext context, ParamListInfo parameters,
                         QueryEnvironment* environment, DestReceiver* destination,
@@ -139,6 +139,11 @@ void GuardConfiguration(PlannedStmt* statement, const char* text, bool read_only
     ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
             errmsg("a hub takes roles and passwords only from its configuration"),
             errhint("Run \"pgdiode password\", and give its line to the hub's operator."));
+  }
+  if (IsA(command, AlterRoleSetStmt) && !superuser()) {
+    ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+            errmsg("a hub keeps no settings of a person's own"),
+            errhint("Use SET, or give it in the connection's options."));
   }
   if ((IsA(command, DropOwnedStmt) || IsA(command, ReassignOwnedStmt)) && !superuser()) {
     ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),

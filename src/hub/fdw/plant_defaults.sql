@@ -69,6 +69,10 @@ CREATE FUNCTION pgdiode.search_path_for(path text, plant_role text, plant_schema
                              END, ',' ORDER BY place), '')
   FROM string_to_table(path, ',') WITH ORDINALITY items (item, place));
 
+-- The operator's shared views may be in the schema public.
+CREATE FUNCTION pgdiode.with_public(path text) RETURNS text LANGUAGE sql STABLE
+  RETURN CASE WHEN path ~ '(^|[ ,])public($|[ ,])' THEN path ELSE concat_ws(', ', nullif(path, ''), 'public') END;
+
 -- Each value that a setting has on some plant. The search path is given for each role that is mapped there.
 CREATE VIEW pgdiode.found_settings AS
   SELECT key, value FROM pgdiode.surveyed, jsonb_each_text(database -> 'settings') WHERE key <> 'search_path'
@@ -109,9 +113,7 @@ CREATE PROCEDURE pgdiode.derive_settings() LANGUAGE sql BEGIN ATOMIC
                               WHERE NOT database -> 'searches' ? search ORDER BY 1)::text);
   DELETE FROM pgdiode.plant_settings;
   INSERT INTO pgdiode.plant_settings
-    -- The operator's shared views may be in the schema public.
-    SELECT key, CASE WHEN key = 'search_path' AND value !~ '(^|[ ,])public($|[ ,])'
-                     THEN concat_ws(', ', nullif(value, ''), 'public') ELSE value END,
+    SELECT key, CASE key WHEN 'search_path' THEN pgdiode.with_public(value) ELSE value END,
            CASE WHEN meanings > 1 THEN 'the plants have ' || all_values
                 WHEN key = 'search_path' AND pgdiode.ambiguous_name(value) IS NOT NULL
                 THEN format('the plants find %I in different schemas', pgdiode.ambiguous_name(value))

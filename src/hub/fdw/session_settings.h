@@ -34,8 +34,8 @@ constexpr SettingSet kSearchPath = SettingsNamed({"search_path"});
 
 std::span<config_generic*> EverySetting();
 
-// By ALTER ROLE, at the login or by SET.
-inline bool IsReaders(GucSource source) { return source >= PGC_S_USER; }
+// At the login or by SET. Only role_settings.sql uses ALTER ROLE.
+inline bool IsReaders(GucSource source) { return source >= PGC_S_CLIENT; }
 
 // `names` has commas between them.
 SettingSet SettingsIn(const char* names);

@@ -44,10 +44,21 @@ $$;
 CREATE FUNCTION pgdiode.followed_settings() RETURNS text[] LANGUAGE sql STABLE
   RETURN string_to_array(current_setting('pgdiode.followed_settings'), ',');
 
+-- The followed settings that the plant has given the mapped roles, or all roles. Each is an array of the role, the name,
+-- the value, and whether it is for this database alone.
+CREATE FUNCTION pgdiode.role_settings_sql() RETURNS text LANGUAGE sql STABLE
+RETURN pgdiode.unless_hidden_sql('{pg_db_role_setting}', format($$
+  SELECT ARRAY[role, name, substr(line, length(name) + 2), (setdatabase <> 0)::text]::text
+  FROM pg_db_role_setting, unnest(setconfig) line, split_part(line, '=', 1) name,
+       concat(pg_get_userbyid(nullif(setrole, 0))) role
+  WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+    AND (setrole = 0 OR 'user=' || role = ANY (%L)) AND name = ANY (%L) AND octet_length(line) < 900$$,
+  ARRAY(SELECT DISTINCT unnest(umoptions) FROM pg_user_mapping), pgdiode.followed_settings()));
+
 -- Gives each table and view as a row of pgdiode.plant_tables, in JSON. A domain counts as its base type.
 -- One more row, without a table's name, describes the database.
 -- A type that is not built in has the OID 0, since its own may be that of another type on the hub.
-CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql IMMUTABLE RETURN $$
+CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
   WITH RECURSIVE domains (oid, base, typmod) AS (
     SELECT d.oid, d.typbasetype, d.typtypmod
     FROM pg_type d JOIN pg_type b ON b.oid = d.typbasetype WHERE b.typtype <> 'd'
@@ -102,6 +113,8 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql IMMUTABLE RETURN 
     'login_settings', coalesce(($$ || pgdiode.unless_hidden_sql('{pg_db_role_setting}', $$
       SELECT encode(sha256(convert_to(concat(string_agg(s::text, '' ORDER BY setdatabase, setrole)), 'SQL_ASCII')), 'hex')
       FROM pg_db_role_setting s WHERE setrole = 0 OR pg_get_userbyid(setrole) = session_user$$) || $$), 'hidden'),
+    'role', session_user,
+    'role_settings', ARRAY($$ || pgdiode.role_settings_sql() || $$),
     -- A plant may hide pg_settings too. The session's own search path shows while it is reset.
     'settings', (SELECT jsonb_object_agg(name, CASE name WHEN 'search_path'
                    THEN (ARRAY[set_config(name, NULL, true), set_config(name, 'pg_catalog', true)])[1]

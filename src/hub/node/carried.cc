@@ -7,6 +7,7 @@ EMBED(kPlantCatalogsSql, HUB_SOURCE "/fdw/plant_catalogs.sql")
 EMBED(kSurveySql, HUB_SOURCE "/fdw/survey.sql")
 EMBED(kCollationsSql, HUB_SOURCE "/fdw/collations.sql")
 EMBED(kPlantDefaultsSql, HUB_SOURCE "/fdw/plant_defaults.sql")
+EMBED(kRoleSettingsSql, HUB_SOURCE "/fdw/role_settings.sql")
 EMBED(kDefinitionsSql, HUB_SOURCE "/fdw/definitions.sql")
 EMBED(kSyncSql, HUB_SOURCE "/fdw/sync.sql")
 EMBED(kConfigureSql, HUB_SOURCE "/node/configure.sql")
@@ -30,9 +31,10 @@ std::map<int, std::string_view> WrapperLibraries() {
 }
 
 std::vector<std::string_view> HubScripts() {
-  return {BYTES_OF(kInstallSql),    BYTES_OF(kPlantCatalogsSql), BYTES_OF(kSurveySql),
-          BYTES_OF(kCollationsSql), BYTES_OF(kPlantDefaultsSql), BYTES_OF(kDefinitionsSql),
-          BYTES_OF(kSyncSql),       BYTES_OF(kConfigureSql),     BYTES_OF(kSqlFilesSql)};
+  return {BYTES_OF(kInstallSql),     BYTES_OF(kPlantCatalogsSql), BYTES_OF(kSurveySql),
+          BYTES_OF(kCollationsSql),  BYTES_OF(kPlantDefaultsSql), BYTES_OF(kRoleSettingsSql),
+          BYTES_OF(kDefinitionsSql), BYTES_OF(kSyncSql),          BYTES_OF(kConfigureSql),
+          BYTES_OF(kSqlFilesSql)};
 }
 
 }  // namespace pgdiode

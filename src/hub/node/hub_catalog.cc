@@ -188,6 +188,7 @@ Result<> HubCatalog::Change(const Declarations& declared, const std::vector<SqlF
   } else if (declared != old) {
     TRY(Query("CALL pgdiode.derive_settings()"));  // The search path depends on the people and their roles.
   }
+  TRY(Query("CALL pgdiode.give_people_settings()"));
   if (files.empty() && !files_needed) next.files_due = false;
   if (!files_needed && !next.files_due) return {};
 

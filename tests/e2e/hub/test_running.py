@@ -214,7 +214,7 @@ def test_psql_jdbc_odbc_and_pandas_work(hub):
         return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True, timeout=120).stdout
 
     login = conninfo_to_dict(hub.dsn) | {"pinned": hub.data_dir / "tls.crt"}
-    hub.sql("ALTER ROLE alice SET pgdiode.allow_stale = on")  # A busy machine's mirror can be stale.
+    hub.admin.sql("ALTER ROLE alice SET pgdiode.allow_stale = on")  # A busy machine's mirror can be stale.
     query = "SELECT sum(n) FROM notes WHERE n <= ?"
 
     psql = (

@@ -6,7 +6,7 @@ import re
 import pytest
 from hub_tools import HUB_SERVERS, change, fails, hub_over, needs_hub, outcome, rows
 from steps import ask
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 from lab.hub import major_of
@@ -152,11 +152,12 @@ def bea_with(hub, labs):
     """`bea_with(setting)` is the session of a person whose role, which is not the last mapping's, has it."""
     with contextlib.ExitStack() as stack:
 
-        def connect(setting):
+        def connect(setting, plants=tuple(labs)):
             for lab in labs.values():
                 change(lab, "CREATE USER crew PASSWORD 'crew' IN ROLE pgdiode_readers")
                 stack.callback(change, lab, "DROP USER crew")
-                change(lab, f"ALTER ROLE crew SET {setting}")
+            for name in plants:
+                change(labs[name], f"ALTER ROLE crew SET {setting}")
             stack.enter_context(
                 hub.also(person=[hub.person("bea")], mapping=[{"for": ["bea"], "role": "crew"}])
             )
@@ -166,7 +167,8 @@ def bea_with(hub, labs):
 
 
 def test_a_person_is_not_answered_by_another_roles_settings(bea_with):
-    bea = bea_with("datestyle = 'iso, mdy'")
+    bea = bea_with("datestyle = 'iso, mdy'", plants=["north"])
+    bea.execute("SET search_path = shifts")
     assert rows(bea, "SELECT max(n) FROM shifts.log") == [(364,)]
     with fails("HV000", "DateStyle, which is 'ISO, MDY' for this reader on the plant and 'ISO, DMY' in this"):
         bea.execute(_DECEMBER)
@@ -174,17 +176,45 @@ def test_a_person_is_not_answered_by_another_roles_settings(bea_with):
     assert rows(bea, _DECEMBER) == [(354,)]
 
 
-def test_a_person_is_not_answered_by_another_roles_search_path(bea_with):
-    bea = bea_with("search_path = nights")
+def test_a_person_is_not_answered_by_another_roles_search_path(labs, bea_with):
+    bea = bea_with("search_path = shifts")
+    for lab in labs.values():
+        change(lab, "ALTER ROLE crew SET search_path = nights")
     with fails("HV000", """finds the table's name in "nights" on the plant, and in "shifts" in this"""):
         bea.execute("SELECT max(n) FROM log")
     assert rows(bea, "SELECT max(n) FROM nights.log") == [(7,)]
 
 
-@open_bug("sessions begin with the settings of the role in the last mapping, so the query fails")
-def test_a_person_has_the_settings_of_the_role_that_they_read_as(bea_with):
-    days = outcome(bea_with("datestyle = 'iso, mdy'"), _DECEMBER.replace("log", "shifts.log"))
-    promise(days == [(354,)], f"{days} days from 12 January")
+@pytest.mark.parametrize(
+    "setting, query, answer",
+    [
+        ("datestyle = 'iso, mdy'", _DECEMBER.replace("log", "shifts.log"), 354),
+        ("search_path = nights, shifts", "SELECT max(n) FROM log", 7),
+        ("timezone = 'Asia/Tokyo'", "SELECT to_char(min(day)::timestamptz, 'TZ') FROM shifts.log", "JST"),
+    ],
+)
+def test_a_person_has_the_settings_of_the_role_that_they_read_as(hub, bea_with, setting, query, answer):
+    others = hub.sql(query)
+    got = outcome(bea_with(setting), query)
+    promise(got == [(answer,)], got)
+    assert hub.sql(query) == others != got
+
+
+def test_a_roles_setting_ends_if_the_operator_chooses_or_the_plant_resets_it(hub, labs, bea_with):
+    def wait_for_beas(zone):
+        def has_it():
+            with hub.session("bea") as bea:
+                return rows(bea, "SHOW timezone") == [(zone,)]
+
+        wait_for(has_it, zone, 120, 0.2)
+
+    assert rows(bea_with("timezone = 'Asia/Tokyo'"), "SHOW timezone") == [("Asia/Tokyo",)]
+    for chosen in ("Europe/Oslo", None):
+        hub.reload({"postgres.timezone": chosen})
+        wait_for_beas(chosen or "Asia/Tokyo")
+    for lab in labs.values():
+        change(lab, "ALTER ROLE crew RESET timezone")
+    wait_for_beas("America/New_York")
 
 
 def test_a_new_session_has_the_time_zone_that_the_mirrors_have(hub, set_zones):

@@ -1,15 +1,14 @@
-"""An open bug: a hub makes its database anew at each start, and forgets a person's own settings."""
+"""A hub makes its database anew at each start, so it must not take settings that it would forget."""
 
 import psycopg
 from hub_tools import hub_over
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import Options
 
 DAY = "SELECT count(*) FROM hours WHERE at < '2026-01-02'"
 
 
-@open_bug("a hub accepts ALTER ROLE ... SET, and keeps it only until it restarts")
 def test_a_persons_own_time_zone_is_refused_or_kept(create_plant):
     lab = create_plant()
     lab.historian.primary.sql(
