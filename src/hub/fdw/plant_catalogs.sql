@@ -1,4 +1,5 @@
--- Finds where the plants' functions, operators and text search are not the hub's. catalog_check.cc acts on it.
+-- Finds where the plants' functions, operators, text search and libraries are not the hub's. catalog_check.cc and
+-- text_check.cc act on it.
 
 -- A query of the texts that `query` gives, or of none if the plant hides one of those catalogs.
 CREATE FUNCTION pgdiode.unless_hidden_sql(catalogs text, query text) RETURNS text
@@ -16,6 +17,11 @@ RETURN pgdiode.unless_hidden_sql('{pg_ts_config, pg_ts_config_map, pg_ts_dict, p
   FROM pg_ts_config c JOIN pg_ts_config_map ON mapcfg = c.oid JOIN pg_ts_dict d ON d.oid = mapdict
        JOIN pg_ts_template t ON t.oid = dicttemplate, int4div(current_setting('server_version_num')::int, 10000) major
   WHERE cfgnamespace = 'pg_catalog'::regnamespace GROUP BY cfgname$$);
+
+-- The version of each library that has collations, after its letter in pg_collation.collprovider.
+CREATE FUNCTION pgdiode.libraries_sql() RETURNS text LANGUAGE sql IMMUTABLE RETURN $$
+  SELECT concat(provider, pg_collation_actual_version(oid)) FROM unnest('{c, i}'::"char"[]) provider,
+    LATERAL (SELECT oid FROM pg_collation WHERE collprovider = provider AND collversion IS NOT NULL LIMIT 1) one$$;
 
 -- The functions and operators that a plant has added, and that a call with built-in types might find in place of a built-in
 -- one. Each is an array of its schema, its name and its arguments' types, for each number of arguments that it takes.

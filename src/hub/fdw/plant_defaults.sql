@@ -37,6 +37,7 @@ CREATE FUNCTION pgdiode.plain_spelling(name text, value text) RETURNS text
 REVOKE ALL ON FUNCTION pgdiode.plain_spelling FROM PUBLIC;
 
 -- No hook sees a literal or a parameter before it has become a value, so date_input.cc takes the place of these types' input.
+-- Readers must be able to call these, since the planner does so for them.
 DO $$
 DECLARE
   name name;
@@ -45,7 +46,6 @@ BEGIN
     EXECUTE format($sql$
       CREATE FUNCTION pgdiode.%1$s_in(cstring, oid, int) RETURNS %1$s
         LANGUAGE c STABLE STRICT PARALLEL SAFE AS 'pgdiode_hub', 'pgdiode_date_input';
-      REVOKE ALL ON FUNCTION pgdiode.%1$s_in FROM PUBLIC;
       UPDATE pg_type SET typinput = 'pgdiode.%1$s_in'::regproc WHERE oid = %1$L::regtype$sql$, name);
   END LOOP;
 END
@@ -96,8 +96,8 @@ CREATE FUNCTION pgdiode.ambiguous_name(path text) RETURNS text LANGUAGE sql STAB
 CREATE TABLE pgdiode.plant_settings (name text, value text, fault text);
 GRANT SELECT ON pgdiode.plant_settings TO PUBLIC;
 
-CREATE FUNCTION pgdiode.own_searches() RETURNS SETOF text LANGUAGE plpgsql
-  AS 'BEGIN RETURN QUERY EXECUTE pgdiode.searches_sql(); END';
+CREATE FUNCTION pgdiode.ask_hub(query text) RETURNS SETOF text LANGUAGE plpgsql AS 'BEGIN RETURN QUERY EXECUTE query; END';
+REVOKE ALL ON FUNCTION pgdiode.ask_hub FROM PUBLIC;
 
 -- The settings that tell the wrapper of the plants' catalogs and versions, as of the last sync_tables().
 CREATE TABLE pgdiode.wrapper_settings (name text, value text);
@@ -109,7 +109,11 @@ CREATE PROCEDURE pgdiode.derive_settings() LANGUAGE sql BEGIN ATOMIC
     ('newest_plant', (SELECT coalesce(max((database -> 'major')::int), 0)::text FROM pgdiode.surveyed)),
     ('plant_overloads', ARRAY(SELECT DISTINCT overload::text[]
                               FROM pgdiode.surveyed, jsonb_array_elements_text(database -> 'overloads') overload ORDER BY 1)::text),
-    ('unlike_searches', ARRAY(SELECT DISTINCT split_part(search, ' ', 1) FROM pgdiode.own_searches() search, pgdiode.surveyed
+    ('unlike_libraries', ARRAY(SELECT left(library, 1) || historian
+                               FROM pgdiode.surveyed, jsonb_array_elements_text(database -> 'libraries') library
+                               WHERE library NOT IN (SELECT pgdiode.ask_hub(pgdiode.libraries_sql())) ORDER BY 1)::text),
+    ('unlike_searches', ARRAY(SELECT DISTINCT split_part(search, ' ', 1)
+                              FROM pgdiode.ask_hub(pgdiode.searches_sql()) search, pgdiode.surveyed
                               WHERE NOT database -> 'searches' ? search ORDER BY 1)::text);
   DELETE FROM pgdiode.plant_settings;
   INSERT INTO pgdiode.plant_settings

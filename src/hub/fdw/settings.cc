@@ -58,6 +58,9 @@ void DefineSettings() {
   };
   define_array("pgdiode.unlike_searches", "Text search configurations that differ on some plant.",
                &settings.unlike_searches);
+  define_array("pgdiode.unlike_libraries",
+               "Historians with another version of a collation's provider, after its letter.",
+               &settings.unlike_libraries);
   define_array("pgdiode.plant_overloads", "The plants' functions and operators with built-in names.",
                &settings.plant_overloads);
   define_major("pgdiode.oldest_plant", "The lowest of the plants' major versions.", &settings.oldest_plant);

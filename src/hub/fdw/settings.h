@@ -15,6 +15,7 @@ struct Settings {
   char* chosen_settings = nullptr;
   char* unchosen_settings = nullptr;
   char* unlike_searches = nullptr;
+  char* unlike_libraries = nullptr;
   char* plant_overloads = nullptr;
   int oldest_plant = 0;
   int newest_plant = 0;

@@ -52,8 +52,9 @@ RETURN pgdiode.unless_hidden_sql('{pg_db_role_setting}', format($$
   FROM pg_db_role_setting, unnest(setconfig) line, split_part(line, '=', 1) name,
        concat(pg_get_userbyid(nullif(setrole, 0))) role
   WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-    AND (setrole = 0 OR 'user=' || role = ANY (%L)) AND name = ANY (%L) AND octet_length(line) < 900$$,
-  ARRAY(SELECT DISTINCT unnest(umoptions) FROM pg_user_mapping), pgdiode.followed_settings()));
+    AND (setrole = 0 OR convert_to('user=' || role, 'SQL_ASCII') = ANY (%L))
+    AND name = ANY (%L) AND octet_length(line) < 900$$,
+  ARRAY(SELECT DISTINCT convert_to(unnest(umoptions), 'SQL_ASCII') FROM pg_user_mapping), pgdiode.followed_settings()));
 
 -- Gives each table and view as a row of pgdiode.plant_tables, in JSON. A domain counts as its base type.
 -- One more row, without a table's name, describes the database.
@@ -108,6 +109,7 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
     'collations', (SELECT jsonb_object_agg(description, options ORDER BY oid DESC) FROM collations),
     'major', current_setting('server_version_num')::int / 10000,
     'searches', ARRAY($$ || pgdiode.searches_sql() || $$),
+    'libraries', ARRAY($$ || pgdiode.libraries_sql() || $$),
     'overloads', ARRAY($$ || pgdiode.overloads_sql() || $$),
     -- The settings below are those of a session that may have begun before these changed.
     'login_settings', coalesce(($$ || pgdiode.unless_hidden_sql('{pg_db_role_setting}', $$

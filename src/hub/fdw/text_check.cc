@@ -1,8 +1,11 @@
 #include "hub/fdw/text_check.h"
 
+#include <string_view>
+
 #include "hub/fdw/encodings.h"
 #include "hub/fdw/options.h"
 #include "hub/fdw/query_tree.h"
+#include "hub/fdw/settings.h"
 #include "hub/fdw/types.h"
 
 extern "C" {
@@ -17,10 +20,14 @@ static_assert(PG_MAJORVERSION_NUM <= 19, "look for new functions that use a coll
 namespace pgdiode::hub {
 namespace {
 
-enum class TextRule { kOrder, kLetters, kBytes, kCharacters };
+// The first three go by a collation.
+enum class TextRule { kOrder, kLetters, kLowerCase, kBytes, kCharacters };
 
 // For a comparison of rows, in which each field has its own collation, or of jsonb, which has the default.
 constexpr Oid kAnyCollation = InvalidOid;
+
+// As letters_fault() in collations.sql writes it.
+constexpr std::string_view kSameLowerCase = "only lower() and ILIKE are the same";
 
 bool HoldsText(Oid type) {
   if (type == RECORDOID || type == RECORDARRAYOID) return true;
@@ -35,7 +42,9 @@ bool HoldsText(Oid type) {
 
 const char* FaultIn(const List* options, TextRule rule) {
   const char* const fault = TextOption(options, rule == TextRule::kOrder ? "order_fault" : "letters_fault");
-  return fault == nullptr || *fault == '\0' ? nullptr : fault;
+  if (fault == nullptr || *fault == '\0') return nullptr;
+  return rule == TextRule::kLowerCase && std::string_view(fault).starts_with(kSameLowerCase) ? nullptr
+                                                                                             : fault;
 }
 
 // Why the hub cannot apply the rule to text from that column, or null if it can.
@@ -58,7 +67,8 @@ const char* FaultOf(const PlantColumn& column, TextRule rule, Oid collation) {
 }
 
 void RefuseText(TextRule rule, const PlantColumn& column, const char* fault) {
-  constexpr std::array kActions = {"order", "tell letters and their case in", "use the bytes of",
+  constexpr std::array kActions = {"order", "tell letters and their case in",
+                                   "tell letters and their case in", "use the bytes of",
                                    "count the characters of"};
   ereport(ERROR, errcode(ERRCODE_INDETERMINATE_COLLATION),
           errmsg(R"(the hub cannot %s text from column "%s" of "%s" as the plants do: %s)",
@@ -78,6 +88,34 @@ void RequireOrderOfBytes(Oid collation, Node* value, const QueryScope& scope) {
   VisitSources(value, scope, check, [](Node*) { return false; });
 }
 
+// The plants have PostgreSQL's own collations too, each by its own version of the library. Those that an SQL
+// file has made are the hub's alone.
+void RequirePlantsLibrary(TextRule rule, Oid collation, Node* value, const QueryScope& scope) {
+  if (collation < FirstUnpinnedObjectId || collation >= FirstNormalObjectId) return;
+  HeapTuple row = SearchSysCacheCopy1(COLLOID, ObjectIdGetDatum(collation));
+  if (row == nullptr || heap_attisnull(row, Anum_pg_collation_collversion, nullptr)) return;
+  const char provider = As<FormData_pg_collation>(GETSTRUCT(row))->collprovider;
+  const auto check = [&](const PlantColumn& column) {
+    if (!HoldsText(get_atttype(column.table, column.number))) return;
+    const List* const absent_at = ListOption(GetForeignTable(column.table)->options, "absent_at");
+    for (const char* unlike : Each<char>(TextListOf(settings.unlike_libraries))) {
+      if (*unlike != provider || IsOneOf(unlike + 1, absent_at) ||
+          IsOneOf(unlike + 1, ListOption(GetForeignColumnOptions(column.table, column.number), "absent_at")))
+        continue;
+      RefuseText(rule, column,
+                 psprintf(R"(historian "%s" has another version of the collation "%s")", unlike + 1,
+                          get_collation_name(collation)));
+    }
+  };
+  VisitSources(value, scope, check, [](Node*) { return false; });
+}
+
+// What holds even if the query names the collation.
+void RequireSameCollation(TextRule rule, Oid collation, Node* value, const QueryScope& scope) {
+  if (rule == TextRule::kOrder) RequireOrderOfBytes(collation, value, scope);
+  if (rule < TextRule::kBytes) RequirePlantsLibrary(rule, collation, value, scope);
+}
+
 void RequireRule(TextRule rule, Oid collation, Node* value, const QueryScope& scope) {
   if (IsA(value, RowExpr)) {
     for (Node* field : Each<Node>(As<RowExpr>(value)->args))
@@ -85,7 +123,7 @@ void RequireRule(TextRule rule, Oid collation, Node* value, const QueryScope& sc
     return;
   }
   if (!HoldsText(exprType(value))) return;
-  if (rule == TextRule::kOrder) RequireOrderOfBytes(collation, value, scope);
+  RequireSameCollation(rule, collation, value, scope);
   VisitSources(value, scope, [&](const PlantColumn& column) {
     if (const char* fault = FaultOf(column, rule, collation)) RefuseText(rule, column, fault);
   });
@@ -94,7 +132,7 @@ void RequireRule(TextRule rule, Oid collation, Node* value, const QueryScope& sc
 void RequireRule(TextRule rule, Oid collation, List* values, const QueryScope& scope) {
   for (Node* value : Each<Node>(values)) {
     if (!NamesCollation(value)) continue;
-    if (rule == TextRule::kOrder) RequireOrderOfBytes(collation, As(values), scope);
+    RequireSameCollation(rule, collation, As(values), scope);
     return;
   }
   for (Node* value : Each<Node>(values)) RequireRule(rule, collation, value, scope);
@@ -129,8 +167,9 @@ void CheckFunction(const FunctionUse& use, const QueryScope& scope) {
                    "*_larger", "*_smaller", "array_sort", "width_bucket"}))
     require(TextRule::kOrder);
   if (unknown || (regex && PatternUsesLetters(use)) ||
-      use.IsNamed({"lower", "upper", "initcap", "casefold", "*iclike", "*icnlike", "*icregex*"}))
+      use.IsNamed({"upper", "initcap", "casefold", "*icregex*"}))
     require(TextRule::kLetters);
+  if (use.IsNamed({"lower", "*iclike", "*icnlike"})) require(TextRule::kLowerCase);
   if (search || (use.IsNamed({"jsonb_path_*"}) && use.ArgumentMayFit(1, {"*like_regex*"})))
     RequireRule(TextRule::kLetters, DEFAULT_COLLATION_OID, use.arguments, scope);
   if (unknown || use.IsNamed({"md5", "octet_length", "bit_length", "pg_column_size", "ascii", "to_ascii",
@@ -173,7 +212,8 @@ void RequirePlantsTextRules(Query* query, const List* tables) {
   for (int i = 0; i < list_length(tables); ++i) {
     const Oid table = list_nth_oid(tables, i);
     const char* const faulty = TextOption(GetForeignTable(table)->options, "has_text_faults");
-    if (!PlantEncodings(table).AreHubs() || (faulty != nullptr && IsOneOf(faulty, {"true"})))
+    if (!IsOneOf(settings.unlike_libraries, {"{}"}) || !PlantEncodings(table).AreHubs() ||
+        (faulty != nullptr && IsOneOf(faulty, {"true"})))
       return VisitQuery(query, [](Node* node, const QueryScope& scope) { CheckTextIn(node, scope); });
   }
 }

@@ -210,6 +210,10 @@ def hub(request, labs):
         with hub.admin.connect(dbname="local") as union:
             _copy_union(labs, union)
             union.execute(f"{_TYPED}; {_INSTANTS}; {_COMPOSITES}; {_VIEWS_OF_UNION}; {_LOCAL}")
+        # PostgreSQL's own name for it is refused where a plant has another version of ICU.
+        for database in ("historian", "local") if hub.value(_HAS_ICU) else ():
+            with hub.admin.connect(dbname=database) as admin:
+                admin.execute('CREATE COLLATION public.english FROM "en-x-icu"')
         yield hub
 
 
@@ -222,7 +226,7 @@ def sessions(hub):
 
 @pytest.mark.parametrize("count", [100, pytest.param(10_000, marks=pytest.mark.long)])
 def test_generated_queries_equal_those_of_a_local_union(hub, sessions, count):
-    generator = Generator(f"{hub.major} {count}", ["C", "en-x-icu"] if hub.value(_HAS_ICU) else ["C"])
+    generator = Generator(f"{hub.major} {count}", ["C", "english"] if hub.value(_HAS_ICU) else ["C"])
     with_rows = 0
     for _ in range(count):
         zone = f"SET timezone = '{generator.random.choice(ZONES)}';"

@@ -1,9 +1,7 @@
 """A hub with no settings, over one plant whose locale it has, answers as that plant's mirror does."""
 
-import psycopg
 import pytest
 from hub_tools import HUB_SERVERS, fails, hub_over, needs_hub, rows
-from verdict import open_bug, promise
 
 from lab import wait_for
 
@@ -11,6 +9,7 @@ pytestmark = needs_hub
 
 _PLANT = """
 CREATE TABLE places AS SELECT unnest(ARRAY['alpha', 'Bravo', 'Zulu']) AS name;
+CREATE TABLE letters AS SELECT n, chr(n) AS c FROM generate_series(32, 255) n WHERE n <> 92;
 CREATE TABLE sites AS TABLE places;
 CREATE SCHEMA reader CREATE VIEW sites AS TABLE public.sites LIMIT 1;
 CREATE SCHEMA alice CREATE VIEW places AS TABLE public.places LIMIT 2;
@@ -51,23 +50,14 @@ def test_where_roles_find_different_tables_somebody_must_choose(hub):
     wait_for_unchosen(hub, "")
 
 
-_OTHER_LETTERS = open_bug("the hub goes over to UTF-8, and then counts its letters as others")
-
-
-@pytest.mark.parametrize(
-    "person, comment",
-    [
-        ("jan", "EUR"),
-        pytest.param("jürgen", "EUR", marks=_OTHER_LETTERS, id="name"),
-        pytest.param("jan", "€", marks=_OTHER_LETTERS, id="comment"),
-    ],
-)
-def test_a_name_or_a_comment_does_not_stop_ilike(hub, person, comment):
+@pytest.mark.parametrize("person, comment", [("jan", "EUR"), ("jürgen", "EUR"), ("jan", "€")])
+def test_a_name_or_a_comment_does_not_stop_ilike(hub, lab, person, comment):
     (hub.sql_dir / "a.sql").write_text(f"CREATE VIEW price AS SELECT 1 -- {comment}")
     hub.reload({"person": [hub.person("alice"), hub.person(person)]})
     with hub.session() as alice:
-        try:
-            assert rows(alice, "SELECT count(*) FROM public.places WHERE name ILIKE 'b%'") == [(1,)]
-        except psycopg.errors.IndeterminateCollation as error:
-            assert "in LATIN1, and the hub has icu de" in str(error)
-            promise(False, str(error))
+        assert rows(alice, "SELECT count(*) FROM public.places WHERE name ILIKE 'b%'") == [(1,)]
+        pairs = "SELECT a.n, b.n, lower(a.c) FROM letters a JOIN letters b ON a.c ILIKE b.c ORDER BY 1, 2"
+        assert rows(alice, pairs) == lab.historian.mirrors[0].sql(pairs)
+        if (person, comment) != ("jan", "EUR"):
+            with fails("42P22", "only lower.. and ILIKE are the same"):  # LATIN1 has no capital of µ or ÿ.
+                alice.execute("SELECT upper(c) FROM letters")

@@ -3,7 +3,7 @@
 import pytest
 from hub_tools import HUB_SERVERS, change, fails, hub_over, is_refusal, last_query, needs_hub, outcome, rows
 from steps import ask
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab.hub import major_of
 
@@ -236,7 +236,6 @@ def test_another_version_of_icu_does_not_pass_for_the_plants(english):
             require_refused(hub, queries, "cannot order.*plants have icu en-u")
 
 
-@open_bug("a collation that the query names has the hub's version of ICU")
 def test_a_named_collation_has_the_plants_version_of_icu_or_fails(english):
     # Unicode 16 gave this letter a capital.
     query = """SELECT upper(name || 'ɤ' COLLATE "en-x-icu") FROM {} WHERE name = 'Zone'"""
@@ -245,7 +244,15 @@ def test_a_named_collation_has_the_plants_version_of_icu_or_fails(english):
         if rows(alice, query.format("(VALUES ('Zone')) v (name)")) == right:
             pytest.skip("it needs two versions of ICU, from before and after Unicode 16")
         got = outcome(alice, query.format("places"))
+        require_same(hub, english, ["""SELECT id FROM places WHERE name = 'Zone' COLLATE "en-x-icu" """])
+        require_refused(hub, ['SELECT id FROM places ORDER BY name COLLATE "sv-x-icu"'], "another version")
     promise(got == right or is_refusal(got), f"the hub gives {got} for the plant's {right}")
+
+
+def test_a_named_collation_of_the_plants_version_may_be_used(english):
+    with hub_over({"north": english}, HUB_SERVERS[0], allow_stale=True) as hub:
+        query = 'SELECT upper(name COLLATE "tr-x-icu") FROM places ORDER BY name COLLATE "sv-x-icu"'
+        require_same(hub, english, [query])
 
 
 def test_a_hub_that_has_the_plants_locale_already_is_not_made_again(plant_with):
