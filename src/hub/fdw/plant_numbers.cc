@@ -156,7 +156,7 @@ bool GivesTheSame(const FunctionUse& use, Oid hubs, Oid plants, const PlantNumbe
     return true;
   if (narrow.type == FLOAT4OID) return use.IsNamed({"int[248]"});
   // A float rounds a half to the even number, and a numeric rounds it away from zero.
-  if (use.IsNamed({"int[248]", "round", "to_char", "pg_size_pretty"})) return narrow.whole;
+  if (use.IsNamed({"int[248]", "round", "to_char", "money", "pg_size_pretty"})) return narrow.whole;
   if (use.IsNamed({"numeric"})) return hubs == INT8OID || hubs == FLOAT8OID;
   if (hubs == INT8OID) {
     return IsExactArithmetic(use) || use.IsNamed({"int*pl", "int*mi", "int*mul", "int*div", "int8mod",
@@ -217,6 +217,7 @@ PlantNumber RequireSameCall(Node* call, const List* arguments, std::span<const P
     if (hubs != ANYOID || type == ItemType(call) || number.is_narrow() || number.type == UNKNOWNOID)
       all.Unite(number);
   }
+  if (use.IsNamed({"array_remove", "array_replace", "mode"})) RequireNotRounded(all);
   if (PassesOn(use)) return use.IsNamed({"float4", "count"}) ? PlantNumber() : all;
   const Oid function = hubs == ANYOID ? use.function : PlantsFunction(call, use.function, arguments, numbers);
   if (!GivesTheSame(use, hubs, OidIsValid(function) ? WorkingType(function) : narrow.type, narrow, all)) {

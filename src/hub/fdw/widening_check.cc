@@ -6,6 +6,8 @@
 
 extern "C" {
 #include <foreign/foreign.h>
+#include <optimizer/optimizer.h>
+#include <optimizer/tlist.h>
 }
 
 namespace pgdiode::hub {
@@ -24,6 +26,24 @@ List* ConvertedBy(Node* node) {
     case T_JsonConstructorExpr:
       return As<JsonConstructorExpr>(node)->args;
 #endif
+    default:
+      return NIL;
+  }
+}
+
+// The values by which a node of `query` tells rows apart.
+List* GroupedBy(Node* node, const Query& query) {
+  switch (nodeTag(node)) {
+    case T_Query: {
+      List* keys = list_concat_copy(query.groupClause, query.distinctClause);
+      for (const WindowClause* window : Each<WindowClause>(query.windowClause))
+        keys = list_concat(keys, window->partitionClause);
+      return get_sortgrouplist_exprs(keys, query.targetList);
+    }
+    case T_SetOperationStmt:
+      return As<SetOperationStmt>(node)->groupClauses == NIL ? NIL : get_tlist_exprs(query.targetList, false);
+    case T_Aggref:
+      return get_sortgrouplist_exprs(As<Aggref>(node)->aggdistinct, As<Aggref>(node)->args);
     default:
       return NIL;
   }
@@ -57,6 +77,7 @@ class NarrowPlant {
       OfCall(node, scope);
     }
     for (Node* value : Each<Node>(ConvertedBy(node))) RequireSameConversion(Of(value, scope));
+    for (Node* value : Each<Node>(GroupedBy(node, *scope.query))) RequireNotRounded(Of(value, scope));
   }
 
  private:

@@ -105,8 +105,12 @@ List* OperandsOf(Node* node) {
       return As<CoalesceExpr>(node)->args;
     case T_FuncExpr:
       return As<FuncExpr>(node)->args;
+    case T_MinMaxExpr:
+      return As<MinMaxExpr>(node)->args;
     case T_OpExpr:
       return As<OpExpr>(node)->args;
+    case T_WindowFunc:
+      return As<WindowFunc>(node)->args;
     default:
       return NIL;
   }
@@ -153,6 +157,8 @@ class TypeMarker {
       void*& operand = lfirst(list_nth_cell(operands, i));
       if (IsA(operand, Var) && IsCast(As(operand), place, i)) operand = Marked(As(operand), kOwnType);
     }
+    if (auto* const cast = As<CoerceViaIO>(node); IsA(node, CoerceViaIO) && IsCast(As(cast->arg), place, 0))
+      cast->arg = As<Expr>(Marked(As(cast->arg), kOwnType));
     if (IsCast(node, place, kItself) || IsBareNumeric(node, place)) return Marked(node, kOwnType);
     return IsUntypedParameter(node) ? Marked(node, kUntyped) : node;
   }
@@ -232,17 +238,19 @@ class TypeMarker {
 
   void FindCasts(Node* raw) {
     if (raw == nullptr) return;
-    const auto add = [&](Node* cast, Node* at, int operand) {
-      const int place = start_ + OwnLocation(at);
+    const auto add = [&](Node* cast, int location, int operand) {
+      const int place = start_ + location;
       casts_.Add(place, New<Cast>(Cast{place, operand, strVal(llast(As<TypeCast>(cast)->typeName->names))}));
     };
-    if (IsA(raw, TypeCast) && !IsA(As<TypeCast>(raw)->arg, TypeCast)) {
-      add(raw, As<TypeCast>(raw)->arg, kItself);
-      if (IsA(As<TypeCast>(raw)->arg, ParamRef)) add(raw, raw, kItself);  // It may take the place of CAST.
+    if (const auto* const cast = As<TypeCast>(raw); IsA(raw, TypeCast) && IsA(cast->arg, TypeCast)) {
+      add(cast->arg, cast->location, 0);
+    } else if (IsA(raw, TypeCast)) {
+      add(raw, OwnLocation(cast->arg), kItself);
+      if (IsA(cast->arg, ParamRef)) add(raw, OwnLocation(raw), kItself);  // It may take the place of CAST.
     }
     int number = 0;
     for (Node* operand : Each<Node>(OperandsOf(raw))) {
-      if (IsA(operand, TypeCast)) add(operand, raw, number);
+      if (IsA(operand, TypeCast)) add(operand, OwnLocation(raw), number);
       ++number;
     }
     raw_expression_tree_walker(raw, AsWalker([](Node* child, void* self) {

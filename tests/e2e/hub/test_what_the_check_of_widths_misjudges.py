@@ -9,7 +9,7 @@ from pathlib import Path
 import psycopg
 import pytest
 from hub_tools import HUB_SERVERS, hub_over, is_refusal, needs_hub, outcome, rows
-from verdict import promise
+from verdict import open_bug, promise
 
 from lab.hub import major_of
 
@@ -53,9 +53,16 @@ def test_a_cast_of_a_grouped_column_counts(sessions_of_18):
     for query in (
         "SELECT n::numeric / 2 FROM readings GROUP BY n",
         "SELECT abs(n::numeric) / 2 FROM readings GROUP BY n HAVING 8 / n::numeric > 1",
+        "SELECT value::float8::text, value::float8::numeric FROM readings GROUP BY value",
+        "SELECT least(n::numeric, 9) / 2, sum(n::numeric) OVER () / 2 FROM readings GROUP BY n",
         "SELECT a / 2 FROM (SELECT n::numeric AS a FROM readings GROUP BY 1) r",
     ):
         require_answer(sessions_of_18, query)
+
+
+@open_bug("from 18 on, a grouped column has no place in the query's text")
+def test_a_cast_of_a_grouped_column_counts_as_a_branch_of_case(sessions_of_18):
+    require_answer(sessions_of_18, "SELECT CASE WHEN n > 0 THEN n::numeric END / 2 FROM readings GROUP BY n")
 
 
 def test_a_sum_of_bigints_may_be_divided(sessions):
