@@ -249,7 +249,9 @@ void Manifest::Do(const effect::Cells& cells, Lsn end) {
     const bool blank = known == nullptr || (known->form == Expectation::kDigest &&
                                             known->digest == Crc32c({}) && known->image.empty());
     Expectation& file = Edit(cells.path);
-    // A commit does not say whether commit times are kept, but only then is a segment of them begun.
+    // Only while commit times are kept is a page of them begun. A manifest of 0.2.0 did not note that.
+    if (cells.path.starts_with(kCommitTimes) && cells.value.empty() && !head_.commit_times_from)
+      head_.commit_times_from = 0;
     if (blank && (!cells.path.starts_with(kCommitTimes) || (cells.offset == 0 && cells.value.empty())))
       file.form = Expectation::kImage;
     const bool was_seen_at_rest = file.form == Expectation::kDigest && file.written_at > 0;
@@ -258,7 +260,7 @@ void Manifest::Do(const effect::Cells& cells, Lsn end) {
       // The commits since then are known, and so are those since the plant began to keep times. But a base
       // copy's file may have had this one already, or be from before that.
       const bool known_commit = cells.path.starts_with(kCommitTimes) && !cells.value.empty() &&
-                                (was_seen_at_rest || head_.commit_times_from > Lsn{0});
+                                head_.commit_times_from && (was_seen_at_rest || *head_.commit_times_from > 0);
       if (!known_commit || !was_seen_at_rest) file.form = Expectation::kUnlearned;
       if (!known_commit) return;
     }

@@ -7,7 +7,11 @@
 
 namespace pgdiode {
 
-// Call after each XLOG_PARAMETER_CHANGE is replayed.
-void TrackCommitTimes(const xl_parameter_change& change);
+// Call once a start has its counters, before it replays.
+inline void ForgetUnkeptCommitTimes(const ControlFileData& control) {
+  if (control.track_commit_timestamp) return;
+  TransactionCounters().oldestCommitTsXid = InvalidTransactionId;
+  TransactionCounters().newestCommitTsXid = InvalidTransactionId;
+}
 
 }  // namespace pgdiode

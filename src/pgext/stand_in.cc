@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "pagestore/stand_in_header.h"
+#include "pgext/commit_times.h"
 #include "pgext/replay_state.h"
 #include "pgext/shared/shim.h"
 
@@ -130,6 +131,18 @@ void ReadNextAt(XLogReaderState& reader, XLogRecPtr record) {
 #endif
 }
 
+void LoadStandIn() {
+  size_t size = 0;
+  const XLogRecPtr approved = LedgerOfMirror() != nullptr ? LedgerOfMirror()->stand_in() : 0;
+  if (approved != 0) loaded = ReadStandInFile(size);
+  unlink(kStandInPath);
+  if (approved == 0) return;
+  if (loaded == nullptr || loaded->header.crc != ChecksumOf(*loaded, size) ||
+      loaded->header.position != approved || loaded->header.control_crc != ReadPgControl().crc)
+    ereport(FATAL, errmsg_internal("the stand-in checkpoint has changed since the mirror checked it"));
+  RestoreCounters(loaded->state);
+}
+
 }  // namespace
 
 TimestampTz LastReplayedCommitTime() {
@@ -182,20 +195,13 @@ void NoteServerRecord(XLogReaderState* reader) {
 // The startup process has the same exit code after an error as after a request to stop.
 void NoteReplayFailure(const ErrorData& message) { replay_failed |= message.elevel >= ERROR; }
 
-void LoadStandInAtStart(const char* directory) {
+void SettleCountersAtStart(const char* directory) {
   static bool looked = false;
   if (MyBackendType != B_STARTUP || BoardOfMirror() == nullptr ||
       std::string_view(directory) != "pg_replslot" || std::exchange(looked, true))
     return;
-  size_t size = 0;
-  const XLogRecPtr approved = LedgerOfMirror() != nullptr ? LedgerOfMirror()->stand_in() : 0;
-  if (approved != 0) loaded = ReadStandInFile(size);
-  unlink(kStandInPath);
-  if (approved == 0) return;
-  if (loaded == nullptr || loaded->header.crc != ChecksumOf(*loaded, size) ||
-      loaded->header.position != approved || loaded->header.control_crc != ReadPgControl().crc)
-    ereport(FATAL, errmsg_internal("the stand-in checkpoint has changed since the mirror checked it"));
-  RestoreCounters(loaded->state);
+  LoadStandIn();
+  ForgetUnkeptCommitTimes(ReadPgControl());
 }
 
 // The first record sends the reader to the last one that was replayed. Passing over that one has PostgreSQL

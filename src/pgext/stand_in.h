@@ -21,7 +21,7 @@ void NoteReplayFailure(const ErrorData& message);
 
 // Call before any directory is opened. StartupXLOG() lists the replication slots between taking its
 // checkpoint's counters and using them, and no hook comes there.
-void LoadStandInAtStart(const char* directory);
+void SettleCountersAtStart(const char* directory);
 
 // Offer it a start's first records, before they are replayed, until it returns false. A record for which it
 // returns true must not be replayed.

@@ -1,10 +1,10 @@
-"""A mirror that restarts forgets that the plant has switched track_commit_timestamp off."""
+"""A mirror that restarts remembers that the plant has switched track_commit_timestamp off."""
 
 from files_tools import DAMAGE, builds
 from small_labs import FOR_PLANT, bring_up
 from steps import ask, filler, restart_cleanly
 from story import commit
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 from lab.plant import PATIENCE
@@ -29,7 +29,6 @@ def switch(h, setting):
     h.primary.restart()
 
 
-@open_bug("a start at a stand-in brings back the range of times from before the switch")
 def test_times_that_the_plant_has_dropped_do_not_come_back(new_lab):
     h, mirror = start(new_lab)
     with h.primary.connect() as session:
@@ -49,7 +48,6 @@ def test_times_that_the_plant_has_dropped_do_not_come_back(new_lab):
     promise(got == right, f"{got}, where the plant has {right}")
 
 
-@open_bug("a leftover file of times is taken for proof that times are kept")
 def test_clean_restarts_after_the_switch_find_no_damage(new_lab):
     h, mirror = start(new_lab)
     switch(h, "off")
