@@ -15,6 +15,7 @@ extern "C" {
 }
 
 extern "C" {
+#include <access/xact.h>
 #include <miscadmin.h>
 #include <storage/ipc.h>
 #include <utils/guc.h>
@@ -35,29 +36,43 @@ bool IsInServer(const void* code) {
          found.dli_fbase == server.dli_fbase;
 }
 
-void BeforeFailedAllocation(const void* caller) {
-  // A library's own thread cannot raise an error, and one in a critical section would restart the server.
-  if (!WorksForReader() || syscall(SYS_gettid) != getpid() || CritSectionCount > 0 || proc_exit_inprogress)
-    return;
-  if (IsInServer(caller)) return ExpectRefusal();
-  before_failed_allocation = [](const void*) {};
+void EndForLackOfMemory(const char* why) {
+  before_failed_allocation = [](const void*, size_t) {};
   // Ending the session takes memory too.
   rlimit limit{};
   getrlimit(RLIMIT_DATA, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_DATA, &limit);
   ereport(FATAL, errcode(ERRCODE_OUT_OF_MEMORY), errmsg_internal("out of memory"),
-          errdetail_internal("The session ends because a library needed more than it may have."));
+          errdetail_internal("The session ends because %s.", why));
+}
+
+void BeforeFailedAllocation(const void* caller, size_t bytes) {
+  // A library's own thread cannot raise an error, and one in a critical section would restart the server.
+  if (!WorksForReader() || syscall(SYS_gettid) != getpid() || CritSectionCount > 0 || proc_exit_inprogress)
+    return;
+  if (IsInServer(caller)) return NoteFailedAllocation(bytes);
+  EndForLackOfMemory("a library needed more than it may have");
 }
 
 }  // namespace
 
 void DefineReaderMemory() {
   GuardRefusals();
+  RegisterXactCallback(
+      [](XactEvent event, void*) {
+        if (event == XACT_EVENT_PRE_COMMIT) EndIfMisledByLimit();
+      },
+      nullptr);
   DefineCustomIntVariable("pgdiode.reader_memory",
                           "The most private memory that a reader's process may take.", nullptr,
                           &reader_memory_mb, INT_MAX, 1, INT_MAX, PGC_POSTMASTER,
                           GUC_UNIT_MB | GUC_NO_SHOW_ALL, nullptr, nullptr, nullptr);
+}
+
+void EndIfMisledByLimit() {
+  if (AllocationFailedUnreported() && !proc_exit_inprogress)
+    EndForLackOfMemory("PostgreSQL went on without memory that it needed, and might answer wrongly");
 }
 
 void LimitReaderMemory() {

@@ -12,5 +12,8 @@ namespace pgdiode {
 void DefineReaderMemory();
 // Call in a reader's backend or in a parallel worker. Shared memory does not count.
 void LimitReaderMemory();
+// Call before a statement succeeds. PostgreSQL passes over some failed allocations. It takes one for a time
+// zone that has no file, and keeps that belief for the session.
+void EndIfMisledByLimit();
 
 }  // namespace pgdiode

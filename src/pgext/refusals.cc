@@ -23,10 +23,13 @@ extern "C" {
 #include <nodes/parsenodes.h>
 #include <storage/ipc.h>
 #include <tcop/pquery.h>
+#include <utils/builtins.h>
 #include <utils/memutils.h>
+#include <utils/timeout.h>
 }
 
 #include "pgext/compat/error_domain.h"
+#include "pgext/compat/find_setting.h"
 
 namespace pgdiode {
 namespace {
@@ -34,6 +37,8 @@ namespace {
 struct {
   MemoryContext memory = nullptr;  // It keeps a reserve, since the error may be a lack of memory.
   bool expected = false;
+  int unreported_failures = 0;   // Of allocations.
+  bool report_due = false;       // The last allocation that failed is among those.
   int read_only_from = 0;        // The level of nesting at which the reader asked for that, or 0.
   bool chained = false;          // The next transaction inherits its mode.
   bool began_read_only = false;  // By default_transaction_read_only.
@@ -59,6 +64,14 @@ bool ReaderChoseReadOnly() {
   return refusal.read_only_from != 0 || (refusal.began_read_only && DefaultXactReadOnly);
 }
 
+// Whether the timer last ran for as long as this machine's configuration says. The setting's present value
+// would not tell, since a function may have changed it meanwhile.
+bool HadMachinesLimit(TimeoutId timer, const char* setting) {
+  const int64 limit_ms = (get_timeout_finish_time(timer) - get_timeout_start_time(timer)) / 1000;
+  return FindSetting(setting)->reset_source <= PGC_S_ARGV &&
+         limit_ms == pg_strtoint32(GetConfigOptionResetString(setting));
+}
+
 bool IsRefusal(const ErrorData& error) {
   const int code = error.sqlerrcode;
   if (error.message_id == nullptr && TextOf(error.context).find(kWorkersVerdict) != std::string_view::npos)
@@ -73,11 +86,14 @@ bool IsRefusal(const ErrorData& error) {
       IsAmong(code, {ERRCODE_STATEMENT_TOO_COMPLEX, ERRCODE_DATA_CORRUPTED, ERRCODE_INDEX_CORRUPTED,
                      ERRCODE_SQLCLIENT_UNABLE_TO_ESTABLISH_SQLCONNECTION}))
     return true;
-  if (code == ERRCODE_QUERY_CANCELED) return refusal.cancelled_by_mirror != 0;
   // The message as it is in the source, so in no other language and with none of a reader's text.
   const auto says = [&](const char* words) {
     return TextOf(error.message_id).find(words) != std::string_view::npos;
   };
+  if (says("due to lock timeout")) return HadMachinesLimit(LOCK_TIMEOUT, "lock_timeout");
+  if (says("due to statement timeout") && HadMachinesLimit(STATEMENT_TIMEOUT, "statement_timeout"))
+    return true;
+  if (code == ERRCODE_QUERY_CANCELED) return refusal.cancelled_by_mirror != 0;
   // A failed system call, whose SQLSTATE depends on errno.
   if (says("%m") || IsAmong(TextOf(error.funcname), {"SlruReportIOError", "internal_load_library"}))
     return true;
@@ -123,6 +139,8 @@ void AfterFlush(void* /*argument*/) {
 
 void BeforeThrow(void* /*argument*/) {
   static MemoryContextCallback after_flush{.func = AfterFlush};
+  if (geterrcode() == ERRCODE_OUT_OF_MEMORY && std::exchange(refusal.report_due, false))
+    --refusal.unreported_failures;
   if (refusal.thrown || geterrcode() == ERRCODE_SUCCESSFUL_COMPLETION) return;
   if (!std::exchange(refusal.awaits_flush, true))
     MemoryContextRegisterResetCallback(ErrorContext, &after_flush);
@@ -236,6 +254,14 @@ void NoteTransactionMode(const Node* statement) {
   if (read_only && refusal.read_only_from == 0) refusal.read_only_from = GetCurrentTransactionNestLevel();
 }
 
-void ExpectRefusal() { refusal.expected = true; }
+void NoteFailedAllocation(size_t bytes) {
+  // For a larger block, a memory context tries again with half, and others ask only if they can do without.
+  constexpr size_t kLargestNeeded = 1 << 20;
+  refusal.expected = true;
+  refusal.report_due = bytes <= kLargestNeeded;
+  if (refusal.report_due) ++refusal.unreported_failures;
+}
+
+bool AllocationFailedUnreported() { return refusal.unreported_failures > 0; }
 
 }  // namespace pgdiode

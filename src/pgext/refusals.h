@@ -5,6 +5,8 @@
 // A hub's library has this file too.
 #pragma once
 
+#include <cstddef>
+
 struct Node;
 
 namespace pgdiode {
@@ -23,6 +25,8 @@ void NoteTransactionMode(const Node* statement);
 
 // The transaction's next error is a refusal, whatever it is called. Some of PostgreSQL's code reports a
 // failed allocation as bad input.
-void ExpectRefusal();
+void NoteFailedAllocation(size_t bytes);
+// Whether one was not reported as a lack of memory, at any time in this session.
+bool AllocationFailedUnreported();
 
 }  // namespace pgdiode

@@ -1,7 +1,6 @@
 #include "pgext/settings.h"
 
-#include <algorithm>
-
+#include "pgext/compat/find_setting.h"
 #include "pgext/self_test.h"
 #include "pgext/shared/shim.h"
 
@@ -38,18 +37,9 @@ const char* ShowHistory() {
 
 // The plant's can change at any failover. Only the titles of running processes would need a restart.
 void LetClusterNameBeReloaded() {
-  int count = 0;
-#if PG_VERSION_NUM >= 160000
-  config_generic** const settings = get_guc_variables(&count);
-#else
-  config_generic** const settings = get_guc_variables();
-  count = GetNumConfigOptions();
-#endif
-  config_generic** const found = std::find_if(settings, settings + count, [](const config_generic* setting) {
-    return std::string_view(setting->name) == "cluster_name";
-  });
-  RequireLayout(found != settings + count && (*found)->context == PGC_POSTMASTER, "settings");
-  (*found)->context = PGC_SIGHUP;
+  config_generic* const found = FindSetting("cluster_name");
+  RequireLayout(found != nullptr && found->context == PGC_POSTMASTER, "settings");
+  found->context = PGC_SIGHUP;
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "hub/fdw/report.h"
+#include "pgext/reader_memory.h"
 
 extern "C" {
 #include <access/xact.h>
@@ -139,9 +140,13 @@ template <typename... Rest>
 void NoteQueryRun(QueryDesc* query, ScanDirection direction, uint64 count, Rest... rest) {
   OpenQuery* open = open_queries;
   while (open != nullptr && open->query != query) open = open->next;
-  if (open == nullptr) return next_run_hook(query, direction, count, rest...);
+  const auto run = [&] {
+    next_run_hook(query, direction, count, rest...);
+    EndIfMisledByLimit();
+  };
+  if (open == nullptr) return run();
   open->running = true;
-  Finally([&] { next_run_hook(query, direction, count, rest...); }, [&] { open->running = false; });
+  Finally(run, [&] { open->running = false; });
   if (open->readings != nullptr && !IsRunning(open->snapshot)) open->readings->MakeOwedChecks();
   const bool at_end =
       ScanDirectionIsForward(direction) && (count == 0 || query->estate->es_processed < count);

@@ -6,7 +6,7 @@
 #include <cerrno>
 #include <cstddef>
 
-void (*pgdiode::before_failed_allocation)(const void*) = [](const void*) {};
+void (*pgdiode::before_failed_allocation)(const void*, size_t) = [](const void*, size_t) {};
 
 namespace {
 
@@ -25,13 +25,13 @@ decltype(kOurs) Next(const char* name) {
   return next;
 }
 
-// Null is no failure if nothing was `wanted`.
+// Null is no failure if no bytes were `wanted`.
 template <auto kOurs>
-void* Forward(const char* name, const void* caller, bool wanted, auto... arguments) {
+void* Forward(const char* name, const void* caller, size_t wanted, auto... arguments) {
   const auto next = Next<kOurs>(name);
   if (next == nullptr) return nullptr;
   void* const memory = next(arguments...);
-  if (memory == nullptr && wanted && errno == ENOMEM) pgdiode::before_failed_allocation(caller);
+  if (memory == nullptr && wanted > 0 && errno == ENOMEM) pgdiode::before_failed_allocation(caller, wanted);
   return memory;
 }
 
@@ -48,29 +48,29 @@ void* Memalign(size_t alignment, size_t bytes) asm("memalign");
 int PosixMemalign(void** memory, size_t alignment, size_t bytes) asm("posix_memalign");
 
 void* Allocate(size_t bytes) {
-  return Forward<Allocate>("malloc", __builtin_return_address(0), bytes > 0, bytes);
+  return Forward<Allocate>("malloc", __builtin_return_address(0), bytes, bytes);
 }
 
 void* AllocateZeros(size_t count, size_t bytes) {
-  return Forward<AllocateZeros>("calloc", __builtin_return_address(0), count > 0 && bytes > 0, count, bytes);
+  return Forward<AllocateZeros>("calloc", __builtin_return_address(0), count * bytes, count, bytes);
 }
 
 void* Reallocate(void* memory, size_t bytes) {
-  return Forward<Reallocate>("realloc", __builtin_return_address(0), bytes > 0, memory, bytes);
+  return Forward<Reallocate>("realloc", __builtin_return_address(0), bytes, memory, bytes);
 }
 
 void* AllocateAligned(size_t alignment, size_t bytes) {
-  return Forward<AllocateAligned>("aligned_alloc", __builtin_return_address(0), bytes > 0, alignment, bytes);
+  return Forward<AllocateAligned>("aligned_alloc", __builtin_return_address(0), bytes, alignment, bytes);
 }
 
 void* Memalign(size_t alignment, size_t bytes) {
-  return Forward<Memalign>("memalign", __builtin_return_address(0), bytes > 0, alignment, bytes);
+  return Forward<Memalign>("memalign", __builtin_return_address(0), bytes, alignment, bytes);
 }
 
 int PosixMemalign(void** memory, size_t alignment, size_t bytes) {
   const auto next = Next<PosixMemalign>("posix_memalign");
   const int error = next != nullptr ? next(memory, alignment, bytes) : ENOMEM;
-  if (error == ENOMEM) pgdiode::before_failed_allocation(__builtin_return_address(0));
+  if (error == ENOMEM) pgdiode::before_failed_allocation(__builtin_return_address(0), bytes);
   return error;
 }
 }

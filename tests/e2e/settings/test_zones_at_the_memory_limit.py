@@ -7,7 +7,7 @@ import psycopg
 import pytest
 from handlers import outcome_in
 from story import LOSSLESS
-from verdict import open_bug, promise
+from verdict import promise
 
 QUERIES = (
     "SELECT timestamptz '2006-03-20 12:00+00' AT TIME ZONE 'EST5EDT'",
@@ -34,7 +34,6 @@ def when_full(mirror, query, spare):
 
 
 @pytest.mark.long
-@open_bug("a failed allocation in the server counts only if an error follows", race=True)
 def test_a_session_at_its_memory_limit_loses_no_zone(start_lab):
     config = {"mirror": {"postgres.reader_memory_mb": 64}}
     h = start_lab(diode_args=LOSSLESS, buffers_mb=16, config=config).historian
