@@ -33,7 +33,9 @@ class Session:
     def __init__(self, peer: socket.socket, database: bytes) -> None:
         self.peer = peer
         self.replies = peer.makefile("rb")
-        self.send(b"", b"\0\3\0\0user\0pgbouncer\0database\0" + database + b"\0")
+        # A mirror admits only this application with values that the plant has just left.
+        login = b"user\0pgbouncer\0application_name\0pgbouncer-refresh\0database\0"
+        self.send(b"", b"\0\3\0\0" + login + database + b"\0")
         self.told: Dict[bytes, bytes] = {}
         for kind, body in self.until_ready():
             if kind == b"R" and body != bytes(4):
@@ -103,6 +105,7 @@ def refresh(database: bytes) -> None:
     with log_in(database) as session:
         # PgBouncer has SET some of what it told us.
         own = session.query(b"RESET ALL; SHOW ALL")
+    del own[b"application_name"]
     changed = {name for name, value in session.told.items() if own.get(name, value) != value}
     if not changed:
         return

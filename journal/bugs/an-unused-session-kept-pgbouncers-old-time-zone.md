@@ -11,7 +11,6 @@ A client that had logged in with the plant's old zone as its own lost it in the 
 
 **Cost.** Such a change ends every session of that database once its transaction is over, and other databases' sessions that have not been used yet. PgBouncer does not show which values a client chose.
 
-**Open.** After `RESET` or `DISCARD ALL`, a session has the plant's zone and not that of its login. The mirror cannot tell PgBouncer's SET from the client's own, so this needs a change to PgBouncer.
-A session that first asks in the second or two before the check has the old value until then, or until its transaction ends.
+**Left open then.** `RESET`, busy sessions and the seconds before the check were [fixed in the mirror](sessions-through-pgbouncer-lost-their-time-zone.md).
 
 **Test.** `tests/e2e/settings/test_login_settings_through_pgbouncer.py`.

@@ -1,7 +1,6 @@
 """PgBouncer turns the settings of a client's login into a SET, and only where the server's differ.
 
-So they do not outlast a RESET, or a change on the plant, as they do on the plant and on a mirror.
-The refresher therefore ends all sessions at such a change.
+They must still outlast a RESET, or a change on the plant, or else the session must end.
 """
 
 import time
@@ -13,7 +12,7 @@ from psycopg.conninfo import make_conninfo
 from small_labs import FOR_READERS, bring_up
 from steps import ask, repeating, within
 from test_serving import Bouncer
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import plant, wait_for
 from lab.front import Balancer, Port
@@ -61,7 +60,34 @@ def test_a_session_that_was_opened_early_and_not_used_does_not_keep_the_old_time
     h, _, corporate = bounced_site
     with wait_for(lambda: within(1, corporate.connect), "a session", PATIENCE) as early:
         move_to_tokyo(h, corporate)
-        promise(within(10, lambda: count(early) in (15, None)), "24 rows, 10 s after new sessions had 15")
+        promise(count(early) in (15, None), "24 rows, after new sessions had 15")
+
+
+@pytest.mark.parametrize("level", ["SYSTEM", "ROLE corporate"])
+def test_the_first_session_after_a_change_does_not_get_the_old_time_zone(bounced_site, monkeypatch, level):
+    h, _, corporate = bounced_site
+    mirror = h.mirrors[0]
+    h.primary.sql(f"ALTER {level} SET timezone = 'Asia/Tokyo'")
+    h.primary.sql("SELECT pg_reload_conf()")
+    login = {"user": "corporate", "password": "CHANGE_ME"}
+    wait_for(lambda: ask(mirror, DAY, **login)[0] == 15, "the mirror to have the new zone", PATIENCE)
+    assert wait_for(lambda: ask(corporate, DAY)[0], "an answer", PATIENCE) == 15
+    monkeypatch.setenv("PGTZ", "UTC")
+    assert wait_for(lambda: ask(corporate, DAY)[0], "the old zone to be had by choice", PATIENCE) == 24
+
+
+@pytest.mark.parametrize("login", [{}, {"application_name": "report"}])
+def test_set_and_reset_work_as_on_the_plant(bounced_site, monkeypatch, login):
+    h, _, corporate = bounced_site
+    if login:
+        monkeypatch.setenv("PGTZ", "Asia/Tokyo")
+    with h.primary.connect(**login) as on_plant, corporate.connect(**login) as bounced:
+        for reset in "RESET timezone", "RESET ALL", "DISCARD ALL", "SET TIME ZONE DEFAULT":
+            for command in "SET timezone = 'Asia/Dubai';", "SET TimeZone='Asia/Dubai';", reset:
+                on_plant.execute(command)
+                bounced.execute(command)
+                assert count(bounced) == count(on_plant), command
+            assert count(bounced) == (15 if login else 24)
 
 
 def test_pgbouncer_outlives_changes_amid_logins_and_then_keeps_unused_sessions(bounced_site):
@@ -79,12 +105,7 @@ def test_pgbouncer_outlives_changes_amid_logins_and_then_keeps_unused_sessions(b
     assert within(PATIENCE, answers_after_a_wait)
 
 
-ONLY_A_SET = open_bug("PgBouncer does not pass a client's settings on in the login")
-
-
-@pytest.mark.parametrize(
-    "zone, event", [pytest.param("Asia/Tokyo", "DISCARD ALL", marks=ONLY_A_SET), ("UTC", "the plant moves")]
-)
+@pytest.mark.parametrize("zone, event", [("Asia/Tokyo", "DISCARD ALL"), ("UTC", "the plant moves")])
 def test_a_session_keeps_the_time_zone_that_it_logged_in_with(
     bounced_site, cleanup, monkeypatch, zone, event
 ):
@@ -96,7 +117,6 @@ def test_a_session_keeps_the_time_zone_that_it_logged_in_with(
     (before,) = set(map(count, sessions))
     if event == "the plant moves":
         move_to_tokyo(h, corporate)
-        within(10, lambda: count(sessions[-1]) is None)
     else:
         for session in sessions:
             session.execute(event)

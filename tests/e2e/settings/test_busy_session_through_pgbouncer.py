@@ -6,20 +6,16 @@ import psycopg
 import pytest
 from steps import within
 from test_login_settings_through_pgbouncer import DAY, bounced_site, count, move_to_tokyo
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import plant
 from lab.plant import PATIENCE
 
 __all__ = ["bounced_site"]
 
-BUSY = open_bug(
-    "PgBouncer ends only those sessions that are idle at one of its three looks a second", race=True
-)
-
 
 @pytest.mark.long
-@pytest.mark.parametrize("pause", [pytest.param(0, marks=BUSY), 3])
+@pytest.mark.parametrize("pause", [0, 3])
 def test_a_busy_session_keeps_its_own_time_zone_or_ends(bounced_site, cleanup, monkeypatch, pause):
     h, _, corporate = bounced_site
     with monkeypatch.context() as patch:
@@ -48,7 +44,6 @@ def test_a_busy_session_keeps_its_own_time_zone_or_ends(bounced_site, cleanup, m
     promise(set(answers) <= {24, None}, f"{answers} rows through PgBouncer, for the plant's 24")
 
 
-@open_bug("the mirror takes the plant's zone up to 2 s before the refresher ends the session", race=True)
 def test_a_session_has_its_own_time_zone_until_it_is_ended(bounced_site, cleanup, monkeypatch):
     h, _, corporate = bounced_site
     with monkeypatch.context() as patch:
