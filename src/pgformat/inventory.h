@@ -58,7 +58,8 @@ struct Inventory {
   std::map<std::string, std::set<int64_t>> collation_users;
   // One collation for each version that the plant's C library and ICU can give, in use or not.
   std::set<Collation> collators;
-  std::set<Extension> extensions;  // Of all databases.
+  std::map<std::string, std::string> collation_digests;  // See primary/collation_digests.h. None from 0.5.0.
+  std::set<Extension> extensions;                        // Of all databases.
   // Preloaded libraries whose extension may be installed in a database that is unseen.
   std::set<std::string> possible_extensions;
   // The server-wide shared_, session_ and local_preload_libraries, as one list.
@@ -76,8 +77,9 @@ struct Inventory {
   // Packed digests of all time zones, and of all dictionaries' files. The latter is empty if they are unseen.
   std::string zone_digests;
   std::string dictionary_digests;
-  size_t zone_grids = 1;             // How many of kGridsForDigests the digests of zones cover.
-  std::set<std::string> rule_zones;  // The zones whose name could be read as a rule, such as EST5EDT.
+  size_t zone_grids = 1;                // How many of kGridsForDigests the digests of zones cover.
+  std::set<std::string> rule_zones;     // The zones whose name could be read as a rule, such as EST5EDT.
+  std::set<std::string> unusual_zones;  // Those that are not among UsualZones(). None from 0.5.0.
   // By the name of each set of abbreviations, how it differs from "Default", which is in full.
   std::map<std::string, std::string> abbreviations;
   std::map<std::string, int64_t> tablespaces;  // OIDs by name, without pg_default and pg_global.

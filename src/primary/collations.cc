@@ -16,14 +16,11 @@ constexpr const char* kDatabaseProviders = R"(
     SELECT datlocprovider, coalesce(j->>'datlocale', j->>'daticulocale'),
            pg_database_collation_actual_version(oid), oid
     FROM pg_database, to_jsonb(pg_database) j WHERE datlocprovider <> 'c')";
-// pg_depend leaves out built-in collations such as "unicode", so indexes are asked too.
 constexpr const char* kCollationsInUse = R"(
     SELECT collprovider, coalesce(j->>'colllocale', j->>'colliculocale', j->>'collcollate'),
            pg_collation_actual_version(oid), collversion
     FROM pg_collation, to_jsonb(pg_collation) j
-    WHERE collprovider <> 'd' AND oid IN (
-        SELECT refobjid FROM pg_depend WHERE refclassid = 'pg_collation'::regclass AND deptype <> 'p'
-        UNION SELECT unnest(indcollation::oid[]) FROM pg_index))";
+    WHERE collprovider <> 'd' AND oid IN ({}))";
 
 // The provider and locale that sort the session's database, and the version that was recorded for them.
 constexpr const char* kOwnDefault = R"(
@@ -91,7 +88,7 @@ Result<CollationUsers> ReadDefaultCollations(Connection& plant) {
 }
 
 Result<Collations> ReadCollationsInUse(Connection& plant) {
-  return CollationsIn(TRY(QueryInPieces(plant, kCollationsInUse, 4)));
+  return CollationsIn(TRY(QueryInPieces(plant, fmt::format(kCollationsInUse, kOidsOfUsedCollations), 4)));
 }
 
 Result<Collations> ReadCollators(Connection& plant) {
@@ -103,7 +100,8 @@ Result<std::optional<Inventory::Collation>> FindUnmatchedCollation(Connection& s
                                                                    const std::string& libc_version) {
   const char* version =
       standby.server_version() >= 150000 ? "pg_database_collation_actual_version(oid)" : "NULL";
-  for (const std::string& query : {fmt::format(kOwnDefault, version), std::string(kCollationsInUse)}) {
+  for (const std::string& query :
+       {fmt::format(kOwnDefault, version), fmt::format(kCollationsInUse, kOidsOfUsedCollations)}) {
     for (const Row& row : TRY(standby.Query(query))) {
       Inventory::Collation here = CollationIn(row);
       if (here.provider == "libc") here.version = SortsByBytes(here.locale) ? "" : libc_version;

@@ -16,6 +16,11 @@ inline constexpr const char* kCureOfOtherOrder =
     "run the mirror on the same operating system release as the plant, or set postgres.root to a copy of "
     "that system";
 
+// pg_depend leaves out built-in collations such as "unicode", so indexes are asked too.
+inline constexpr const char* kOidsOfUsedCollations = R"(
+    SELECT refobjid FROM pg_depend WHERE refclassid = 'pg_collation'::regclass AND deptype <> 'p'
+    UNION SELECT unnest(indcollation::oid[]) FROM pg_index)";
+
 // Such a libc locale sorts the same everywhere, so PostgreSQL gives it no version.
 bool SortsByBytes(const std::string& locale);
 

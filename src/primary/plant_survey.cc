@@ -79,6 +79,7 @@ PlantSurvey::PlantSurvey(const std::string& conninfo, const std::stop_token& sto
 Result<> PlantSurvey::LookInto(Database& database, Connection& sql) {
   Database found{.name = database.name, .seen = true, .due = Now(), .read_at = Now()};
   found.collations = TRY(ReadCollationsInUse(sql));
+  found.collation_digests = TRY(collation_digests_.Take(sql));
   for (const Row& row : TRY(sql.Query("SELECT extname, extversion FROM pg_extension"))) {
     found.extensions.insert({row.at(0), row.at(1)});
   }
@@ -192,10 +193,17 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
   }
 
   std::set<std::string> settings_read;
+  std::map<std::string, Instant> digests_read_at;  // The latest counts.
   CollationUsers users = TRY(ReadDefaultCollations(sql));
   for (const auto& [oid, database] : databases_) {
     settings_read.insert(database.settings_read.begin(), database.settings_read.end());
     for (const Inventory::Collation& collation : database.collations) users[collation].insert(oid);
+    for (const auto& [definition, digest] : database.collation_digests) {
+      if (!digests_read_at.contains(definition) && digests_read_at.size() == kMostCollationDigests) continue;
+      if (database.read_at < digests_read_at[definition]) continue;
+      digests_read_at[definition] = database.read_at;
+      inventory.collation_digests[definition] = digest;
+    }
     inventory.extensions.insert(database.extensions.begin(), database.extensions.end());
     if (database.seen) continue;
     inventory.unseen.insert("database " + database.name);

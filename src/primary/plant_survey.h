@@ -4,6 +4,7 @@
 #include <string>
 
 #include "pgformat/inventory.h"
+#include "primary/collation_digests.h"
 #include "primary/connection.h"
 #include "primary/local_server.h"
 #include "primary/plant_settings.h"
@@ -42,11 +43,12 @@ class PlantSurvey {
     Instant due;  // The epoch for a new one.
     Instant read_at;
     std::set<Inventory::Collation> collations;
+    CollationDigests::ByDefinition collation_digests;
     std::set<Inventory::Extension> extensions;
     std::set<std::string> settings_read;
   };
 
-  static Result<> LookInto(Database& database, Connection& sql);
+  Result<> LookInto(Database& database, Connection& sql);
   // Returns whether they have changed since the last call.
   bool NoteAbbreviationFiles();
   Result<> AddZones(Inventory& inventory, Connection& sql, const LocalServer& local,
@@ -55,6 +57,7 @@ class PlantSurvey {
   std::string conninfo_;
   std::stop_token stop_;
   PlantSettings settings_;
+  CollationDigests collation_digests_;
   ZoneSurvey zones_;
   Inventory last_zones_;  // Only what `zones_` gave.
   // While the server's zone files are watched and unchanged, the ZoneSettings() for which that holds.

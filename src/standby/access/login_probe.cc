@@ -297,10 +297,19 @@ Result<> LoginProbe::InspectOne(Connection& session, const Orders& orders, Datab
   // Without the collators, nothing is known of a version that is not in use yet.
   if (orders.plant->collators.empty()) return {};
   const auto unmatched = FindUnmatchedCollation(session, *orders.plant, orders.libc_version);
+  const auto unlike = collation_digests_.FindUnlike(session, orders.plant->collation_digests);
+  if (unlike && *unlike && !(unmatched && *unmatched)) {
+    return Fail(
+        fmt::format(
+            "its locale \"{}\" has another order or other cases on this machine than on the plant, so text "
+            "indexes could give wrong rows",
+            **unlike),
+        fmt::format("copy the plant's files of that locale, or {}", kCureOfOtherOrder));
+  }
   // The last verdict stands. A collation that this build cannot open fails readers' queries too.
   if (!unmatched)
     return database.inspection.failure ? Fail(Error{unmatched.error().message, "", kNoVerdict}) : Result<>();
-  if (!*unmatched) return {};
+  if (!*unmatched) return unlike ? Result<>() : Fail(Error{unlike.error().message, "", kNoVerdict});
   return Fail(
       fmt::format("this machine sorts its {} locale \"{}\" by version {}, and the plant does not, so text "
                   "indexes could give wrong rows",

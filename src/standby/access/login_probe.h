@@ -4,6 +4,7 @@
 
 #include "base/thread.h"
 #include "pgformat/inventory.h"
+#include "primary/collation_digests.h"
 #include "primary/connection.h"
 #include "standby/access/answerability.h"
 #include "standby/access/data_directory.h"
@@ -99,6 +100,7 @@ class LoginProbe {
   std::map<std::string, Database> databases_;           // Those that accept connections.
   std::set<std::pair<std::string, std::string>> have_;  // Extensions and versions that this machine has.
   Instant full_until_;                                  // The server was lately seen to be full.
+  CollationDigests collation_digests_;
   Spell slow_;
   RoleSettings role_settings_;
   uint64_t changes_ = 0;

@@ -18,8 +18,12 @@ pytestmark = pytest.mark.cold
 
 def own_copy(daemon, directory, monkeypatch):
     """From its next start, the daemon alone sees the returned copy in place of `directory`."""
+    return shutil.copytree(directory, own_directory(daemon, directory, monkeypatch), symlinks=True)
+
+
+def own_directory(daemon, directory, monkeypatch):
+    """As `own_copy`, but the caller makes the returned directory."""
     copy = daemon.home / f"own-{directory.name}"
-    shutil.copytree(directory, copy, symlinks=True)
     as_user = f"unshare --map-user={daemon.site.uid} --map-group={daemon.site.uid}"
     enter = f'mount --bind {copy} {directory} && exec {as_user} "$@"'
     command = ["unshare", "--map-root-user", "--mount", "sh", "-c", enter, "sh", *daemon.command()]

@@ -1,0 +1,64 @@
+"""A locale differs between the two machines, though its version is the same."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from steps import ask
+from test_rights_not_seen import postgres_from
+from test_zone_files import own_directory
+
+from lab import wait_for
+from lab.plant import PATIENCE
+
+pytestmark = pytest.mark.cold
+
+LOCALES = Path("/usr/lib/locale")
+ORDER = "SELECT string_agg(name, ' ' ORDER BY name) FROM tags"
+DATABASES = {
+    "by_default": ("LOCALE 'de_DE.UTF-8'", "", '"default"'),
+    # The sender may not use that schema.
+    "by_column": ("", "CREATE SCHEMA own; CREATE COLLATION own.de (locale = 'de_DE.UTF-8')", "own.de"),
+    "sound": ("LOCALE 'en_US.UTF-8'", "", '"sv-x-icu"'),
+    "latin": (
+        "LOCALE 'en_US' ENCODING LATIN1",
+        """CREATE COLLATION "a {""b" (provider = icu, locale = 'en-u-ks-level1', deterministic = false)""",
+        '"a {""b"',
+    ),
+}
+
+
+@pytest.mark.parametrize("major", [14, 18])
+def test_only_the_databases_that_use_it_are_refused(create_lab, monkeypatch, major):
+    lab = create_lab(receivers=1, pg_bin=postgres_from(major))
+    primary, mirror = lab.historian.primary, lab.historian.mirrors[0]
+    for name, (options, setup, collation) in DATABASES.items():
+        primary.sql(f"CREATE DATABASE {name} TEMPLATE template0 {options}")
+        primary.sql(f"GRANT CONNECT ON DATABASE {name} TO reader")
+        with primary.connect(dbname=name) as session:
+            session.execute(
+                f"""{setup}; CREATE TABLE tags (name text COLLATE {collation});
+                INSERT INTO tags VALUES ('ch'), ('d'); GRANT SELECT ON tags TO PUBLIC"""
+            )
+    own = own_directory(mirror, LOCALES, monkeypatch)
+    for name in "C.utf8", "en_US", "en_US.utf8", "de_DE.utf8":
+        shutil.copytree(LOCALES / name, own / name)
+    shutil.copy(LOCALES / "cs_CZ.utf8/LC_COLLATE", own / "de_DE.utf8")  # There, "ch" follows "h".
+    lab.start()
+    lab.wait_until_ready()
+
+    def outcome(database):
+        return " ".join(filter(None, ask(mirror, ORDER, dbname=database)))
+
+    for name in "sound", "latin":
+        wait_for(lambda: outcome(name) == "ch d", f"{name} to answer", PATIENCE)
+    for name in "by_default", "by_column":
+        assert "rejects connection" in outcome(name)
+    assert mirror.value("SHOW pgdiode.refused").count("has another order") == 2
+
+    shutil.copy(LOCALES / "de_DE.utf8/LC_COLLATE", own / "new")
+    (own / "new").rename(own / "de_DE.utf8/LC_COLLATE")
+    mirror.stop()
+    mirror.start()
+    for name in DATABASES:
+        wait_for(lambda: outcome(name) == "ch d", f"{name} to answer", PATIENCE)
