@@ -128,14 +128,14 @@ Result<ZoneRules> AskZone(Connection& sql, const std::string& name) {
   return TRY(AskZones(sql, {name}, kGridForRules))[name];
 }
 
-Result<Abbreviations> AskAbbreviations(Connection& sql, const std::string& name) {
+Result<Abbreviations> AskAbbreviations(Connection& sql, const std::string& name, const ZoneGrid& grid) {
   // From version 18 on, those of the session's zone come first. Naming the session's own set would read the
   // file again, which may have been edited since the last reload.
   TRY(sql.Query(
       "SELECT set_config('timezone', '0', false), CASE WHEN current_setting('timezone_abbreviations') <> $1 "
       "THEN set_config('timezone_abbreviations', $1, false) END",
       {name}));
-  const auto [from, to, step] = kGridForAbbreviations;
+  const auto [from, to, step] = grid;
   const Result<Rows> rows =
       sql.Query(kAbbreviations, {std::to_string(from), std::to_string(to), std::to_string(step)});
   TRY(sql.Query("RESET timezone; RESET timezone_abbreviations"));
@@ -212,6 +212,13 @@ Result<> ZoneSurvey::AddAbbreviations(Inventory& inventory, Connection& sql) {
   }
   std::vector<std::string> as_of = sets;
   as_of.push_back(TRY(sql.QueryValue(kLoadTime)));
+  // A session that chooses a set reads its file afresh, which we may be unable to watch.
+  ZoneGrid seasons = NearestYears();
+  seasons.step = kGridForAbbreviations.step;
+  for (const auto& [name, text] : abbreviations_) {
+    const Result<Abbreviations> set = AskAbbreviations(sql, name, seasons);
+    as_of.push_back(set ? EncodeAbbreviations(*set, {}) : "");
+  }
   if (as_of != abbreviations_as_of_) {
     std::map<std::string, std::string> found;
     Abbreviations base;

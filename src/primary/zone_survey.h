@@ -12,7 +12,8 @@ namespace pgdiode {
 Result<ZoneRules> AskZone(Connection& sql, const std::string& name);
 
 // The meanings that a session gets from the set of abbreviations `name`.
-Result<Abbreviations> AskAbbreviations(Connection& sql, const std::string& name);
+Result<Abbreviations> AskAbbreviations(Connection& sql, const std::string& name,
+                                       const ZoneGrid& grid = kGridForAbbreviations);
 
 // All that a ZoneSurvey's result depends on, other than the server's files.
 Result<Rows> ZoneSettings(const Inventory& inventory, Connection& sql);
@@ -62,8 +63,8 @@ class ZoneSurvey {
   Digests file_digests_;
   std::map<Path, std::filesystem::file_time_type> directories_;  // An update renames files into them.
   std::map<std::string, std::string> abbreviations_;
-  // When the server had last read them, and the sets. They are found again if these change, and in each
-  // round.
+  // When the server had last read them, the sets, and their present meanings. They are found again if these
+  // change, and in each round.
   std::vector<std::string> abbreviations_as_of_;
 };
 

@@ -1,10 +1,11 @@
 """The plant's server has files of its own, as in a container, and the sender reaches it over loopback."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 from steps import within
-from test_zone_files import outcome, own_copy, zone_directory
+from test_zone_files import fact, outcome, own_copy, zone_directory
 from verdict import promise
 
 pytestmark = pytest.mark.cold
@@ -36,3 +37,24 @@ def test_an_update_of_zones_that_the_sender_cannot_see_needs_no_round(create_lab
 
     known = within(25, lambda: not wrong(), 0.5)
     promise(known, f"it is {mirror.status()['state']}, with the old rules of {wrong()}")
+
+
+def test_an_edit_of_abbreviations_that_the_sender_cannot_see_needs_no_round(create_lab, monkeypatch):
+    """The manual allows 5 s. A round takes 100 s, so it cannot explain two edits."""
+    lab = create_lab(receivers=1)
+    h = lab.historian
+    directory = Path(fact(h.primary, "SHAREDIR"), "timezonesets")
+    sets, _ = (own_copy(daemon, directory, monkeypatch) for daemon in (h.primary, h.sender))
+    h.primary.restart()
+    lab.start()
+    lab.wait_until_ready()
+
+    def noon(server):
+        query = "SELECT (timestamptz '2022-07-01 12:00 IST' AT TIME ZONE 'UTC')::time::text"
+        return outcome(server, query, options="-c timezone_abbreviations=India")
+
+    for offset, time in (19860, "06:29:00"), (19920, "06:28:00"):
+        with open(sets / "India", "a") as file:
+            file.write(f"IST {offset}\n")
+        assert noon(h.primary) == [(time,)]
+        promise(within(40, lambda: noon(h.mirrors[0]) == [(time,)], 0.5), "the mirror has the old meaning")
