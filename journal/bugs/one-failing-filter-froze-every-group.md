@@ -6,6 +6,6 @@
 
 **Fix.** Each filter's answer counts by itself, and a filter that one server fails is put to the next. A reload asks only for the filters that it adds.
 
-**Cost.** None. The group whose own search fails still keeps its last members, as when the directory is down, and the status names its filter.
+**Cost.** It [gave that group's new members a wider mapping](a-failing-group-gave-a-wider-mapping.md), which has since been fixed.
 
 **Test.** `test_directory_in_trouble.py`.

@@ -131,9 +131,13 @@ std::optional<uint32_t> AuthenticateHub(Port& port) {
   NotePersonAtHub(request.person, request.address);
   CheckRoleForHub(port);
   NoteAuthenticated(port);
-  // It would show the queries to all who share the role.
-  if (GetConfigOption("pg_stat_statements.track", true, false) != nullptr)
-    SetConfigOption("pg_stat_statements.track", "none", PGC_SUSET, PGC_S_OVERRIDE);
+  // These would show the queries to all who share the role.
+  for (const auto& [name, off] : {std::pair{"pg_stat_statements.track", "none"},
+                                  {"pg_qualstats.enabled", "off"},
+                                  {"pg_stat_monitor.pgsm_track", "none"},
+                                  {"pg_store_plans.track", "none"}}) {
+    if (GetConfigOption(name, true, false) != nullptr) SetConfigOption(name, off, PGC_SUSET, PGC_S_OVERRIDE);
+  }
   return request.key_id;
 }
 

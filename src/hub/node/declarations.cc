@@ -44,6 +44,7 @@ std::map<std::string, Person> AllPeople(const People& people, const DirectoryMem
     const auto members = directory.find(group.ldap_filter);
     if (members == directory.end()) continue;
     for (const std::string& name : UnlistedNames(members->second, listed)) {
+      if (people.taken_out.contains({name, group.name})) continue;
       Result<> usable = CheckRoleName(name);
       if (std::ranges::count(people.groups, name, &PeopleGroup::name) > 0)
         usable = Fail(Quoted(name) + " is a group's name");
@@ -56,6 +57,18 @@ std::map<std::string, Person> AllPeople(const People& people, const DirectoryMem
     }
   }
   return all;
+}
+
+bool RoleDependsOn(const std::set<std::string>& groups, const People& people, Person person,
+                   const std::string& historian) {
+  const std::string_view role = people.RoleOf(person, historian);
+  std::erase_if(person.groups, [&](const std::string& group) { return groups.contains(group); });
+  return people.RoleOf(person, historian) != role ||
+         std::ranges::any_of(groups, [&](const std::string& group) {
+           Person member = person;
+           member.groups.push_back(group);
+           return people.RoleOf(member, historian) != role;
+         });
 }
 
 // The wrapper's option `mirrors`. A mirror whose name has never had an address is left out.
@@ -135,23 +148,58 @@ Declarations Declare(const HubConfig& config, const DirectoryMembers& directory,
   return declared;
 }
 
-PeopleAtServers LostMappings(const HubConfig& config, const DirectoryMembers& directory, const People& next) {
-  PeopleAtServers lost;
+void WithdrawRights(HubConfig& config, const DirectoryMembers& directory, const People& next,
+                    DirectoryMembers answers) {
+  answers.insert(directory.begin(), directory.end());
+  for (const PeopleGroup& group : config.people.groups) {
+    const auto kept = std::ranges::find(next.groups, group.name, &PeopleGroup::name);
+    if (kept != next.groups.end() && !kept->ldap_filter.empty() && directory.contains(group.ldap_filter))
+      answers.try_emplace(kept->ldap_filter, directory.at(group.ldap_filter));
+  }
   std::vector<std::string> warnings;
+  std::map<std::string, Person> after = AllPeople(next, answers, warnings);
+  for (const auto& [name, person] : AllPeople(config.people, directory, warnings)) {
+    for (const std::string& group : person.groups) {
+      if (std::ranges::count(after[name].groups, group) == 0) config.people.taken_out.emplace(name, group);
+    }
+  }
   for (const auto& [name, person] : AllPeople(config.people, directory, warnings)) {
     if (person.login == LoginMethod::kNone) continue;
-    const auto listed = std::ranges::find(next.listed, name, &Person::name);
-    const Person& next_person = listed != next.listed.end() ? *listed : person;
     std::vector<std::string> servers;
     for (const HubHistorian& historian : config.historians) {
       const std::string_view role = config.people.RoleOf(person, historian.name);
-      if (!role.empty() && role != next.RoleOf(next_person, historian.name))
+      if (!role.empty() && role != next.RoleOf(after[name], historian.name))
         servers.push_back(historian.name);
     }
     if (servers.size() == config.historians.size()) servers = {kAllHistorians};
-    for (const std::string& server : servers) lost.emplace(name, server);
+    for (const std::string& server : servers) config.people.unmapped.emplace(name, server);
   }
-  return lost;
+}
+
+void LeaveOutDoubtful(const HubConfig& config, const DirectoryMembers& before, const DirectoryFilters& stale,
+                      DirectoryMembers& directory) {
+  const People& people = config.people;
+  std::set<std::string> unsure;
+  for (const PeopleGroup& group : people.groups) {
+    if (stale.contains(group.ldap_filter)) unsure.insert(group.name);
+  }
+  if (unsure.empty()) return;
+  std::vector<std::string> warnings;
+  const std::map<std::string, Person> earlier = AllPeople(people, before, warnings);
+  std::set<std::string> doubtful;
+  for (const auto& [name, person] : AllPeople(people, directory, warnings)) {
+    const auto was = earlier.find(name);
+    for (const HubHistorian& historian : config.historians) {
+      const std::string_view role = people.RoleOf(person, historian.name);
+      const bool gains =
+          !role.empty() && (was == earlier.end() || role != people.RoleOf(was->second, historian.name));
+      if (gains && RoleDependsOn(unsure, people, person, historian.name)) doubtful.insert(name);
+    }
+  }
+  const auto is_doubtful = [&](const std::string& name) { return doubtful.contains(name); };
+  for (auto& [filter, entries] : directory)
+    std::erase_if(entries,
+                  [&](const DirectoryEntry& entry) { return std::ranges::any_of(entry, is_doubtful); });
 }
 
 }  // namespace pgdiode

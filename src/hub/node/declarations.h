@@ -30,7 +30,13 @@ struct Declarations {
 Declarations Declare(const HubConfig& config, const DirectoryMembers& directory,
                      const MirrorContacts& contacts, const std::map<std::string, std::string>& key_files);
 
-// Where a person reads as a role that `next` does not give them.
-PeopleAtServers LostMappings(const HubConfig& config, const DirectoryMembers& directory, const People& next);
+// Takes from everybody the directory's groups and the mappings that `next` does not give them. A group of
+// `next` whose filter has no answer, in `answers` or `directory`, is taken to keep its members.
+void WithdrawRights(HubConfig& config, const DirectoryMembers& directory, const People& next,
+                    DirectoryMembers answers);
+
+// Takes out of `directory` everybody who would gain a role that an answer for the `stale` filters might deny.
+void LeaveOutDoubtful(const HubConfig& config, const DirectoryMembers& before, const DirectoryFilters& stale,
+                      DirectoryMembers& directory);
 
 }  // namespace pgdiode

@@ -1,5 +1,6 @@
 #include "hub/node/directory.h"
 
+#include <fmt/ranges.h>
 #include <ldap.h>
 
 #include "base/owned.h"
@@ -15,14 +16,32 @@ constexpr timeval kPatience{kLdapPatienceSeconds, 0};
 constexpr Duration kSearchLimit = 30s;  // For one filter, and for all the failures of one server.
 constexpr int kPageEntries = 500;       // Active Directory gives at most 1,000 at a time.
 constexpr size_t kMaxMembers = 50'000;
+constexpr size_t kNamesAtOnce = 256;
+constexpr const char* kOverLimit = "over a limit";  // An Error's code.
+
+struct Matches {
+  std::set<DirectoryEntry> open;
+  bool any = false;  // Open or closed.
+};
 
 void Unbind(LDAP* handle) { ldap_unbind_ext_s(handle, nullptr, nullptr); }
 using Session = Owned<LDAP, Unbind>;
 
 Result<> Expect(int code, const std::string& doing) {
   if (code == LDAP_SUCCESS) return {};
-  return Fail(fmt::format("cannot {}: {}", doing, ldap_err2string(code)),
-              "check the table [ldap], and that ldap.ca vouches for the server's name");
+  Error error{fmt::format("cannot {}: {}", doing, ldap_err2string(code)),
+              "check the table [ldap], and that ldap.ca vouches for the server's name"};
+  if (code == LDAP_SIZELIMIT_EXCEEDED || code == LDAP_ADMINLIMIT_EXCEEDED || code == LDAP_TIMELIMIT_EXCEEDED)
+    error.code = kOverLimit;
+  return Fail(error);
+}
+
+std::string NameFilter(const LdapConfig& config, std::string name) {
+  berval plain{name.size(), name.data()};
+  berval escaped{};
+  CHECK(ldap_bv2escaped_filter_value(&plain, &escaped) == 0);
+  const Owned<char, ber_memfree> text(escaped.bv_val);
+  return fmt::format("({}={})", config.attribute, std::string_view(text.get(), escaped.bv_len));
 }
 
 Result<Session> Bind(const LdapConfig& config, const std::string& host) {
@@ -67,9 +86,9 @@ bool IsClosed(LDAP* handle, LDAPMessage* entry) {
   return false;
 }
 
-// Adds one page to `entries`. Takes the cookie of the page before, and returns an empty one after the last.
+// Adds one page to `matches`. Takes the cookie of the page before, and returns an empty one after the last.
 Result<std::string> SearchPage(LDAP* handle, const LdapConfig& config, const std::string& filter,
-                               std::string cookie, std::set<DirectoryEntry>& entries) {
+                               std::string cookie, Matches& matches) {
   const std::string doing = "search the directory for " + Quoted(filter);
   berval place{cookie.size(), cookie.data()};
   std::array<LDAPControl*, 2> request{};
@@ -87,7 +106,8 @@ Result<std::string> SearchPage(LDAP* handle, const LdapConfig& config, const std
   TRY(Expect(code, doing));
   for (LDAPMessage* entry = ldap_first_entry(handle, answer); entry != nullptr;
        entry = ldap_next_entry(handle, entry)) {
-    if (!IsClosed(handle, entry)) entries.insert(ValuesOf(handle, entry, config.attribute.c_str()));
+    matches.any = true;
+    if (!IsClosed(handle, entry)) matches.open.insert(ValuesOf(handle, entry, config.attribute.c_str()));
   }
 
   LDAPControl** controls = nullptr;
@@ -101,22 +121,62 @@ Result<std::string> SearchPage(LDAP* handle, const LdapConfig& config, const std
   return next ? std::string(next.get(), place.bv_len) : "";
 }
 
-Result<std::set<DirectoryEntry>> SearchFilter(LDAP* handle, const LdapConfig& config,
-                                              const std::string& filter) {
+Result<Matches> SearchFilter(LDAP* handle, const LdapConfig& config, const std::string& filter) {
   const Instant deadline = Now() + kSearchLimit;
-  std::set<DirectoryEntry> entries;
+  Matches matches;
   std::string cookie;
   do {
     if (Now() > deadline) return Fail("the search for " + Quoted(filter) + " takes too long");
-    cookie = TRY(SearchPage(handle, config, filter, cookie, entries));
-    if (entries.size() > kMaxMembers)
+    cookie = TRY(SearchPage(handle, config, filter, cookie, matches));
+    if (matches.open.size() > kMaxMembers)
       return Fail(fmt::format("{} matches more than {} people", Quoted(filter), kMaxMembers));
   } while (!cookie.empty());
+  return matches;
+}
+
+// Those whom `filter` matches, and one of `names` too.
+Result<std::set<DirectoryEntry>> SearchAmong(const LdapConfig& config, const std::string& host,
+                                             const std::string& filter, std::span<const std::string> names) {
+  const Session session = TRY(Bind(config, host));
+  const Instant deadline = Now() + kSearchLimit;
+  const std::string enclosed = filter.starts_with('(') ? filter : "(" + filter + ")";
+  std::set<DirectoryEntry> entries;
+  for (size_t count = kNamesAtOnce; !names.empty();) {
+    if (Now() > deadline) return Fail("the search takes too long");
+    count = std::min(count, names.size());
+    Result<Matches> found = SearchFilter(
+        session.get(), config, fmt::format("(&(|{}){})", fmt::join(names.first(count), ""), enclosed));
+    if (found) {
+      entries.merge(found->open);
+      names = names.subspan(count);
+    } else if (found.error().code == kOverLimit && count > 1) {
+      count /= 2;
+    } else {
+      return Fail(found.error());
+    }
+  }
   return entries;
 }
 
-DirectoryAnswer Search(const LdapConfig& config, const DirectoryFilters& filters,
-                       const std::stop_token& stop) {
+std::vector<std::string> NameFilters(const LdapConfig& config,
+                                     std::initializer_list<const DirectoryMembers*> answers) {
+  std::set<std::string> filters;
+  for (const DirectoryMembers* members : answers) {
+    for (const auto& [filter, entries] : *members) {
+      for (const DirectoryEntry& entry : entries) {
+        for (const std::string& name : entry) filters.insert(NameFilter(config, name));
+      }
+    }
+  }
+  return {filters.begin(), filters.end()};
+}
+
+DirectoryAnswer Search(const People& people, const DirectoryFilters& filters,
+                       const std::optional<DirectoryMembers>& known, const std::stop_token& stop) {
+  if (!people.ldap) return {};
+  const LdapConfig& config = *people.ldap;
+  std::map<std::string, std::string> outgrown;  // By filter, the host that says so.
+  DirectoryFilters unmatched;
   DirectoryAnswer answer{.hosts = config.hosts};
   Error failures;
   for (const std::string& host : config.hosts) {
@@ -136,10 +196,13 @@ DirectoryAnswer Search(const LdapConfig& config, const DirectoryFilters& filters
         }
         session = std::move(*bound);
       }
-      if (auto entries = SearchFilter(session.get(), config, filter)) {
-        answer.members[filter] = std::move(*entries);
+      if (auto matches = SearchFilter(session.get(), config, filter)) {
+        answer.members[filter] = std::move(matches->open);
+        if (!matches->any) unmatched.insert(filter);
+        outgrown.erase(filter);
       } else {
-        if (!failure) failure = entries.error();
+        if (!failure) failure = matches.error();
+        if (matches.error().code == kOverLimit) outgrown.emplace(filter, host);
         session.reset();  // It may be broken.
         wasted += Now() - began;
       }
@@ -150,6 +213,16 @@ DirectoryAnswer Search(const LdapConfig& config, const DirectoryFilters& filters
   }
   if (answer.members.size() < filters.size())
     answer.outcome = stop.stop_requested() ? Fail("stopped") : Fail(failures);
+  for (const auto& [filter, host] : outgrown) {
+    if (!known || stop.stop_requested()) break;
+    if (auto entries = SearchAmong(config, host, filter, NameFilters(config, {&*known, &answer.members})))
+      answer.members[filter] = std::move(*entries);
+  }
+  for (const Person& person : people.listed) {
+    const std::string filter = AccountFilter(people, person);
+    if (person.login != LoginMethod::kLdap && unmatched.contains(filter))
+      answer.members[filter].insert(DirectoryEntry{person.name});
+  }
   return answer;
 }
 
@@ -163,13 +236,8 @@ DirectoryFilters GroupFilters(const People& people) {
 }
 
 std::string AccountFilter(const People& people, const Person& person) {
-  if (!people.ldap || person.login != LoginMethod::kLdap) return "";
-  std::string name = person.name;
-  berval plain{name.size(), name.data()};
-  berval escaped{};
-  CHECK(ldap_bv2escaped_filter_value(&plain, &escaped) == 0);
-  const Owned<char, ber_memfree> text(escaped.bv_val);
-  return fmt::format("({}={})", people.ldap->attribute, std::string_view(text.get(), escaped.bv_len));
+  if (!people.ldap || person.login == LoginMethod::kPassword || person.login == LoginMethod::kNone) return "";
+  return NameFilter(*people.ldap, person.name);
 }
 
 DirectoryFilters AllFilters(const People& people) {
@@ -180,12 +248,12 @@ DirectoryFilters AllFilters(const People& people) {
 }
 
 DirectoryAnswer SearchDirectory(const People& people, const DirectoryFilters& filters,
-                                const std::stop_token& stop) {
+                                const std::stop_token& stop, const std::optional<DirectoryMembers>& known) {
   if (!people.ldap) return {};
   const LdapConfig& config = *people.ldap;
   if (filters.empty()) return {.hosts = config.hosts};
   // A stop does not wait for libldap.
-  auto search = Detached([config, filters, stop] { return Search(config, filters, stop); });
+  auto search = Detached([people, filters, known, stop] { return Search(people, filters, known, stop); });
   if (!search) return {.outcome = Fail(search.error()), .hosts = config.hosts};
   while (search->wait_for(50ms) != std::future_status::ready) {
     if (stop.stop_requested()) return {.outcome = Fail("stopped"), .hosts = config.hosts};

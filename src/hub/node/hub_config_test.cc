@@ -87,6 +87,18 @@ TEST_F(HubConfigTest, APersonOverridesTheDirectorysEntryUnderAnyOfItsNames) {
   EXPECT_THAT(admitted, testing::UnorderedElementsAre("alice", "Cora"));
 }
 
+TEST_F(HubConfigTest, NobodyGainsARoleThatAnUnansweredGroupMightDeny) {
+  HubConfig config = Load().value();
+  config.people.groups = {{"contractors", "c"}, {"engineers", "e"}, {"managers", "m"}};
+  config.people.mappings = {{"chief", {{"managers"}}}, {"guest", {{"contractors"}}}, {"reader"}};
+  const DirectoryMembers before = {{"c", {}}, {"e", {{"lars"}}}};
+  DirectoryMembers now = {{"c", {}}, {"e", {{"lars"}, {"nina"}, {"mia"}}}, {"m", {{"mia"}}}};
+  LeaveOutDoubtful(config, before, {}, now);
+  EXPECT_EQ(now.at("e").size(), 3);
+  LeaveOutDoubtful(config, before, {"c"}, now);
+  EXPECT_THAT(now.at("e"), testing::ElementsAre(DirectoryEntry{"lars"}, DirectoryEntry{"mia"}));
+}
+
 TEST_F(HubConfigTest, FilesMayBeSavedOnWindows) {
   create_directory(site_.path() / "sql");
   site_.Write("sql/VIEWS.SQL", "\uFEFFSELECT 1;\r\n");

@@ -100,6 +100,7 @@ class RunningHub final : public HubNode {
     if (!outcome) {
       if (const Result<HubConfig> meant = config ? config : LoadHubSettings(config_file))
         Withdraw(meant->people);
+      AskAboutRefusedReload();
     }
     WaitForLocale();
     if (troubles_.Note("the last reload", outcome)) spdlog::info("the configuration has been reloaded");
@@ -143,7 +144,8 @@ class RunningHub final : public HubNode {
     catalog_.reset();
     server_.reset();
     mirrors_.Watch(setup_.config.AllMirrors(), stop_.get_token());
-    TakeDirectory(SearchDirectory(setup_.config.people, AllFilters(setup_.config.people), stop_.get_token()));
+    const People& people = setup_.config.people;
+    TakeDirectory(SearchDirectory(people, AllFilters(people), stop_.get_token(), setup_.directory));
     if (Result<> made = MakeDatabase(); !made) {
       if (!LacksCharacter(made)) return made;
       defaults_ = {};  // The directory has a new name.
@@ -289,8 +291,32 @@ class RunningHub final : public HubNode {
   void Withdraw(const People& next) {
     const std::lock_guard lock(mutex_);
     ShutOut(next);
-    setup_.config.people.unmapped.merge(LostMappings(setup_.config, setup_.directory, next));
+    WithdrawRights(setup_.config, setup_.directory, next, {});
+    refused_ = std::make_shared<People>(next);
     if (catalog_) std::ignore = UpdateCatalog();  // Should it fail, Follow() does it.
+  }
+
+  // Only the directory knows whom new filters, or a new base, leave out. The rest of that [ldap] may be
+  // wrong.
+  void AskAboutRefusedReload() {
+    std::unique_lock lock(mutex_);
+    const std::shared_ptr<const People> next = refused_;
+    if (!next) return;
+    People asker{.ldap = setup_.config.people.ldap};
+    const std::optional<LdapConfig>& meant = next->ldap;
+    if (!asker.ldap || !meant) return;
+    DirectoryFilters filters = GroupFilters(*next);
+    if (std::exchange(asker.ldap->base, meant->base) == meant->base) {
+      for (const std::string& filter : GroupFilters(setup_.config.people)) filters.erase(filter);
+    }
+    const DirectoryMembers known = setup_.directory;
+    lock.unlock();
+    DirectoryAnswer answer = SearchDirectory(asker, filters, stop_.get_token(), known);
+    lock.lock();
+    if (next != refused_ || answer.members.empty()) return;
+    WithdrawRights(setup_.config, setup_.directory, *next, std::move(answer.members));
+    ShutOut(*next);
+    if (catalog_) std::ignore = UpdateCatalog();
   }
 
   Result<> Adopt(const HubConfig& config) {
@@ -299,13 +325,16 @@ class RunningHub final : public HubNode {
     TRY(CheckReloadable(setup_.config, config));
     Setup next = TRY(Setup::Read(config, setup_.identity()));
     if (!server_) {  // The first Build() has yet to begin.
+      refused_.reset();
       setup_ = std::move(next);
       return {};
     }
     next.directory = TRY(DirectoryFor(config.people));
+    LeaveOutDoubtful(next.config, setup_.directory, stale_, next.directory);
     Result<> outcome = Try(next);
     if (outcome) {
       setup_ = std::move(next);
+      refused_.reset();
       ++reloads_;
       directory_due_ = Now();
       std::ignore =
@@ -353,10 +382,9 @@ class RunningHub final : public HubNode {
   // new.
   Result<DirectoryMembers> DirectoryFor(const People& people) const {
     const People& old = setup_.config.people;
-    DirectoryMembers members;
+    DirectoryMembers members = setup_.directory;
     DirectoryFilters filters = GroupFilters(people);
     if (people.ldap == old.ldap) {
-      members = setup_.directory;
       for (const std::string& filter : GroupFilters(old)) filters.erase(filter);
     }
     DirectoryAnswer answer = SearchDirectory(people, filters, stop_.get_token());
@@ -370,16 +398,23 @@ class RunningHub final : public HubNode {
     if (!server_ || Now() < directory_due_) return;
     const People people = setup_.config.people;
     const uint64_t reloads = reloads_;
+    const DirectoryMembers known = setup_.directory;
     lock.unlock();
-    DirectoryAnswer answer = SearchDirectory(people, AllFilters(people), stop_.get_token());
+    DirectoryAnswer answer = SearchDirectory(people, AllFilters(people), stop_.get_token(), known);
     lock.lock();
     if (reloads == reloads_) TakeDirectory(std::move(answer));
+    lock.unlock();
+    AskAboutRefusedReload();
   }
 
   // A filter that has no answer keeps its last one.
   void TakeDirectory(DirectoryAnswer answer) {
-    for (const std::string& filter : AllFilters(setup_.config.people))
-      answer.members.insert(setup_.directory.extract(filter));
+    stale_ = AllFilters(setup_.config.people);
+    std::erase_if(stale_, [&](const std::string& filter) { return answer.members.contains(filter); });
+    for (const auto& last : setup_.directory) {
+      if (stale_.contains(last.first)) answer.members.insert(last);
+    }
+    LeaveOutDoubtful(setup_.config, setup_.directory, stale_, answer.members);
     setup_.directory = std::move(answer.members);
     troubles_.Note("keeping the groups' members", KeepMembers(setup_.config, setup_.directory));
     const bool whole = stop_.stop_requested() || troubles_.Note("the directory", answer.outcome);
@@ -403,7 +438,9 @@ class RunningHub final : public HubNode {
   std::mutex mutex_;  // Held for a whole look or reload. It guards the members down to the blank line.
   Setup setup_;
   uint64_t reloads_ = 0;
+  std::shared_ptr<const People> refused_;  // Of the last reload, if that was refused.
   Instant directory_due_;
+  DirectoryFilters stale_;  // The last search left these without an answer.
   ClientCertificates certificates_;
   std::optional<Instant> failing_since_;
   HealthLog health_log_;

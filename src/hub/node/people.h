@@ -61,6 +61,8 @@ struct People {
   std::vector<PeopleGroup> groups;
   std::vector<RoleMapping> mappings;  // The first that fits decides.
   PeopleAtServers unmapped;  // No mapping applies to these, since a refused reload would have changed theirs.
+  // A person and a directory's group, out of which a refused reload would have taken them.
+  std::set<std::pair<std::string, std::string>> taken_out;
   std::optional<LdapConfig> ldap;
   std::optional<KerberosConfig> kerberos;
   Path client_ca;  // Both may be empty.

@@ -8,9 +8,10 @@ from certificates import issue
 from corporate_servers import Directory
 from hub_tools import hub_over, wait_until_ended
 from steps import ask, brief, ended, within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import Options, wait_for
+from lab.waiting import LabError
 
 ENGINEERS = {"name": "engineers", "ldap_filter": "(ou=grid)", "login": "certificate"}
 CLERKS = {"name": "clerks", "ldap_filter": "(ou=office)"}
@@ -65,7 +66,6 @@ def fail_searches_of_over_two(directory):
     directory.start()
 
 
-@open_bug("a group whose search fails keeps its last members")
 def test_a_leaver_is_shut_out_while_the_groups_own_search_fails(own_hub, authority, lars_gets_in):
     people = {"lars": "grid", "lena": "grid", "nina": "none", "noel": "none"}
     with Directory.running_in(own_hub.site, authority, people) as directory:
@@ -160,3 +160,51 @@ def test_a_disabled_or_expired_account_loses_its_sessions(own_hub, authority):
         assert not ended(sessions["luke"])
         own_hub.wait_until(lambda status: status["people"] == 3, "count alice, luke and sue")
         own_hub.wait_until(lambda status: "the directory" not in status["trouble"], "read every account")
+
+
+def test_a_closed_account_counts_for_a_person_with_a_certificate(own_hub, authority, lars_gets_in):
+    with Directory.running_in(own_hub.site, authority, {"lars": "sales"}) as directory:
+        people = [{"name": name, "login": "certificate"} for name in ("lars", "has_no_entry")]
+        own_hub.reload({"ldap": {**directory.settings, "refresh_s": 1}, "person": people})
+        assert lars_gets_in()
+        directory.set("lars", "pwdAccountLockedTime", "000001010000Z")
+        promise(within(30, lambda: not lars_gets_in(), 0.5), brief(own_hub))
+        own_hub.wait_until(lambda status: status["people"] == 1, "keep the one who has no entry")
+
+
+@pytest.mark.parametrize("reason", ["an SQL file", "the directory is down"])
+def test_a_narrowed_filter_counts_in_a_refused_reload(own_hub, authority, lars_gets_in, reason):
+    with Directory.running_in(own_hub.site, authority, {"lars": "grid", "lena": "grid"}) as directory:
+        own_hub.reload({"ldap": {**directory.settings, "refresh_s": 1}})
+        with pytest.raises(LabError):
+            own_hub.reload({"group": [{**ENGINEERS, "ldap_filter": "(ou=grid"}]})
+        assert lars_gets_in()
+        if reason == "an SQL file":
+            (own_hub.sql_dir / "a.sql").write_text("CREATE nothing")
+        else:
+            directory.stop()
+        with pytest.raises(LabError):
+            own_hub.reload({"group": [{**ENGINEERS, "ldap_filter": "(&(ou=grid)(!(uid=lars)))"}]})
+        if reason == "an SQL file":
+            assert not lars_gets_in()
+        else:
+            directory.start()
+        promise(within(30, lambda: not lars_gets_in(), 0.5), brief(own_hub))
+        own_hub.wait_until(lambda status: status["people"] == 2, "keep alice and lena")
+
+
+def test_a_new_member_of_a_group_that_is_too_large_gets_no_later_mapping(own_hub, authority):
+    people = {"carl": "office", "cleo": "office", "nina": "none"}
+    with Directory.running_in(own_hub.site, authority, people) as directory:
+        fail_searches_of_over_two(directory)
+        own_hub.reload(
+            {
+                "ldap": {**directory.settings, "refresh_s": 1},
+                "group": [{"name": name, "ldap_filter": f"ou=*{name}*"} for name in ("office", "grid")],
+                "mapping": [{"for": ["office"], "role": "guest"}, {"role": "reader"}],
+            }
+        )
+        directory.move("nina", "grid office")
+        query = "SELECT pg_has_role('office', 'MEMBER')::text"
+        got = wait_for(lambda: ask(own_hub, query, user="nina", password="ninanina")[0], "nina to get in")
+        assert got == "true"
