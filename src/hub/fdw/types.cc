@@ -2,8 +2,8 @@
 
 extern "C" {
 #include <catalog/namespace.h>
-#include <executor/executor.h>
 #include <mb/pg_wchar.h>
+#include <utils/expandedrecord.h>
 #include <utils/timestamp.h>
 #include <utils/typcache.h>
 }
@@ -42,9 +42,11 @@ bool HoldsInfiniteInterval(Oid type, Datum value) {
   bool is_null = false;
   if (type_is_rowtype(type)) {
     TupleDesc fields = FieldsOf(type);
+    // DatumGetHeapTupleHeader() is a function that older minor releases lack.
+    auto* const row = DatumGetExpandedRecord(value);
     for (int i = 0; i < fields->natts; ++i) {
       const FormData_pg_attribute& field = *TupleDescAttr(fields, i);
-      const Datum part = GetAttributeByNum(DatumGetHeapTupleHeader(value), field.attnum, &is_null);
+      const Datum part = expanded_record_fetch_field(row, field.attnum, &is_null);
       if (!is_null && HoldsInfiniteInterval(field.atttypid, part)) return true;
     }
   } else if (type == INTERVALARRAYOID || OidIsValid(CompositeIn(type))) {
