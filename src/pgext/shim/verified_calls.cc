@@ -14,6 +14,7 @@
 #include "pgext/shim/inherited.h"
 #include "pgext/shim/page_reads.h"
 #include "pgext/shim/snapshot_reads.h"
+#include "pgext/shim/temporary_files.h"
 
 namespace pgdiode {
 namespace {
@@ -168,6 +169,7 @@ PageLedger* LedgerOfMirror() { return shared; }
 
 int OpenVerified(const char* path, int flags, unsigned mode) {
   const auto open = [&] { return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, flags, mode)); };
+  if (IsTemporary(path)) return OpenTemporary(path, flags, mode);
   if (shared == nullptr) return open();
   if ((flags & O_CREAT) && IsReplay() && !shared->Find(path) && access(path, F_OK) != 0 && errno == ENOENT &&
       !shared->Add(path) && shared->IsFull()) {
@@ -234,6 +236,7 @@ void NoteCut(const char* path, off_t length) {
 }
 
 void NoteRemoval(const char* path) {
+  if (IsTemporary(path)) return ForgetTemporary(path);
   if (shared != nullptr && IsReplay()) return shared->Remove(shared->Find(path));
   NoteCut(path, 0);
 }
@@ -259,10 +262,11 @@ int Close(int fd) asm("close");
 
 ssize_t Read(int fd, void* data, size_t size, off_t offset) {
   const iovec part{data, size};
-  return pgdiode::CheckPageRead(fd, {&part, 1}, offset, pgdiode::ReadPages(fd, &part, 1, offset));
+  return ReadParts(fd, &part, 1, offset);
 }
 
 ssize_t ReadParts(int fd, const iovec* parts, int count, off_t offset) {
+  if (pgdiode::IsTemporary(fd)) return pgdiode::ReadTemporary(fd, std::span(parts, count), offset);
   const ssize_t size = pgdiode::ReadPages(fd, parts, count, offset);
   return size < 0 ? size : pgdiode::CheckPageRead(fd, std::span(parts, count), offset, size);
 }
@@ -281,6 +285,7 @@ ssize_t WriteOn(int fd, const void* data, size_t size) {
 }
 
 off_t Seek(int fd, off_t offset, int from) {
+  if (pgdiode::IsTemporary(fd) && offset == 0 && from == SEEK_END) return pgdiode::EndOfTemporary(fd);
   const pgdiode::PageLedger::File file = pgdiode::FileOf(fd);
   return file && offset == 0 && from == SEEK_END ? pgdiode::CheckedEnd(fd, file)
                                                  : syscall(SYS_lseek, fd, offset, from);
@@ -295,6 +300,7 @@ int Cut(int fd, off_t length) {
 
 int Close(int fd) {
   pgdiode::NoteClosedInSnapshot(fd);
+  if (pgdiode::IsTemporary(fd)) pgdiode::NoteTemporaryClosed(fd);
   if (pgdiode::FileOf(fd)) pgdiode::open_files[fd] = {};
   return static_cast<int>(syscall(SYS_close, fd));
 }
