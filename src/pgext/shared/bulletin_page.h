@@ -85,6 +85,8 @@ struct BulletinPage {
   struct File {
     uint32_t size;
     std::array<char, 8 << 20> text;
+
+    std::string_view View() const { return {text.data(), std::min<size_t>(size, text.size())}; }
   };
 
   struct Databases {
@@ -129,6 +131,8 @@ struct BulletinPage {
   Posted<State> state;
   Posted<ServedHistory::Text> history;
   std::array<Posted<File>, kFiles.size()> files;
+  // See shim/shadow_files.cc. Each has its name and a zero byte, its size (4), and its text.
+  Posted<File> shadows;
   ActivityReport activity;
 };
 

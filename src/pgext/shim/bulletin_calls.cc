@@ -26,18 +26,17 @@ bool CanCheckSettings() {
   return file >= 0 && close(file) == 0;
 }
 
+}  // namespace
+
 // A stream in memory takes no descriptor.
-FILE* Copy(const BulletinPage::File& file) {
-  const size_t size = std::min<size_t>(file.size, file.text.size());
-  FILE* stream = fmemopen(nullptr, size + 1, "w+");
+void* StreamOf(std::string_view text) {
+  FILE* stream = fmemopen(nullptr, text.size() + 1, "w+");
   if (stream == nullptr ||
-      (fwrite(file.text.data(), 1, size, stream) == size && fseek(stream, 0, SEEK_SET) == 0))
+      (fwrite(text.data(), 1, text.size(), stream) == text.size() && fseek(stream, 0, SEEK_SET) == 0))
     return stream;
   fclose(stream);
   return nullptr;
 }
-
-}  // namespace
 
 bool OpenPosted(const char* path, const char* mode, void** stream) {
   if (page == nullptr || mode[0] != 'r') return false;
@@ -50,7 +49,7 @@ bool OpenPosted(const char* path, const char* mode, void** stream) {
     FILE* copy = nullptr;
     page->files[index].Read([&](const BulletinPage::File& file) {
       if (copy != nullptr) fclose(copy);
-      copy = Copy(file);
+      copy = static_cast<FILE*>(StreamOf(file.View()));
     });
     *stream = copy;
     return true;

@@ -7,7 +7,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/replace.hpp>
 #include <cstdlib>
 
 #include "pgformat/versions.h"
@@ -27,7 +26,6 @@ constexpr const char* kIdentity = "pgdiode/identity.pem";
 constexpr const char* kPlant = "pgdiode/plant.conf";
 constexpr const char* kRefused = "pgdiode/refused.conf";
 constexpr const char* kOwnLogins = "local all all trust\nlocal replication all trust\n";
-constexpr std::string_view kShadow = "shadow:";  // As pgext/shim/shadow_files.cc looks for them.
 constexpr int kOwnConnections = 8;
 // PostgreSQL keeps those free however many we have already. This many are usually in use.
 constexpr int kOwnConnectionsInUse = 4;
@@ -301,17 +299,7 @@ Result<> DataDirectory::WritePlantSettings(const SettingValues& settings) const 
 }
 
 Result<> DataDirectory::WriteShadows(const std::map<std::string, std::string>& files) const {
-  std::set<std::string> names;
-  for (const auto& [name, text] : files) {
-    const auto added = names.insert(std::string(kShadow) + boost::replace_all_copy(name, "/", ":"));
-    TRY(Write(path() / kOurs / *added.first, text));
-  }
-  for (const std::string& name : TRY(RealDisk().List(path() / kOurs))) {
-    if (!name.starts_with(kShadow) || names.contains(name)) continue;
-    written_->With([&](Written& written) { written.erase(path() / kOurs / name); });
-    TRY(RealDisk().Remove(path() / kOurs / name));
-  }
-  return {};
+  return bulletin_->PostShadows(files);
 }
 
 Result<> DataDirectory::WriteNote(const std::string& name, const std::string& text) const {

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace pgdiode {
 namespace {
@@ -99,12 +100,25 @@ void Bulletin::PostHubAccess(const HubAccess& access) {
 Result<> Bulletin::PostFile(std::string_view name, std::string_view text) {
   const size_t index = std::ranges::find(BulletinPage::kFiles, name) - BulletinPage::kFiles.begin();
   CHECK(index < page_.files.size());
+  return Post(page_.files[index], name, text);
+}
+
+Result<> Bulletin::PostShadows(const std::map<std::string, std::string>& files) {
+  std::string all;
+  for (const auto& [name, text] : files) {
+    const auto size = std::bit_cast<std::array<char, 4>>(static_cast<uint32_t>(text.size()));
+    all.append(name, 0, name.find('\0')).append(1, '\0').append(size.data(), size.size()).append(text);
+  }
+  return Post(page_.shadows, "time zones", all);
+}
+
+Result<> Bulletin::Post(Posted<BulletinPage::File>& place, std::string_view name, std::string_view text) {
   if (text.size() > sizeof(BulletinPage::File::text)) {
     return Fail(fmt::format("the standby's {} would take {} bytes, which is too many", name, text.size()),
                 "on the plant, have fewer readers or settings");
   }
   const std::lock_guard lock(mutex_);
-  page_.files[index].Write([&](BulletinPage::File& file) {
+  place.Write([&](BulletinPage::File& file) {
     file.size = static_cast<uint32_t>(text.size());
     std::ranges::copy(text, file.text.begin());
   });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
 #include <set>
@@ -43,11 +44,14 @@ class Bulletin {
   void PostHubAccess(const HubAccess& access);
   // One of BulletinPage::kFiles. It takes effect at the next reload.
   Result<> PostFile(std::string_view name, std::string_view text);
+  // As in DataDirectory::WriteShadows().
+  Result<> PostShadows(const std::map<std::string, std::string>& files);
 
   static Duration TimeSuspended();
 
  private:
   Bulletin(Fd file, BulletinPage& page) : file_(std::move(file)), page_(page) {}
+  Result<> Post(Posted<BulletinPage::File>& place, std::string_view name, std::string_view text);
 
   const Fd file_;
   BulletinPage& page_;
