@@ -9,3 +9,7 @@ Replay could also reach the copy before any page map was published. Two tries di
 or while lost WAL is fetched again, since the page map then waits for replay.
 
 **Test.** `test_a_start_that_finds_no_file_changed_serves_no_copy_of_a_rotten_page`.
+
+**Those two cases** were fixed later. The first was reproduced, with the same 59,774 rows. It needs a start that finds no file changed, which the first try lacked.
+If such a start meets a file-copy record before its page map is published, it now stays closed, and a further start checks the new database. The cost is that restart.
+The second case takes the same path, but has no test. See `RestartWithinACopyTest`.

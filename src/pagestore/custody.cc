@@ -134,7 +134,7 @@ Result<> Custody::CheckStopped(Lsn stand_in, const std::set<PageAlarm>& alarms, 
   publisher_.reset();
   // The standby reads the file, so a block that it could not use must not pass from the cache here.
   manifest_->blocks().DropUnchanged();
-  checks_reads_ = false;
+  checks_reads_ = copies_blindly_ = copies_unverified_ = false;
   // As in a base copy. The server would overwrite what is there, at some later time.
   for (const std::string& name :
        RealDisk().List(options_.pgdata / kSubtransactions).value_or(std::vector<std::string>()))
@@ -241,6 +241,8 @@ Result<> Custody::CheckStopped(Lsn stand_in, const std::set<PageAlarm>& alarms, 
   TRY(SharePageMap(suspects.empty() ? files : TRY(ListFiles()), control));
   publisher_->shared().awaits_tags() = deferred_.has_value();
   if (!too_early) TRY(PublishOnce());
+  // Lost WAL is traced only as the standby is given it again, so replay cannot wait for that.
+  copies_blindly_ = !publisher_->has_published() && (within_copy_ || wal_.Given() < reach_at_start_);
   if (!within_copy_) return {};
   // Nothing is compared while a base copy is replayed, and readers come in before a review has seen its end.
   // So the SLRU segments of a copy that was checked just now are held to what they are.
@@ -251,8 +253,15 @@ Result<> Custody::CheckStopped(Lsn stand_in, const std::set<PageAlarm>& alarms, 
 
 void Custody::OweUnverifiedCopies() {
   // Only a checkpoint after a file copy lets the next start begin beyond it.
-  const std::vector<std::string> copies = manifest_->UnverifiedCopies(checker_->last_checkpoint());
-  copies_unverified_ = !copies.empty();
+  std::vector<std::string> copies = manifest_->UnverifiedCopies(checker_->last_checkpoint());
+  if (copies_blindly_ && manifest_->CopiesAgain()) {
+    std::set<std::string_view> made;
+    for (const auto& [end, copy] : manifest_->file_copies()) made.insert(copy.path);
+    copies = manifest_->Paths();
+    std::erase_if(copies,
+                  [&](const std::string& path) { return !made.contains(FileName::Of(path).directory); });
+  }
+  copies_unverified_ |= !copies.empty();
   for (const std::string& path : copies) {
     notes_.stamps.erase(path);
     owed_.emplace(path, kAbsent);
@@ -318,6 +327,11 @@ Result<> Custody::PublishForReaders(const std::stop_token& stop) {
     if (publisher_->has_published()) OweUnverifiedCopies();
   }
   if (!publisher_->has_published()) return {};
+  if (copies_blindly_) {
+    TRY(checker_->CatchUp(stop));
+    OweUnverifiedCopies();
+    copies_blindly_ = false;
+  }
   for (std::vector<std::string>& logs = publisher_->unread_slrus(); !within_copy_ && !logs.empty();
        logs.pop_back()) {
     if (stop.stop_requested()) return Fail("stopping");
@@ -513,6 +527,7 @@ Result<> Custody::Review(const std::stop_token& stop) {
   next_review_ = std::max(next_review_, Now() + (Now() - began) * kRestPerWork);
   TRY(checker_->CatchUp(stop));
   within_copy_ = control.within_copy;
+  if (copies_blindly_) OweUnverifiedCopies();  // Before the manifest forgets those that are settled.
   databases_ = {manifest_->position(), manifest_->DatabasesMade()};
 
   if (std::erase_if(forbidden_,
@@ -737,8 +752,7 @@ Custody::Summary Custody::summary() const {
           saved_withheld_,
           manifest_ ? manifest_->file_copies() : std::map<Lsn, effect::Directory>(),
           deferred_.has_value(),
-          // Lost WAL is traced only as the standby is given it again, so replay cannot wait for that.
-          publisher_ && !publisher_->has_published() && !within_copy_ && wal_.Given() >= reach_at_start_,
+          publisher_ && !publisher_->has_published() && !copies_blindly_,
           scrub_.late(),
           {forbidden_.begin(), forbidden_.end()}};
 }

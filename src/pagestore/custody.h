@@ -149,6 +149,7 @@ class Custody {
   std::optional<RestartCause> restart_for_;
   bool on_trial_ = false;           // This start only replays, so that the next can look for the last damage.
   bool copies_unverified_ = false;  // The same, so that it can check Manifest::UnverifiedCopies().
+  bool copies_blindly_ = false;     // No tags are published yet, and a file-copy record cannot wait for them.
   std::optional<FileFinding> disputed_;  // While a sibling rebuilds for the same.
   std::string mistake_;
   // Files that a start could not check yet. Their stamps are kept out of the notes, so that the next does.

@@ -89,6 +89,55 @@ TEST_F(FileCopyGuardTest, FileCopiesJustBeforeAndAfterACopyAreNoObstacle) {
   EXPECT_TRUE(Opens());
 }
 
+// Such a start cannot verify what replay reads until it is consistent.
+class RestartWithinACopyTest : public FileCopyGuardTest {
+ protected:
+  void SetUp() override {
+    plant_.Sql("CREATE DATABASE source");
+    {
+      Connection source = Connection::Open(plant_.Conninfo() + " dbname=source").value();
+      Answer(source, "CREATE TABLE t AS SELECT generate_series(1, 60000) n");
+      table_ = Answer(source, "SELECT pg_relation_filepath('t')");
+    }
+    Copy(plant_.Conninfo(), [&] {
+      // With no commit, no file changes. One that did would have the standby restarted in any case.
+      feed_->Advance(
+          plant_.data_directory() / "pg_wal",
+          {.timeline = 1, .lsn = ParseLsn(plant_.Sql("SELECT pg_current_wal_flush_lsn()")).value()});
+    });
+    CopyFiles("made TEMPLATE source");
+    plant_.Sql("DROP DATABASE source");
+    for (int start = 0; start < 2; ++start) {
+      standby_.reset();
+      Start();
+      ASSERT_TRUE(
+          Eventually([&] { return ReadControlField(config_.pgdata, ControlField::kBackupStart) != 0; }));
+      ASSERT_TRUE(Reaches([&](const StandbyStatus& status) { return status.flushed >= feed_->end().lsn; }));
+    }
+  }
+  // Or nothing, if damage is found first.
+  std::optional<std::string> RowsInTheCopy() {
+    const Lsn end = Ship();
+    bool open = false;
+    EXPECT_TRUE(Reaches([&](const StandbyStatus& status) {
+      standby_->Admit({.start = status.starts, .replay_to = end});
+      return (open = status.open) || status.damage;
+    }));
+    if (!open) return std::nullopt;
+    Connection made = Connection::Open(standby_->private_conninfo() + " dbname=made").value();
+    return Answer(made, "SELECT count(*) FROM t");
+  }
+
+  std::string table_;
+};
+
+TEST_F(RestartWithinACopyTest, ARottenPageOfATemplateIsNotServedInItsCopy) {
+  ASSERT_TRUE(RealDisk().Open(config_.pgdata / table_, Disk::Mode::kWrite).value()->Write(8192, Bytes(8192)));
+  EXPECT_EQ(RowsInTheCopy(), std::nullopt);
+}
+
+TEST_F(RestartWithinACopyTest, ASoundTemplatesCopyIsServed) { EXPECT_EQ(RowsInTheCopy(), "60000"); }
+
 TEST_F(FileCopyGuardTest, ReplayPassesAFileCopysCheckpointOnlyWithARestartpoint) {
   ASSERT_TRUE(Opens());
   const Lsn before = Ship();
