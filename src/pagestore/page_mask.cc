@@ -35,23 +35,44 @@ constexpr size_t kShortSpecial = kPageBytes - 8, kBrinMetaBytes = 16;
 constexpr uint16_t kBrinMetaType = 0xF091, kBrinRegularType = 0xF093, kBrinEvacuate = 1;
 constexpr uint16_t kSpgistId = 0xFF82, kSpgistMeta = 1;
 
-enum class Kind { kHeap, kBtree, kBrin, kBrinMeta, kSpgist };
+// From access/hash.h and access/gist.h. Their special space is as long as a B-tree's.
+constexpr uint16_t kHashId = 0xFF80, kHashTuples = 1 | 2, kHashBitmapOrMeta = 4 | 8, kHashHasDead = 128;
+constexpr uint16_t kGistId = 0xFF81, kGistDeleted = 2;
+constexpr uint16_t kGistTuplesDeleted = 4, kGistFollowRight = 8, kGistHasGarbage = 16;
+
+// From access/ginblock.h. The last word has its flags.
+constexpr uint16_t kGinData = 1, kGinDeleted = 4, kGinMeta = 8, kGinFlags = 0xFF;
+constexpr uint64_t kSequenceMagic = 0x1717;
+
+// The content of kPlain is all that lies before pd_lower. kItems has line pointers, and no hints.
+enum class Kind { kHeap, kBtree, kBrin, kHash, kGist, kPlain, kItems };
+
+// A meta page that an old version has made may have its content beyond pd_lower, which is then left out.
+std::optional<Kind> KindOfGin(uint16_t flags) {
+  if (flags & kGinDeleted) return std::nullopt;
+  return flags & (kGinData | kGinMeta) ? Kind::kPlain : Kind::kItems;
+}
 
 std::optional<Kind> KindOf(ByteView page, const Bounds& bounds) {
   if (bounds.special == kPageBytes) return Kind::kHeap;
   const auto last = LoadNative<uint16_t>(page, kLastWord);
-  if (bounds.special == kTreeSpecial && last <= kMaxCycleId &&
-      !(LoadNative<uint16_t>(page, kFlagsWord) & (kDeleted | kMeta | kHalfDead))) {
-    return Kind::kBtree;
+  if (const auto flags = LoadNative<uint16_t>(page, kFlagsWord); bounds.special == kTreeSpecial) {
+    if (last <= kMaxCycleId && !(flags & (kDeleted | kMeta | kHalfDead))) return Kind::kBtree;
+    if (last == kHashId && (flags & kHashTuples)) return Kind::kHash;
+    if (last == kHashId && (flags & kHashBitmapOrMeta)) return Kind::kPlain;
+    if (last == kGistId && !(flags & kGistDeleted)) return Kind::kGist;
   }
   if (bounds.special != kShortSpecial) return std::nullopt;
   // CREATE DATABASE can log a page without what lies between pd_lower and pd_upper. That is all of a BRIN
   // range map's page, and of a meta page from before version 11, so those differ on a sound standby. A wrong
   // entry in the range map loses no row: brinGetTupleForHeapBlock() checks the summary that it leads to.
   if (last == kBrinRegularType) return Kind::kBrin;
-  if (last == kBrinMetaType && bounds.lower == kPageHeaderBytes + kBrinMetaBytes) return Kind::kBrinMeta;
+  if (last == kBrinMetaType && bounds.lower == kPageHeaderBytes + kBrinMetaBytes) return Kind::kPlain;
   // SP-GiST's meta page holds only hints for inserts, and they change without WAL.
-  if (last == kSpgistId && !(LoadNative<uint16_t>(page, kShortSpecial) & kSpgistMeta)) return Kind::kSpgist;
+  if (last == kSpgistId && !(LoadNative<uint16_t>(page, kShortSpecial) & kSpgistMeta)) return Kind::kItems;
+  // A primary's sequence moves on without WAL, and a standby's is ahead of it.
+  if (last <= kGinFlags && LoadNative<uint64_t>(page, kShortSpecial) != kSequenceMagic)
+    return KindOfGin(last);
   return std::nullopt;
 }
 
@@ -75,12 +96,15 @@ bool IsMainFork(std::string_view path) {
   return name.kind == FileName::kPages && name.fork == name.relation;
 }
 
+bool HasMask(ByteView page) { return KindOf(page, LoadNative<Bounds>(page, kBoundsOffset)).has_value(); }
+
 bool MaskPage(ByteView page, uint32_t block, MutableBytes masked) {
   CHECK(page.size() == kPageBytes && masked.size() == kPageBytes);
   const auto bounds = LoadNative<Bounds>(page, kBoundsOffset);
   const std::optional<Kind> kind = KindOf(page, bounds);
   if (!kind || bounds.size_and_version != kSizeAndVersion || bounds.lower < kPageHeaderBytes ||
-      bounds.lower % 4 != 0 || bounds.lower > bounds.upper || bounds.upper > bounds.special) {
+      (bounds.lower % 4 != 0 && kind != Kind::kPlain) || bounds.lower > bounds.upper ||
+      bounds.upper > bounds.special) {
     return false;
   }
 
@@ -93,16 +117,21 @@ bool MaskPage(ByteView page, uint32_t block, MutableBytes masked) {
   if (kind != Kind::kHeap) keep(bounds.special, kPageBytes - bounds.special);
   if (kind == Kind::kBtree) clear(kFlagsWord, kSplitEnd | kHasGarbage), clear(kLastWord, UINT16_MAX);
   if (kind == Kind::kBrin) clear(kFlagsWord, kBrinEvacuate);
-  if (kind == Kind::kBrinMeta) return keep(kPageHeaderBytes, kBrinMetaBytes), true;
+  if (kind == Kind::kHash) clear(kFlagsWord, kHashHasDead);
+  if (kind == Kind::kGist) {  // As gist_mask() does.
+    StoreNative<Lsn>(masked, kTreeSpecial, 0);
+    clear(kFlagsWord, kGistTuplesDeleted | kGistFollowRight | kGistHasGarbage);
+  }
+  if (kind == Kind::kPlain) return keep(kPageHeaderBytes, bounds.lower - kPageHeaderBytes), true;
 
   const bool heap = kind == Kind::kHeap;
-  const bool tree = kind == Kind::kBtree;
+  const bool hinted = kind == Kind::kBtree || kind == Kind::kHash || kind == Kind::kGist;
   uint16_t item = 1;
   for (size_t at = kPageHeaderBytes; at < bounds.lower; at += 4, ++item) {
     const auto pointer = LoadNative<uint32_t>(page, at);
-    // Any reader may mark a B-tree's item dead.
-    StoreNative(masked, at, tree ? pointer & ~kPointerState : pointer);
-    if (!tree && (pointer & kPointerState) != kNormalPointer) continue;
+    // Any reader may mark an item of those indexes dead.
+    StoreNative(masked, at, hinted ? pointer & ~kPointerState : pointer);
+    if (!hinted && (pointer & kPointerState) != kNormalPointer) continue;
     const size_t start = pointer & 0x7FFF;
     const size_t size = pointer >> 17;
     if (start < bounds.upper || start + size > bounds.special ||

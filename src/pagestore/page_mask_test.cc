@@ -134,12 +134,10 @@ TEST(PageMaskTest, APrimaryAndItsStandbyAgreeOnEveryPage) {
     if (round < 3) primary.Sql(round == 1 ? "VACUUM FREEZE" : "VACUUM");
     primary.Sql("SET enable_seqscan = off; SELECT FROM t WHERE n < 9 AND id > 0 FOR KEY SHARE");
   }
-  std::vector<std::string> unmasked;
-  for (const char* name : {"by_hash", "by_gist", "counter"})
-    unmasked.push_back(primary.Sql(fmt::format("SELECT pg_relation_filepath('{}')", name)));
+  const std::string sequence = primary.Sql("SELECT pg_relation_filepath('counter')");
   size_t hidden = 0;
   for (const auto& [path, pages] : ComparePages(primary, standby)) {
-    EXPECT_FALSE(pages.compared > 0 && std::ranges::count(unmasked, path) > 0) << path;
+    EXPECT_FALSE(pages.compared > 0 && path == sequence) << path;
     hidden += pages.equal_only_when_masked;
   }
   EXPECT_GT(hidden, 100);
@@ -170,6 +168,40 @@ TEST(PageMaskTest, TheyAgreeOnBrinAndSpgistPagesAlsoInACopiedDatabase) {
   primary.Sql("CREATE DATABASE copied TEMPLATE postgres");
   const auto files = ComparePages(primary, standby);
   for (const std::string& path : paths) EXPECT_GT(files.at(path).compared, 10) << path;
+}
+
+TEST(PageMaskTest, TheyAgreeOnHashGinAndGistPagesAlsoInACopiedDatabase) {
+  PostgresServer primary({.settings = {{"full_page_writes", "off"}, {"autovacuum", "off"}}});
+  PostgresServer standby(StandbyOf(primary));
+  // Common values make overflow pages and posting trees. Whole ranges are deleted, so pages are too.
+  primary.Sql(R"(
+      CREATE TABLE t (k int, n int, tags int[], span int4range);
+      CREATE INDEX by_hash ON t USING hash (n);
+      CREATE INDEX by_gin ON t USING gin (tags) WITH (fastupdate = off);
+      CREATE INDEX by_list ON t USING gin (tags) WITH (gin_pending_list_limit = 256);
+      CREATE INDEX by_gist ON t USING gist (span) INCLUDE (n))");
+  for (int round = 0; round < 4; ++round) {
+    primary.Sql(R"(
+        INSERT INTO t SELECT k, CASE WHEN k % 3 = 0 THEN k % 4 ELSE k END, ARRAY[0, k % 2, k % 50, k],
+            int4range(k, k + 9) FROM generate_series(1, 20000) k;
+        UPDATE t SET n = n + 1 WHERE k % 7 = 0;
+        DELETE FROM t WHERE k % 5 = 0)");
+    if (round == 1) primary.Sql("DELETE FROM t WHERE k > 500");
+    primary.Sql("BEGIN; UPDATE t SET n = 0 WHERE k % 17 = 0; ROLLBACK");
+    if (round == 1 || round == 2) primary.Sql("VACUUM t");
+    if (round == 2) {
+      primary.Sql(R"(CREATE INDEX ON t USING hash (n); CREATE INDEX ON t USING gin (tags);
+          CREATE INDEX ON t USING gist (point(k, n)); CREATE INDEX ON t USING gist (span) WITH (buffering = on))");
+    }
+    primary.Sql(R"(SET enable_seqscan = off; SET enable_bitmapscan = off;
+        SELECT sum(k) FROM t WHERE n = 1; SELECT sum(k) FROM t WHERE span && '[1,9000)')");
+  }
+  std::vector<std::string> paths;
+  for (const char* name : {"by_hash", "by_gin", "by_list", "by_gist"})
+    paths.push_back(primary.Sql(fmt::format("SELECT pg_relation_filepath('{}')", name)));
+  primary.Sql("CREATE DATABASE copied TEMPLATE postgres");
+  const auto files = ComparePages(primary, standby);
+  for (const std::string& path : paths) EXPECT_GT(files.at(path).compared, 100) << path;
 }
 
 }  // namespace

@@ -3,8 +3,6 @@
 namespace pgdiode {
 namespace {
 
-// Lower ones are of pages that were never logged, or count something else, as a GiST build's do.
-constexpr Lsn kFirstRealLsn = 1001;
 constexpr uint8_t kPresent = 1, kAllVisible = 2, kSound = 4, kReplayed = 8, kGrouped = 16;
 
 // Whether there is a position in the shared history at which both pages must have been the current one.
@@ -12,7 +10,8 @@ bool OfOneTime(const PieceReading& ours, const PieceReading& theirs, size_t inde
                Lsn known_from) {
   const PageReading& our = *ours.pages[index];
   const PageReading& their = *theirs.pages[index];
-  if (!our.sound || std::min(our.lsn, their.lsn) < kFirstRealLsn || std::max(our.lsn, their.lsn) > shared_to)
+  if (!our.sound || std::min(our.lsn, their.lsn) < kFirstComparedLsn ||
+      std::max(our.lsn, their.lsn) > shared_to)
     return false;
   // With no checksum to go by, only our own page can show that theirs was at rest while it was read.
   const bool whole = theirs.torn_until == 0 ? their.sound
@@ -41,7 +40,7 @@ PieceReading PieceReading::Of(ByteView piece, uint32_t first_block, Lsn complete
 
 void PieceReading::NoteDatabaseMadeAt(Lsn made_at) {
   for (std::optional<PageReading>& page : pages) {
-    if (!page || page->lsn < kFirstRealLsn || page->lsn >= made_at) continue;
+    if (!page || page->lsn < kFirstComparedLsn || page->lsn >= made_at) continue;
     page->lsn = made_at;
     page->all_visible = true;
     page->replayed = false;
@@ -55,7 +54,7 @@ bool PieceReading::Add(const PageGroup& group, const PieceReading& ours,
   for (size_t index = 0; !same && index < ours.pages.size(); ++index) {
     const std::optional<PageReading>& our = ours.pages[index];
     // One that is torn, or has changed since, explains the difference.
-    if (group.pages[index] && (!our->sound || our->lsn < kFirstRealLsn || our->lsn > complete_to))
+    if (group.pages[index] && (!our->sound || our->lsn < kFirstComparedLsn || our->lsn > complete_to))
       return false;
   }
   pages.resize(std::max(pages.size(), ours.pages.size()));

@@ -29,14 +29,23 @@ def forge(start_lab, schema, changes):
     harmed, sound = h.mirrors
     sound.stop()
     harmed.stop()
-    for index, block, right, wrong in changes:
+    for index, named, right, wrong in changes:
         path = file_of(h, harmed, index)
+        block = path.read_bytes().index(right) // PAGE if named is None else named
         page = path.read_bytes()[block * PAGE :][:PAGE]
         assert right in page
         forge_page(path, block, page.replace(right, wrong))
     harmed.start()
     wait_for(lambda: serving(harmed), "the mirror to open")
     return harmed, sound
+
+
+def wait_until_withheld(mirror, queries):
+    for query in queries:
+        wait_for(
+            lambda q=query: "could not read" in (ask(mirror, q, options=BY_INDEX)[1] or ""),
+            f"the page to be withheld from: {query}",
+        )
 
 
 def test_wrong_pages_of_brin_and_spgist_indexes_are_withheld(start_lab):
@@ -57,8 +66,27 @@ def test_wrong_pages_of_brin_and_spgist_indexes_are_withheld(start_lab):
     ]
     assert [ask(harmed, query, options=BY_INDEX)[0] for query in queries] == [0, 0]
     sound.start()
-    for query in queries:
-        wait_for(
-            lambda q=query: "could not read" in (ask(harmed, q, options=BY_INDEX)[1] or ""),
-            f"the page to be withheld from: {query}",
-        )
+    wait_until_withheld(harmed, queries)
+
+
+def test_wrong_pages_of_hash_gin_and_gist_indexes_are_withheld(start_lab):
+    hash_of_one = struct.pack("=i", -1905060026)
+    harmed, sound = forge(
+        start_lab,
+        """CREATE TABLE t (p point, tags text[], n int);
+        CREATE INDEX by_spot ON t USING gist (p);
+        CREATE INDEX by_tag ON t USING gin (tags);
+        CREATE INDEX by_n ON t USING hash (n);
+        INSERT INTO t VALUES (point(7, 7), '{valve}', 1)""",
+        [
+            ("by_spot", 0, struct.pack("=d", 7), struct.pack("=d", 17)),
+            ("by_tag", None, b"valve", b"value"),
+            ("by_n", None, hash_of_one, bytes(4)),
+        ],
+    )
+    queries = [
+        f"SELECT count(*) FROM t WHERE {c}" for c in ("p <@ box '0,0,9,9'", "tags @> '{valve}'", "n = 1")
+    ]
+    assert [ask(harmed, query, options=BY_INDEX)[0] for query in queries] == [0, 0, 0]
+    sound.start()
+    wait_until_withheld(harmed, queries)
