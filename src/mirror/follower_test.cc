@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include "link/wire/unknown_hash.h"
 #include "tests/fakes/memory_disk.h"
 #include "tests/fixtures/mirror_fixture.h"
 
@@ -73,6 +74,21 @@ TEST_F(FollowerTest, ItFetchesNoFurtherAheadOfItsReaderThanThereIsRoom) {
   EXPECT_FALSE(follower->Next(catalog, {1}));
   ASSERT_EQ(Feed(original), 3000);
   EXPECT_TRUE(follower->Next(catalog, {1}));
+}
+
+TEST_F(FollowerTest, AStartGoesOnFromASegmentWhoseFirstFrameLacksThePreviousHash) {
+  ASSERT_EQ(Offer(Cut(1, 0, kWalSegment)), kWalSegment);
+  const Lsn start = kFirstLsn + kWalSegment;
+  const ByteView wal = original.Read(start, start + 3000);
+  LogHasher hasher(original.layout(), start, kUnknownHash);
+  hasher.Add(wal);
+  TestRun backfill{.run = 1};
+  backfill.position = start;
+  backfill.mark = original.RecordEnd(start + wal.size());
+  backfill.Segment(0, 0);
+  ASSERT_EQ(Offer({backfill.Next(wal, {}, hasher.point(follower->end().timeline))}), kWalSegment + 3000);
+  Reopen();
+  EXPECT_EQ(Offer(Cut(2, kWalSegment, 3 * kWalSegment)), 3 * kWalSegment);
 }
 
 TEST_F(FollowerTest, AGapIsNeverSkipped) {

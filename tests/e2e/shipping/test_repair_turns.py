@@ -6,8 +6,8 @@ import threading
 import time
 
 import pytest
-from small_labs import FOR_LINK, bring_up
-from steps import noise, repeating, replayed, shows, state, time_until
+from small_labs import FOR_LINK, FOR_RECORDER, bring_up
+from steps import noise, repeating, replayed, serving, shows, state, time_until
 from story import NO_CHANCE_BURSTS, commit, wait_for_row, wait_until_sent, write
 from verdict import promise
 
@@ -193,6 +193,34 @@ def test_repair_heeds_a_lowered_max_payload_bytes(new_lab):
         f"the mirror is {state(mirror)}, and {'shows' if shows(mirror, row) else 'lacks'} the last commit"
     )
     promise(healed and oversize == 0, saw)
+
+
+@pytest.mark.parametrize("quota, senders", [(24, 48), (128, 2048)])
+def test_a_receiver_with_the_least_room_heals_or_halts_the_mirror(new_lab, quota, senders):
+    """A short outage loses 20 MB, which the sender still holds. The receiver would refuse a smaller quota."""
+    config = {"sender": {"spool.quota_mb": senders}, "receiver": {"spool.quota_mb": quota}}
+    lab = new_lab(FOR_RECORDER, link_mbit=100, spool_mb=2048, config=config)
+    h = lab.historian
+    bring_up(lab)
+    mirror, receiver = h.mirrors[0], h.receivers[0]
+    h.sender.wait_until(lambda s: not s["plant"]["base_copy"]["owed"], "send its copy")
+    h.proxy.cut()
+    h.primary.sql(
+        """SELECT pg_logical_emit_message(true, 'x', (
+            SELECT string_agg(sha512((random() + i + j)::text::bytea), '') FROM generate_series(1, 16384) j))
+        FROM generate_series(1, 20) i"""
+    )
+    time.sleep(1)
+    h.sender.wait_until(lambda s: s["link"]["backlog_bytes"] == 0, "send into the dark")
+    time.sleep(2)
+    h.proxy.mend()
+    settled = time_until(130, lambda: serving(mirror) or mirror.status().get("state") == "halted", 0.5)
+    status = receiver.status()
+    saw = (
+        f"{settled or 'over 130'} s after the fibre was mended the mirror is {state(mirror)}; the receiver's"
+        f" holes are {status['holes']}, and its trouble is {status['trouble']!r}"
+    )
+    promise(settled, saw)
 
 
 def test_one_sites_storm_does_not_stop_anothers_repair(new_lab, cleanup):
