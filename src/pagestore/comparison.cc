@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "pagestore/page_mask.h"
 #include "pgformat/native.h"
 
 namespace pgdiode {
@@ -56,7 +57,7 @@ void LearnDigest(Manifest& manifest, const Slice& slice) {
 }
 
 PageTag TagOf(ByteView page, PageState state) {
-  return state == PageState::kZero ? kZeroTag : TagOfLsn(PageLsn(page));
+  return state == PageState::kZero ? kZeroTag : TagOfPage(PageLsn(page), page.data());
 }
 
 bool IsSettledPage(const Manifest& manifest, const Expectation* table, const std::string& path,
@@ -71,6 +72,24 @@ bool IsOnItsWay(const Expectation& file, uint32_t index, PageTag found) {
   const auto fits = [&](PageTag tag) { return tag == found || tag == kUnlearnedTag; };
   return fits(file.tags[index] & ~kNotAllVisible) ||
          std::ranges::any_of(steps->second, fits, &Expectation::Step::before);
+}
+
+// No other machine is asked about such a page, so damage that passes its 16-bit checksum would never be
+// found.
+bool NeedsSeal(ByteView page) { return PageLsn(page) < kFirstComparedLsn || !HasMask(page); }
+
+// A seal is a CRC of the page's head, which has its LSN and checksum, and a CRC of the whole page. The server
+// gives a page a new head as it changes it, and the page then gets a new seal.
+bool KeepsSeal(Manifest& manifest, std::string_view path, uint32_t index, ByteView page, bool afresh) {
+  using Seal = std::array<uint32_t, 2>;
+  const Seal found{Crc32c(page.first(kChecksumOffset + sizeof(uint16_t))), Crc32c(page)};
+  const PagedArray<uint8_t>& seals = manifest.Find(path)->image;
+  std::array<uint8_t, sizeof(Seal)> bytes{};
+  if ((index + 1) * bytes.size() <= seals.size()) seals.bytes().Read(index * bytes.size(), bytes);
+  if (const auto known = std::bit_cast<Seal>(bytes); known[0] == found[0] && !afresh) return known == found;
+  manifest.Edit(path).image.Write(manifest.blocks(), index * bytes.size(),
+                                  std::bit_cast<decltype(bytes)>(found));
+  return true;
 }
 
 std::optional<Mismatch> ComparePages(Manifest& manifest, const Slice& slice, const FileName& name) {
@@ -101,12 +120,14 @@ std::optional<Mismatch> ComparePages(Manifest& manifest, const Slice& slice, con
     if (state == PageState::kInvalid) return wrong("fails its checksum");
     const PageTag expected = index < file.tags.size() ? file.tags[index] & ~kNotAllVisible : kZeroTag;
     const PageTag found = TagOf(page, state);
-    if (IsOnItsWay(file, index, found)) continue;
+    const PageTag older_form = state == PageState::kSound ? TagOfLsn(PageLsn(page)) : found;
+    if (IsOnItsWay(file, index, found) || IsOnItsWay(file, index, older_form)) continue;
     if (marked && state == PageState::kSound &&
-        (found == mark->second.before || mark->second.before == kUnlearnedTag ||
+        (found == mark->second.before || older_form == mark->second.before ||
+         mark->second.before == kUnlearnedTag ||
          (PageLsn(page) >= mark->second.first && PageLsn(page) <= mark->second.last))) {
       if (!mark->second.digest) manifest.Edit(slice.path).marked[index].digest = DigestWithoutHints(page);
-    } else if (expected == kUnlearnedTag) {
+    } else if (expected == kUnlearnedTag || (expected == older_form && expected != found)) {
       manifest.Edit(slice.path)
           .tags.Set(manifest.blocks(), index, (file.tags[index] & kNotAllVisible) | found);
     } else if (found != expected) {
@@ -115,6 +136,9 @@ std::optional<Mismatch> ComparePages(Manifest& manifest, const Slice& slice, con
                    : state == PageState::kZero                ? "holds only zeros"
                                                               : "is not as the plant's WAL left it");
     }
+    if (state == PageState::kSound && NeedsSeal(page) &&
+        !KeepsSeal(manifest, slice.path, index, page, /*afresh=*/expected == kUnlearnedTag))
+      return wrong("has changed under the same checksum");
     // The WAL does not say this of a page that it gives as an image.
     if (IsAllVisible(page) && !MayBeVisible(known, index) && !marked)
       manifest.Edit(slice.path).tags.Set(manifest.blocks(), index, file.tags[index] & ~kNotAllVisible);

@@ -58,6 +58,41 @@ TEST_F(ComparisonTest, ASettledPageMustHaveItsLastRecordsLsn) {
   EXPECT_EQ(Compare(manifest_, {"base/1/7"}), "base/1/7 is missing");
 }
 
+TEST_F(ComparisonTest, AnUnloggedPageWithTheTagOfAnOlderReleaseIsLearnedAndThenKept) {
+  Bytes page(kPageBytes);
+  MakeBlankPage(page, 0);
+  Bytes other = page;
+  other.back() = 1;
+  SetChecksum(other, 0);
+  manifest_.Edit("base/1/7").tags = {manifest_.blocks(), std::vector{TagOfLsn(0)}};
+  EXPECT_EQ(Check("base/1/7", page), kSound);
+  EXPECT_EQ(Check("base/1/7", other), "base/1/7 is not as the plant's WAL left it at page 0");
+  EXPECT_EQ(Check("base/1/7", page), kSound);
+}
+
+TEST_F(ComparisonTest, DamageThatPassesTheChecksumIsFoundInAnExtensionsPage) {
+  const auto written = [&](uint32_t value) {
+    Bytes page = Pages({end_});
+    StoreNative<std::array<uint16_t, 2>>(page, 14, {4096, kPageBytes - 24});
+    StoreNative(page, 4096, value);
+    SetChecksum(page, 0);
+    return page;
+  };
+  Write("base/1/7", 0);
+  Settle();
+  const Bytes sound = written(0);
+  uint32_t twin = 1;
+  while (LoadNative<uint16_t>(written(twin), 8) != LoadNative<uint16_t>(sound, 8)) ++twin;
+  EXPECT_EQ(Check("base/1/7", sound), kSound);
+  EXPECT_EQ(Check("base/1/7", written(twin)), "base/1/7 has changed under the same checksum at page 0");
+  EXPECT_EQ(Check("base/1/7", sound), kSound);
+  manifest_.Unlearn("base/1/7", 1);
+  EXPECT_EQ(Check("base/1/7", written(twin)), kSound);
+  Write("base/1/7", 0);
+  Settle();
+  EXPECT_EQ(Check("base/1/7", written(0)), kSound);
+}
+
 TEST_F(ComparisonTest, WhatReplayWillWriteAgainMayBeAnything) {
   const Lsn first = Write("base/1/7", 0);
   const Lsn cut = Write("base/1/7", 2);

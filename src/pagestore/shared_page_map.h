@@ -36,8 +36,8 @@ class PageLedger {
 
   // Nothing is known through one whose file has been removed, even if another now has that path.
   struct File {
-    uint32_t number = 0;  // 0 for none.
-    uint32_t generation = 0;
+    uint32_t number = 0;      // 0 for none.
+    uint32_t generation = 0;  // Of an SLRU segment, the digits of its name that its number leaves out.
     explicit operator bool() const { return number != 0; }
     bool operator==(const File&) const = default;
   };
@@ -181,7 +181,7 @@ class PageLedger {
     std::array<uint32_t, 2> halves{};
     memcpy(halves.data(), bytes, sizeof halves);
     const uint64_t lsn = uint64_t{halves[0]} << 32 | halves[1];
-    return tag == TagOfLsn(lsn) || ((mark & kOrUnsettled) && lsn > settled_);
+    return tag == TagOfPage(lsn, bytes) || tag == TagOfLsn(lsn) || ((mark & kOrUnsettled) && lsn > settled_);
   }
   // The file is at least so long. A visibility map may lose any part of itself.
   uint32_t LeastPages(File file) const {
@@ -292,13 +292,17 @@ class PageLedger {
   static constexpr uint32_t kFilePages = WriteMarks::kFilePages, kSlruFiles = 1 << 18;
   static constexpr uint32_t kFirstPages = 32;  // Their marks are in the file's record.
   static constexpr uint32_t kBlockTags = BlockRef::kBytes / sizeof(PageTag);
-  // From PostgreSQL 19 on, these names have 15 digits and never wrap around. The last seven are enough for 14
-  // trillion members. They come last in kSlrus, since they need more places.
-  static constexpr std::string_view kLongMembers = "pg_multixact/members/00000000";
+  // From PostgreSQL 19 on, the names of members have 15 digits and never wrap around. The last seven tell
+  // apart 64 TB of them. They come last in kSlrus, since they need more places.
   static constexpr uint32_t kLongMemberFiles = 1 << 28;
-  static constexpr std::array<std::string_view, 6> kSlrus = {
-      "pg_xact/",  "pg_subtrans/", "pg_commit_ts/", "pg_multixact/offsets/", "pg_multixact/members/",
-      kLongMembers};
+  static constexpr size_t kLongNameDigits = 15;
+  static constexpr std::array<std::string_view, 6> kSlrus = {"pg_xact/",
+                                                             "pg_subtrans/",
+                                                             "pg_commit_ts/",
+                                                             "pg_multixact/offsets/",
+                                                             "pg_multixact/members/",
+                                                             "pg_multixact/members/"};
+  static constexpr uint32_t kLongMembers = kSlrus.size() - 1;
   static constexpr size_t kSlruPlaces = (kSlrus.size() - 1) * kSlruFiles + kLongMemberFiles;
   static constexpr Mark kUnwritten = 0, kUnknown = 1, kTagged = 1U << 30, kWritten = 1U << 31;
   // It has a relation's page's LSN and checksum, and PostgreSQL holds the rest against that checksum.
@@ -358,20 +362,26 @@ class PageLedger {
   static File FindSlru(std::string_view path) {
     for (uint32_t slru = kSlrus.size(); slru-- > 0;) {
       if (!path.starts_with(kSlrus[slru])) continue;
-      const uint32_t files = kSlrus[slru] == kLongMembers ? kLongMemberFiles : kSlruFiles;
-      uint32_t segment = files;
-      const auto parsed = std::from_chars(path.begin() + kSlrus[slru].size(), path.end(), segment, 16);
-      if (parsed.ptr == path.end() && segment < files) return {kMaxFiles + 1 + slru * kSlruFiles + segment};
+      const std::string_view name = path.substr(kSlrus[slru].size());
+      uint64_t segment = UINT64_MAX;
+      if (std::from_chars(name.begin(), name.end(), segment, 16).ptr != name.end() ||
+          (slru == kLongMembers ? name.size() != kLongNameDigits : segment >= kSlruFiles))
+        continue;
+      return {kMaxFiles + 1 + slru * kSlruFiles + static_cast<uint32_t>(segment % kLongMemberFiles),
+              static_cast<uint32_t>(segment / kLongMemberFiles)};
     }
     return {};
   }
   static Name NameOfSlru(File file) {
     const uint32_t place = file.number - kMaxFiles - 1;
     const uint32_t slru = std::min<uint32_t>(place / kSlruFiles, kSlrus.size() - 1);
-    const std::string_view prefix = kSlrus[slru];
+    const uint32_t segment = place - slru * kSlruFiles;
     Name name{};
-    snprintf(name.data(), name.size(), "%s%0*X", prefix.data(), prefix == kLongMembers ? 7 : 4,
-             place - slru * kSlruFiles);
+    if (slru == kLongMembers) {
+      snprintf(name.data(), name.size(), "%s%08X%07X", kSlrus[slru].data(), file.generation, segment);
+    } else {
+      snprintf(name.data(), name.size(), "%s%04X", kSlrus[slru].data(), segment);
+    }
     return name;
   }
 

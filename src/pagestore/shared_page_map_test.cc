@@ -298,6 +298,15 @@ TEST_F(SharedPageMapTest, EveryByteOfALogCounts) {
   EXPECT_TRUE(KnowsNothing(log, 31));
 }
 
+TEST_F(SharedPageMapTest, MembersPast14TrillionAreCheckedToo) {
+  const PageLedger::File log = shared().Find("pg_multixact/members/0000000F0000001");
+  ASSERT_TRUE(log);
+  Write(log, 3, PageAt(1));
+  EXPECT_TRUE(Passes(log, 3, PageAt(1)) && !Passes(log, 3, PageAt(2)));
+  shared().Refuse(log, 3, 0);
+  EXPECT_STREQ(shared().TakeRefusal().value().path.data(), "pg_multixact/members/0000000F0000001");
+}
+
 TEST_F(SharedPageMapTest, WhatTheMirrorReadOfALogCountsUnlessTheServerHasBeenThere) {
   const PageLedger::File log = shared().Find("pg_xact/0001");
   Write(log, 1, PageAt(2));
