@@ -8,7 +8,7 @@ import pytest
 from story import commit, during, wait_for_cause
 
 from lab import wait_for
-from lab.front import Balancer, sql_port, wait_to_reach
+from lab.front import SPREADS, Balancer, sql_port, wait_to_reach
 
 PATIENCE = 120
 
@@ -44,7 +44,8 @@ def partition(historian, mirror):
 
 @pytest.mark.parametrize("fault", [halt, partition])
 @pytest.mark.timed
-def test_the_ordinary_port_falls_back_only_to_the_freshest(create_lab, fault):
+@pytest.mark.parametrize("spread", SPREADS)
+def test_the_ordinary_port_falls_back_only_to_the_freshest(create_lab, fault, spread):
     lab = create_lab(receivers=2, mirrors=3)
     h = lab.historian
     *ahead, behind = h.mirrors
@@ -52,7 +53,7 @@ def test_the_ordinary_port_falls_back_only_to_the_freshest(create_lab, fault):
     lab.start()
     lab.wait_until_ready()
     commit(h)
-    with Balancer(h) as ports:
+    with Balancer(h, spread) as ports:
         wait_to_reach(ports.ordinary, *h.mirrors)
         fault(h, behind)
         gap = datetime.timedelta(seconds=5)
@@ -78,11 +79,12 @@ def test_the_ordinary_port_falls_back_only_to_the_freshest(create_lab, fault):
 
 
 @pytest.mark.timed
-def test_the_ordinary_port_soon_leaves_a_mirror_that_cannot_say_how_fresh_it_is(start_lab):
+@pytest.mark.parametrize("spread", SPREADS)
+def test_the_ordinary_port_soon_leaves_a_mirror_that_cannot_say_how_fresh_it_is(start_lab, spread):
     """Its PostgreSQL goes on answering, with data that the others may leave behind."""
     h = start_lab(commit, receivers=1, mirrors=2).historian
     frozen, sound = h.mirrors
-    with Balancer(h) as ports:
+    with Balancer(h, spread) as ports:
         h.proxy.cut()
         wait_to_reach(ports.strict)
         wait_to_reach(ports.ordinary, frozen, sound)

@@ -11,6 +11,7 @@ from history.plan import draw_plan
 from history.recorder import Recorder
 from history.report import render
 from lab import Options, plant, wait_for
+from lab.front import SPREADS
 
 
 def broken(history):
@@ -43,9 +44,10 @@ def test_random_faults_leave_the_judge_nothing_to_report(start_lab, size):
     ids=["fork", "failover_and_damage"],
 )
 @pytest.mark.timed
-def test_upheavals_leave_the_judge_nothing_to_report(start_lab, checksums, upheavals, kinds):
+@pytest.mark.parametrize("spread", SPREADS)
+def test_upheavals_leave_the_judge_nothing_to_report(start_lab, checksums, upheavals, kinds, spread):
     lab = start_lab(receivers=2, mirrors=2, checksums=checksums, **stressed())
-    run = chaos.Chaos(lab, haproxy=True, spares=True)
+    run = chaos.Chaos(lab, spread=spread, spares=True)
     history = run.run(run.upheavals(1, upheavals, gap=1.5), wal_mb_s=1)
     assert broken(history) == set()
     assert kinds <= {fault.kind for fault in history.all(Fault)}

@@ -23,7 +23,7 @@ from history.scene import Scene
 from history.upheavals import UPHEAVALS
 from lab import Historian, Lab, LabError, Load, Options, arguments, compare, wait_for
 from lab.daemon import Daemon
-from lab.front import Balancer
+from lab.front import SPREADS, Balancer
 from lab.node import Json
 from lab.plant import Spare, with_port
 
@@ -52,14 +52,14 @@ def stressed(options: Options) -> Options:
 
 class Chaos:
     def __init__(
-        self, lab: Lab, haproxy: bool = False, rotate_keys: bool = False, spares: bool = False
+        self, lab: Lab, spread: str | None = None, rotate_keys: bool = False, spares: bool = False
     ) -> None:
         """The faults are the first historian's. Any others are its neighbours on the fibre.
 
         A switchover needs `spares`.
         """
         self._lab = lab
-        self._haproxy = haproxy
+        self._spread = spread  # That of the balancer, if there is one.
         self._historian = h = lab.historian
         self.roles: dict[str, Role] = {
             h.primary.name: "primary",
@@ -98,7 +98,7 @@ class Chaos:
             ]
             self._recover()
             for h in lab.historians:
-                front = stack.enter_context(Balancer(h)) if self._haproxy else None
+                front = stack.enter_context(Balancer(h, self._spread)) if self._spread else None
                 recorder = recording(h, self._primaries[h], self._record(h), lab.options.seed, front)
                 self._schemas[h] = stack.enter_context(recorder)
             h = self._historian
@@ -268,8 +268,8 @@ def _run(args: argparse.Namespace) -> int:
     fibre = {"historians": 1 + args.neighbours, "shared_link": args.neighbours > 0}
     options = dataclasses.replace(stressed(arguments.lab_options(args)), **fibre)
     with arguments.lab_directory(args.dir) as directory, Lab.up(directory, options) as lab:
-        haproxy = args.mirrors <= 3 and args.audit_mirrors <= 1
-        chaos = Chaos(lab, haproxy, rotate_keys=True, spares=bool(args.upheavals and not args.soak))
+        spread = SPREADS[lab.options.seed % 2] if args.mirrors <= 3 and args.audit_mirrors <= 1 else None
+        chaos = Chaos(lab, spread, rotate_keys=True, spares=bool(args.upheavals and not args.soak))
         history = chaos.run(_storms(args, chaos), args.wal_mb_s)
         neighbours = {h.name: chaos.neighbour_history(h) for h in lab.historians[1:]}
     status = pronounce(Judge(history))

@@ -18,6 +18,8 @@ from lab.waiting import wait_for
 EXAMPLES = Path(__file__).resolve().parents[2] / "examples"
 INSTALLED_EXAMPLES = "/usr/share/pgdiode/examples"
 STRICT_LIMIT_S = 5
+SPREADS = ["sessions", "clients"]
+_FRONTEND = "frontend readers\n"
 # The query of docs/readers.md.
 HOW_FRESH = """SELECT current_setting('pgdiode.state') AS state, current_setting('pgdiode.reason') AS reason,
        pg_last_xact_replay_timestamp() AS data_from"""
@@ -33,6 +35,7 @@ class Balancer(Daemon):
     """HAProxy, as a site file configures it. It runs within a `with` block.
 
     A lab's clients all have one address, so it spreads sessions. A `spread` of None is a site's default.
+    So is "clients", but each connection then seems to come from another address.
     """
 
     def __init__(self, historian: Historian, spread: str | None = "sessions") -> None:
@@ -48,7 +51,10 @@ class Balancer(Daemon):
         where: Command = ["--config", self.home / "site.toml", "--machine", "front", "--out", self.home]
         self.site.run([self.site.program("pgdiode"), "site", "render", *where])
         rendered = self.directory / "balancer/north.cfg"
-        rendered.write_text(rendered.read_text().replace("/dev/log", "stderr"))
+        text = rendered.read_text().replace("/dev/log", "stderr")
+        if spread == "clients":
+            text = text.replace(_FRONTEND, f"{_FRONTEND}    tcp-request connection set-src rand\n")
+        rendered.write_text(text)
 
     def command(self) -> Command:
         return ["/usr/sbin/haproxy", "-W", "-db", "-f", self.home / "balancer/north.cfg"]

@@ -9,7 +9,7 @@ from story import LOSSLESS, commit, wait_for_copy
 from test_resumed_copies import slow_first_copy
 from test_vault import periods, take_snapshot
 
-from lab import Load, compare, copies
+from lab import Load, compare, copies, wait_for
 
 
 def start(start_lab, **options):
@@ -25,7 +25,7 @@ def assert_restored(h, rebuilds=False):
         right = ask(h.primary)  # Only now, since its hints would put those pages in the WAL.
         assert right and ask(past.operator) == right
         # Readers cannot log in while the mirror rebuilds.
-        assert ask(past) in ((right, None) if rebuilds else (right,))
+        assert (wait_for(lambda: ask(past), "a reader's answer", 120) if rebuilds else ask(past)) == right
 
 
 def test_a_snapshot_reads_only_what_the_wal_has_changed(start_lab):

@@ -1,14 +1,17 @@
 """A mirror that stopped cleanly resumes where it was, and any other replays from the plant's checkpoint."""
 
 import contextlib
+import os
 import re
 import signal
+import subprocess
 
 import psycopg
 import pytest
 from files_tools import as_superuser, builds, file_of, overwrite, pgdata, settle
 from plant_tools import PATIENCE, answer, assert_mirrored, wait_for_answer
 from steps import ended, filler, lsn_number, replayed
+from test_doubted_page_that_changes import set_full_page_writes
 
 from lab import soak_restarts, wait_for
 from lab.daemon import end, identify
@@ -160,13 +163,64 @@ def test_the_check_beside_replay_finds_an_old_page_before_any_reader(start_lab):
     old = file.read_bytes()
     primary.sql("INSERT INTO t VALUES (1)")
     settle(h)
+    mirror.stop()  # That saves its page map. With an older one, it would check before replay.
+    start(mirror)
     primary.vacuum("t")  # Its record has no image, and would give the old page the right LSN.
     filler(h, 20)
     h.sync()
     end(mirror.processes()[::-1])
     overwrite(file, 0, old)
+    before = len(mirror.log())
     mirror.start()
     assert wait_for(lambda: answer(mirror, "SELECT count(*) FROM t"), "an answer", PATIENCE) == 2
+    log = mirror.log()[before:]
+    assert log.index("starting PostgreSQL") < log.index(f"{file.parent.name}/{file.name}")
+
+
+def test_replay_without_page_images_does_not_build_on_an_old_page(lab):
+    h = lab.historian
+    primary, mirror = h.primary, h.mirrors[0]
+    primary.sql("CREATE TABLE t AS SELECT 0 n")
+    settle(h)
+    file = file_of(h, mirror, "t")
+    old = file.read_bytes()
+    primary.sql("INSERT INTO t VALUES (1)")
+    settle(h)
+    set_full_page_writes(h, "off")
+    primary.sql("DELETE FROM t WHERE n = 0")  # It fits the old page too, and would give it the right LSN.
+    primary.sql("ALTER SYSTEM SET full_page_writes = on")  # The sender waits for that.
+    primary.sql("SELECT pg_reload_conf()")
+    filler(h, 100)
+    h.sync()
+    end(mirror.processes()[::-1])
+    overwrite(file, 0, old)
+    mirror.start()
+    rows = "SELECT count(*) || ' rows' FROM t"
+    assert wait_for(lambda: answer(mirror, rows), "an answer", PATIENCE) == "1 rows"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="strace needs root to attach")
+def test_a_killed_mirrors_standby_syncs_its_files_before_it_completes_its_stand_in(lab, tmp_path):
+    h = lab.historian
+    mirror, trace = h.mirrors[0], tmp_path / "trace"
+    h.primary.sql("CREATE TABLE t AS SELECT 0 n")
+    settle(h)
+    table = file_of(h, mirror, "t")
+    command = ["strace", "-y", "-o", trace, "-p", str(mirror.process_titled("checkpointer").pid)]
+    with subprocess.Popen(command, stderr=subprocess.PIPE) as strace:
+        try:
+            assert b"attached" in strace.stderr.readline()
+            h.primary.sql("INSERT INTO t VALUES (1)")
+            move_on(h)
+            mirror.kill_alone()
+            strace.wait(PATIENCE)
+        finally:
+            strace.kill()
+    calls = re.findall(r"^\w*(write|sync)\w*\(\d+<(.*?)>", trace.read_text(), re.MULTILINE)
+    completed = max(at for at, (_, path) in enumerate(calls) if "pgdiode.stand-in" in path)
+    for file in (f"/{table.name}", "pg_xact/0000", "pg_commit_ts/0000"):
+        touches = [(at, call) for at, (call, path) in enumerate(calls) if path.endswith(file)]
+        assert touches[-1][1] == "sync" and touches[-1][0] < completed
 
 
 def test_a_killed_mirrors_sessions_end_and_it_resumes_while_the_plant_is_silent(lab):

@@ -6,12 +6,15 @@ from story import commit, newest_row, wait_for_row
 from verdict import promise
 
 from lab.clock import WrongClock
-from lab.front import Balancer, wait_to_reach
+from lab.front import SPREADS, Balancer, wait_to_reach
 from lab.plant import start
 
 
 @pytest.mark.parametrize("step", [-3600, 3600])
-def test_the_ordinary_port_leads_to_no_mirror_that_has_missed_the_plants_return(create_lab, request, step):
+@pytest.mark.parametrize("spread", SPREADS)
+def test_the_ordinary_port_leads_to_no_mirror_that_has_missed_the_plants_return(
+    create_lab, request, step, spread
+):
     lab = create_lab(receivers=2, mirrors=2)
     h = lab.historian
     fresh, behind = h.mirrors
@@ -22,7 +25,7 @@ def test_the_ordinary_port_leads_to_no_mirror_that_has_missed_the_plants_return(
     lab.start()
     lab.wait_until_ready()
     wait_for_row(behind, commit(h))
-    with Balancer(h) as ports:
+    with Balancer(h, spread) as ports:
         wait_to_reach(ports.ordinary, fresh, behind)
         h.sender.stop()
         h.primary.stop()

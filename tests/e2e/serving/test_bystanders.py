@@ -15,7 +15,7 @@ from steps import add_readings, ask, ended, within
 from test_serving import Bouncer
 from verdict import promise
 
-from lab.front import Balancer, Port
+from lab.front import SPREADS, Balancer, Port
 
 ROWS = 2_200_000
 IMPORT = f"""DO $$ BEGIN FOR i IN 1..{ROWS} LOOP
@@ -79,7 +79,8 @@ CREATE TEXT SEARCH CONFIGURATION search.tags (COPY = english);
 ALTER DATABASE postgres SET default_text_search_config = 'search.tags'"""
 
 
-def test_one_reader_who_cannot_log_in_does_not_halt_the_mirror(new_lab):
+@pytest.mark.parametrize("spread", SPREADS)
+def test_one_reader_who_cannot_log_in_does_not_halt_the_mirror(new_lab, spread):
     """It is the oldest role, and the plant refuses it too. Before PostgreSQL 17 a setting stands in for a
     login trigger."""
     lab = new_lab(FOR_READERS)
@@ -90,7 +91,7 @@ def test_one_reader_who_cannot_log_in_does_not_halt_the_mirror(new_lab):
     plant, mirror = h.primary, h.mirrors[0]
     lab.start()
     mirror.wait_for_state("live", timeout=120)
-    with Balancer(h) as ports:
+    with Balancer(h, spread) as ports:
         plant.sql(TRIGGER if int(plant.value("SHOW server_version_num")) >= 170000 else SETTING)
         time.sleep(15)
         login = {"user": OTHER, "password": "secret"}
@@ -110,14 +111,15 @@ TIDY = (
 BOB = {"user": "bob", "password": "secret"}
 
 
-def test_a_reader_who_ends_its_own_connections_does_not_halt_the_mirror(new_lab):
+@pytest.mark.parametrize("spread", SPREADS)
+def test_a_reader_who_ends_its_own_connections_does_not_halt_the_mirror(new_lab, spread):
     """An ordinary reader keeps ending all other connections of its role."""
     lab = new_lab(FOR_READERS)
     h = lab.historian
     add_readings(h)
     h.primary.sql("CREATE USER bob PASSWORD 'secret' IN ROLE pgdiode_readers")
     bring_up(lab)
-    with Balancer(h) as ports:
+    with Balancer(h, spread) as ports:
         mirror, stop = h.mirrors[0], threading.Event()
         assert within(30, lambda: ask(ports.strict, **BOB)[0])
         bystander = ports.strict.connect(**BOB)
@@ -210,7 +212,8 @@ def test_a_renewal_to_a_certificate_that_libpq_cannot_use_locks_nobody_out(new_l
 
 
 @pytest.mark.timed
-def test_one_frozen_mirror_does_not_silence_pgbouncer(new_lab):
+@pytest.mark.parametrize("spread", SPREADS)
+def test_one_frozen_mirror_does_not_silence_pgbouncer(new_lab, spread):
     """With examples/pgbouncer.ini, a login reaches a mirror as its machine freezes. Another mirror is
     live."""
     lab = new_lab(FOR_READERS, mirrors=2)
@@ -222,7 +225,7 @@ def test_one_frozen_mirror_does_not_silence_pgbouncer(new_lab):
         present(mirror, north)
     h.primary.sql("CREATE USER corporate PASSWORD 'CHANGE_ME' IN ROLE pgdiode_readers")
     bring_up(lab)
-    with Balancer(h) as ports:
+    with Balancer(h, spread) as ports:
         frozen, sound = h.mirrors
         bouncer = Bouncer(ports, north, authority)
         bouncer.start()

@@ -20,9 +20,10 @@ BIN_DIRS = (os.environ.get("PGDIODE_PG_BINS") or Options.pg_bin).split(":")
 
 @pytest.mark.long
 @pytest.mark.parametrize("pg_bin", BIN_DIRS)
-def test_an_imported_snapshot_sees_no_later_commit(new_lab, cleanup, pg_bin):
+@pytest.mark.parametrize("audit", [0, 1], ids=["live", "audit"])  # A live mirror has no JIT.
+def test_an_imported_snapshot_sees_no_later_commit(new_lab, cleanup, pg_bin, audit):
     """PostgreSQL keeps 64 subtransactions of a transaction. With more, a snapshot is overflowed."""
-    lab = new_lab(FOR_READERS, mirrors=0, audit_mirrors=1, pg_bin=pg_bin)  # A live mirror has no JIT.
+    lab = new_lab(FOR_READERS, mirrors=1 - audit, audit_mirrors=audit, pg_bin=pg_bin)
     h, (mirror,) = lab.historian, lab.historian.mirrors
     h.primary.sql("CREATE TABLE readings (n int)")
     bring_up(lab)

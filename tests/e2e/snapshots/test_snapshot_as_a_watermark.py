@@ -42,9 +42,10 @@ def test_an_extract_by_snapshots_gets_a_row_that_commits_out_of_order(new_lab, c
 
 
 @pytest.mark.long
-def test_a_snapshot_lists_what_runs_however_it_is_asked_for(new_lab, cleanup):
+@pytest.mark.parametrize("audit", [0, 1], ids=["live", "audit"])
+def test_a_snapshot_lists_what_runs_however_it_is_asked_for(new_lab, cleanup, audit):
     """One of the transactions has more subtransactions than a snapshot keeps. A live mirror has no JIT."""
-    lab = new_lab(FOR_READERS, mirrors=0, audit_mirrors=1)
+    lab = new_lab(FOR_READERS, mirrors=1 - audit, audit_mirrors=audit)
     h, (mirror,) = lab.historian, lab.historian.mirrors
     h.primary.sql("CREATE TABLE readings (n int)")
     bring_up(lab)
