@@ -39,14 +39,19 @@ Result<> FromSpool(PlantLog log, const Interval& range, const Emit& emit) {
               "on the plant side, add --wal-dir with the plant's WAL archive or the primary's pg_wal");
 }
 
+// Only one server writes to the pg_wal in its data directory. That may be a link, so none is followed.
+bool IsServersOwn(const Path& wal_dir) {
+  const Path given = (absolute(wal_dir) / "").lexically_normal().parent_path();
+  return given.filename() == "pg_wal" && RealDisk().Exists(given.parent_path() / "PG_VERSION");
+}
+
 Result<> FromFiles(const NodeConfig& sender, const Path& wal_dir, bool trust_archive, const Interval& range,
                    const Emit& emit) {
   // The range may end with what the primary has only just written.
   for (const Instant deadline = Now() + kShippingWait;; std::this_thread::sleep_for(100ms)) {
     const PlantLog log = TRY(PlantLog::OfSender(sender));
     ShippedLog shipped = TRY(log.Shipped());
-    // Only one server writes to a pg_wal.
-    shipped.trusts_files = trust_archive || RealDisk().Exists(wal_dir / "archive_status");
+    shipped.trusts_files = trust_archive || IsServersOwn(wal_dir);
     if (!TRY(shipped.point_from(range.upper())) && Now() < deadline) continue;
     return FrameWalFiles(RealDisk(), wal_dir, range, shipped,
                          RunWriter(std::max<RunId>(RandomNumber(), 1), {}, *sender.keys.signer), WallNow(),

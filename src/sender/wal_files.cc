@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "link/wire/unknown_hash.h"
 #include "pgformat/native.h"
 #include "primary/archived_file.h"
 #include "primary/timeline_history.h"
@@ -163,9 +164,10 @@ Result<> ProveShipped(WalDirectory& wal, Lsn from, const Interval& range, const 
     return reader.hasher().point(SpanHolding(wal.spans, reader.received() - 1).timeline);
   };
   Intervals unchecked(range);
-  // A digest covers its own segment so far, and the one before.
+  // A digest covers its own segment so far, and the one before if the sender has read that.
   const auto note_checked = [&](const LogPoint& point) {
-    unchecked -= Interval(wal.layout.SegmentStart(point.lsn - 1) - wal.layout.segment_bytes, point.lsn);
+    const Lsn earlier = point.digest.previous == kUnknownHash ? 0 : wal.layout.segment_bytes;
+    unchecked -= Interval(wal.layout.SegmentStart(point.lsn - 1) - earlier, point.lsn);
   };
   const std::vector<LogPoint> remembered = RememberedAfter(range.lower(), wal, shipped);
   auto due = remembered.begin();

@@ -1,5 +1,7 @@
 """`export` signs no file of an archive that another server wrote, wherever in the range it lies."""
 
+import re
+
 import pytest
 from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, missed, shows, within
@@ -8,7 +10,23 @@ from test_carried_wal import events, gap_of, said, stream
 from test_signed_history import archived
 from verdict import promise
 
-from lab import plant
+from lab import plant, wait_for
+
+
+def note(server, event):
+    """Returns where the segment's last record, the switch, begins."""
+    server.sql("INSERT INTO events VALUES (%s)", event)
+    end = server.lsn()
+    archived(server)
+    return end
+
+
+def cold_backup(lab):
+    drill = plant._Relative(lab, "h1-drill", 1)
+    drill.directory.mkdir()
+    lab.site.hand_over(drill.home)
+    lab.site.run(["cp", "-a", lab.historian.primary.home / "data", drill.home / "data"])
+    return drill
 
 
 @pytest.mark.parametrize(
@@ -50,18 +68,8 @@ def test_export_signs_no_segment_that_a_drill_has_overwritten(new_lab, in_the_dr
     if not shipped:
         plant.drop_slot(primary)
 
-    def note(server, event):
-        """Returns where the segment's last record, the switch, begins."""
-        server.sql("INSERT INTO events VALUES (%s)", event)
-        end = server.lsn()
-        archived(server)
-        return end
-
-    drill = plant._Relative(lab, "h1-drill", 1)
-    drill.directory.mkdir()
-    lab.site.hand_over(drill.home)
     primary.stop()
-    lab.site.run(["cp", "-a", primary.home / "data", drill.home / "data"])
+    drill = cold_backup(lab)
     plant.start(primary)
     start = primary.lsn()
     end = note(primary, "valve is shut")
@@ -94,6 +102,8 @@ def test_export_signs_no_segment_that_a_drill_has_overwritten(new_lab, in_the_dr
     export = ["export", *missing, "--wal-dir", archive, "--out", "gap.pgdiode"]
     if not shipped and not in_the_drill:
         assert "--trust-archive" in h.sender.run(*export, check=False).stderr
+        lab.site.run(["mkdir", archive / "archive_status"])  # As if pg_wal had been copied into it.
+        assert "--trust-archive" in h.sender.run(*export, check=False).stderr
     if shipped or in_the_drill != "valve is open":  # What can be told is refused even so.
         export.append("--trust-archive")
     done = h.sender.run(*export, check=False)
@@ -110,3 +120,49 @@ def test_export_signs_no_segment_that_a_drill_has_overwritten(new_lab, in_the_dr
         set(shown) <= set(events(primary)),
         f"{said(done)}\nThe plant has {events(primary)}, and the mirror {shown}, as {brief(mirror)}",
     )
+
+
+def test_a_backfill_does_not_vouch_for_the_segment_before_it(new_lab, cleanup):
+    """The plant fails over to a standby whose WAL begins with the next segment, and the sender is new."""
+    lab = new_lab(FOR_COMMANDS, initdb_args=["--wal-segsize=1"], primary_settings={"autovacuum": "off"})
+    h = lab.historian
+    (mirror,), primary, archive = h.mirrors, h.primary, lab.site.home / "archive"
+    lab.site.run(["mkdir", archive])
+    archiving = {"archive_mode": "on", "archive_command": f"cp %p {archive}/%f", "wal_keep_size": "200MB"}
+    primary.configure(archiving)
+    primary.restart()
+    primary.sql("CREATE TABLE events (what text)")
+    spare = plant.Spare(lab, 2)
+    cleanup.callback(spare.kill)
+    bring_up(lab)
+    archived(primary)
+    wait_for_row(mirror, commit(h))
+    primary.stop()
+    h.sender.stop()
+    drill = cold_backup(lab)
+    cleanup.callback(drill.kill)
+    plant.start(primary)
+    primary.sql("INSERT INTO events VALUES ('valve is shut')")
+    end = primary.lsn()
+    spare.follow()
+    archived(primary)
+    drill.configure(archiving)
+    plant.start(drill)
+    if note(drill, "valve is open") != end:
+        missed("one server wrote a record of its own in between")
+    drill.kill()
+    spare.configure(archiving)
+    spare.restart()
+    spare.catch_up()
+    primary.stop()
+    spare.promote()
+    for _ in range(3):
+        plant.recycle_wal(h.primary)
+    h.sender.wipe()
+    h.sender.start()
+    wait_for(lambda: "earlier WAL has been shipped" in h.sender.log(), "the backfill", 120)
+    commit(h)
+    archived(h.primary)
+    backfill = re.search(r"shipping earlier WAL from (\S+)", h.sender.log())[1]
+    export = ["export", "--from", end, "--to", backfill, "--wal-dir", archive, "--out", "gap.pgdiode"]
+    assert "--trust-archive" in h.sender.run(*export, check=False).stderr
