@@ -139,6 +139,7 @@ Result<> PlantSurvey::AddZones(Inventory& inventory, Connection& sql, const Loca
   inventory.zone_digests = last_zones_.zone_digests;
   inventory.zone_grids = last_zones_.zone_grids;
   inventory.rule_zones = last_zones_.rule_zones;
+  inventory.unusual_zones = last_zones_.unusual_zones;
   inventory.abbreviations = last_zones_.abbreviations;
   return {};
 }

@@ -6,6 +6,8 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <sstream>
 
+#include "primary/usual_zones.h"
+
 namespace pgdiode {
 namespace {
 
@@ -15,6 +17,7 @@ constexpr size_t kMostCarried = 4;      // Each takes up to 3,500 bytes.
 
 constexpr const char* kGridsKey = ":grids";      // In the file of digests. No zone has this name.
 constexpr std::string_view kSignKey = ":sign:";  // There too, before a zone's name.
+constexpr size_t kMostUnusual = 60;
 constexpr size_t kMostSets = 6;
 constexpr std::string_view kNoSuchValue = "22023";
 constexpr std::string_view kZoneOfSetMissing = "F0000";  // The server can then list none of that set.
@@ -192,6 +195,8 @@ Result<> ZoneSurvey::AddTo(Inventory& inventory, Connection& sql, const Path& di
 
   for (const auto& [name, digest] : digests_) {
     if (IsAlsoRule(name)) inventory.rule_zones.insert(name);
+    if (!UsualZones().contains(name) && inventory.unusual_zones.size() < kMostUnusual)
+      inventory.unusual_zones.insert(name);
   }
   for (const std::string& name : in_use_) {
     // One that is not listed is written out in full, as "EST5" is.

@@ -6,7 +6,6 @@
 //     .../tsearch_data/english.stop   dictionary/english.stop
 //
 // If that text is empty, the file cannot be opened. No shadow lies on the disk, where nothing would check it.
-#include <dirent.h>
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -55,11 +54,6 @@ std::optional<std::string_view> ReadShadow(std::string_view kind, std::string_vi
   }
   return text;
 }
-
-// The directory of zones, while PostgreSQL lists it, and the zones that only have a shadow.
-DIR* zones_listed = nullptr;
-std::array<char, 1024> absent_zones;
-std::string_view yet_to_list;
 
 // What follows `directory` in `path`, if it is there.
 const char* After(const char* path, const char* directory) {
@@ -130,35 +124,7 @@ void* OpenStream(const char* path, const char* mode) {
   return reinterpret_cast<decltype(&OpenStream)>(dlsym(RTLD_NEXT, "fopen"))(path, mode);
 }
 
-// PostgreSQL opens only a zone that it finds in the directory.
-DIR* opendir(const char* name) {
-  pgdiode::server_calls.before_opendir(name);
-  DIR* const directory = reinterpret_cast<decltype(&opendir)>(dlsym(RTLD_NEXT, "opendir"))(name);
-  if (directory == nullptr) return nullptr;
-  if (directory == zones_listed) zones_listed = nullptr;
-  if (const std::string_view path = name; path.ends_with("/zoneinfo") || path.ends_with("/timezone")) {
-    zones_listed = directory;
-    yet_to_list = {absent_zones.data(),
-                   pgdiode::ReadList("absent").copy(absent_zones.data(), absent_zones.size())};
-  }
-  return directory;
-}
-
-dirent* readdir(DIR* dirp) {
-  static decltype(&readdir) next = nullptr;
-  if (next == nullptr) next = reinterpret_cast<decltype(&readdir)>(dlsym(RTLD_NEXT, "readdir"));
-  dirent* const entry = next(dirp);
-  const size_t end = yet_to_list.find('\n');
-  if (entry != nullptr || dirp != zones_listed || end == 0 || end == std::string_view::npos) return entry;
-  static dirent added;
-  added = {.d_ino = 1, .d_type = DT_REG};
-  yet_to_list.copy(&added.d_name[0], std::min(end, sizeof added.d_name - 1));
-  yet_to_list.remove_prefix(end + 1);
-  return &added;
-}
-
 int Open64(const char* path, int flags, unsigned mode) asm("open64") __attribute__((alias("open")));
-dirent* Readdir64(DIR* directory) asm("readdir64") __attribute__((alias("readdir"), nonnull));
 void* OpenStream64(const char* path, const char* mode) asm("fopen64") __attribute__((alias("fopen")));
 }
 // NOLINTEND(readability-identifier-naming)

@@ -4,11 +4,15 @@
 
 #include <boost/algorithm/string.hpp>
 
+#include "primary/usual_zones.h"
+
 namespace pgdiode {
 namespace {
 
 // PostgreSQL passes over a file that is no zone, as the plant's does over one that is not there.
 constexpr const char* kNoZone = "The plant has no such zone.\n";
+
+constexpr size_t kLongestName = 200;  // Its shadow needs a file name.
 
 // One that we cannot parse counts too, since PostgreSQL might.
 std::optional<std::string> EssenceOfZone(const std::string& file, size_t grids) {
@@ -63,7 +67,7 @@ void Shadows::ChooseZones() {
   for (const auto& [name, text] : plant.zones) {
     const std::optional<ZoneRules> rules = ParseZone(text);
     const bool here = facts_->zones.contains(name);
-    // The library adds no directories.
+    // The library adds to a subdirectory only zones that are refused.
     if (!rules || (!here && name.find('/') != std::string::npos)) continue;
     ++carried;
     others.erase(name);
@@ -97,7 +101,16 @@ void Shadows::ChooseZones() {
   }
   if (const size_t named = choice_.withheld.size() - withheld_before; lacking > named)
     choice_.withheld.push_back(fmt::format("{} that this machine lacks", lacking - named));
-  if (lacking > 0) choice_.files["list/incomplete"] = "pg_timezone_names\n";
+  if (lacking > 0) {
+    choice_.files["list/incomplete"] = "pg_timezone_names\n";
+    // To PostgreSQL, a zone that it does not find is bad input, which a query can pass over.
+    for (const std::set<std::string>* names : {&UsualZones(), &plant.unusual_zones}) {
+      for (const std::string& name : *names) {
+        if (IsAlsoRule(name) || facts_->zones.contains(name) || name.size() > kLongestName) continue;
+        if (choice_.files.try_emplace("zone/" + name).second) absent.insert(name);
+      }
+    }
+  }
   if (!absent.empty()) choice_.files["list/absent"] = fmt::format("{}\n", fmt::join(absent, "\n"));
   choice_.differs |= lacking > 0;
 }
