@@ -3,8 +3,13 @@
 #include <string_view>
 
 #include "pgext/file_events.h"
+#include "pgext/refusals.h"
 #include "pgext/shared/shim.h"
 #include "pgext/stand_in.h"
+
+extern "C" {
+#include <catalog/pg_proc.h>
+}
 
 namespace pgdiode {
 namespace {
@@ -82,6 +87,23 @@ void RestoreImportedSnapshot() {
   if (!snapshot.takenDuringRecovery || snapshot.xcnt == 0) return;
   snapshot.xcnt = 0;
   snapshot.suboverflowed = true;
+}
+
+void RefuseOtherLibrary(Oid function) {
+  if (!WorksForReader() || ReadList("libraries").empty()) return;
+  HeapTuple row = SearchSysCache1(PROCOID, ObjectIdGetDatum(function));
+  if (row == nullptr) return;
+  bool has_none = false;
+  const Datum file = SysCacheGetAttr(PROCOID, row, Anum_pg_proc_probin, &has_none);
+  const char* const path = has_none ? nullptr : StringOf(file);
+  ReleaseSysCache(row);
+  if (path == nullptr) return;
+  const char* const slash = strrchr(path, '/');
+  const char* const library = slash == nullptr ? path : slash + 1;
+  if (!IsListed(ReadList("libraries"), library)) return;
+  ereport(ERROR, errcode(ERRCODE_SYSTEM_ERROR),
+          errmsg_internal("library \"%s\" has another version than on the plant", library),
+          errhint("Give this mirror's machine and the plant's the same package of that extension."));
 }
 
 bool IsKeptFromJit(Oid function) {

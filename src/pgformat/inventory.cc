@@ -16,7 +16,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory, version, superuser, l
                                                 possible_extensions, zones, zone_digests, dictionary_digests,
                                                 settings_trouble, settings_cure, tablespaces, unseen,
                                                 zone_grids, rule_zones, abbreviations, collators,
-                                                sender_version, collation_digests, unusual_zones)
+                                                sender_version, collation_digests, unusual_zones,
+                                                extension_packages)
 
 namespace {
 

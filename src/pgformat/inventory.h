@@ -60,6 +60,8 @@ struct Inventory {
   std::set<Collation> collators;
   std::map<std::string, std::string> collation_digests;  // See primary/collation_digests.h. None from 0.5.0.
   std::set<Extension> extensions;                        // Of all databases.
+  // Their default_version, by name. It tells the version of their library. None from 0.5.0.
+  std::map<std::string, std::string> extension_packages;
   // Preloaded libraries whose extension may be installed in a database that is unseen.
   std::set<std::string> possible_extensions;
   // The server-wide shared_, session_ and local_preload_libraries, as one list.

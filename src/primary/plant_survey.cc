@@ -99,6 +99,30 @@ bool PlantSurvey::NoteAbbreviationFiles() {
   return true;
 }
 
+// An update renames files into that directory.
+std::filesystem::file_time_type PlantSurvey::TimeOfPackages() const {
+  if (dictionaries_.empty()) return {};
+  std::error_code ignored;
+  return last_write_time(dictionaries_.parent_path() / "extension", ignored);
+}
+
+Result<> PlantSurvey::AddPackages(Inventory& inventory, Connection& sql) {
+  time_of_packages_ = TimeOfPackages();
+  std::set<std::string> names;
+  for (const Inventory::Extension& extension : inventory.extensions) names.insert(extension.name);
+  names.erase("plpgsql");  // It is part of the server.
+  if (names.empty()) return {};
+  const Result<Rows> rows = sql.Query("SELECT name, default_version FROM pg_available_extensions()");
+  // One control file that is malformed or forbidden fails the list, and is no reason to stop mirroring.
+  if (!rows && (rows.error().code.starts_with("42") || rows.error().code.starts_with("22") ||
+                rows.error().code.starts_with("58")))
+    return {};
+  for (const Row& row : TRY(rows)) {
+    if (names.contains(row.at(0))) inventory.extension_packages[row[0]] = row.at(1);
+  }
+  return {};
+}
+
 bool PlantSurvey::FilesOutdated() {
   bool zones_changed = NoteAbbreviationFiles() || zones_.Outdated();
   if (zones_hold_for_ && Now() >= zone_files_due_) {
@@ -106,7 +130,8 @@ bool PlantSurvey::FilesOutdated() {
     zones_changed |= zones_.Overwritten(kZoneFilesAge);
   }
   if (zones_changed) zones_hold_for_.reset();
-  return zones_changed || dictionary_files_.Take(dictionaries_) != dictionary_digests_;
+  return zones_changed || TimeOfPackages() != time_of_packages_ ||
+         dictionary_files_.Take(dictionaries_) != dictionary_digests_;
 }
 
 bool PlantSurvey::HasMoreToFind(Instant quiet_from) const {
@@ -220,6 +245,7 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
   const LocalServer local = TRY(FindLocalServer(sql));
   dictionaries_ = local.dictionaries;
   NoteAbbreviationFiles();
+  TRY(AddPackages(inventory, sql));
   TRY(AddZones(inventory, sql, local, meanwhile));
   dictionary_digests_ = dictionary_files_.Take(dictionaries_);
   inventory.dictionary_digests = PackDigests(dictionary_digests_);

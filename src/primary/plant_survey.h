@@ -30,7 +30,8 @@ class PlantSurvey {
       Connection& sql, const std::function<void()>& meanwhile = [] {}, Instant quiet_from = Instant::max());
   // Whether the settings in the last inventory may have changed since.
   Result<bool> SettingsOutdated(Connection& sql) const { return settings_.Outdated(sql); }
-  // The same for the files of its dictionaries and time zones, as far as they can be seen. It needs no SQL.
+  // The same for the files of its dictionaries, time zones and extensions, as far as they can be seen. No
+  // SQL.
   bool FilesOutdated();
   // Whether another pass could find more, if no catalog has changed since `quiet_from`, and no setting or
   // file either. That is always so for a server whose time zones can be watched only through SQL.
@@ -49,6 +50,8 @@ class PlantSurvey {
   };
 
   Result<> LookInto(Database& database, Connection& sql);
+  Result<> AddPackages(Inventory& inventory, Connection& sql);
+  std::filesystem::file_time_type TimeOfPackages() const;
   // Returns whether they have changed since the last call.
   bool NoteAbbreviationFiles();
   Result<> AddZones(Inventory& inventory, Connection& sql, const LocalServer& local,
@@ -67,6 +70,7 @@ class PlantSurvey {
   FileDigests abbreviation_files_;
   Digests abbreviation_digests_;
   Path dictionaries_;
+  std::filesystem::file_time_type time_of_packages_;
   FileDigests dictionary_files_;
   Digests dictionary_digests_;                            // As in the last inventory.
   std::map<int64_t, Database> databases_;                 // By OID.

@@ -9,6 +9,7 @@
 #include "mirror/succession.h"
 #include "past/vault/doubts.h"
 #include "pgext/log_sink.h"
+#include "pgformat/inventory.h"
 #include "primary/slot_owner.h"
 #include "sender/ledger.h"
 #include "site/delivery.h"
@@ -23,6 +24,10 @@ namespace {
 Result<> OfSender(const Path& directory, const Signer& signer) {
   TRY(SlotOwner::Load(RealDisk(), directory, {201, 202}).Save(RealDisk(), directory));
   TRY(Ledger{.ordered_after = kNoon}.Save(RealDisk(), directory));
+  TRY(RealDisk().ReplaceFile(directory / "inventory",
+                             EncodeInventory({.collation_digests = {{"5a19658396b3079d", "502e50493dadf0e9"}},
+                                              .extension_packages = {{"postgis", "3.4.2"}},
+                                              .unusual_zones = {"Europe/Newtown"}})));
   const FrameBody body({}, AsBytes("stands for WAL"));
   const FrameHeader header{.place = {{203, 0}, 0, body.Symbols(1024), 1024},
                            .system_id = 204,

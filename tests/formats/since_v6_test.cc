@@ -10,6 +10,7 @@
 #include "mirror/node/vault_witness.h"
 #include "mirror/succession.h"
 #include "pgext/log_sink.h"
+#include "pgformat/inventory.h"
 #include "primary/slot_owner.h"
 #include "sender/ledger.h"
 #include "site/delivery.h"
@@ -41,6 +42,13 @@ TEST_P(SinceV6, ASlotThatAFormerKeyMarkedIsTheSendersOwn) {
 
 TEST_P(SinceV6, LedgerOfAnOrderedCopy) {
   EXPECT_EQ(Ledger::Load(RealDisk(), samples).value().ordered_after, kNoon);
+}
+
+TEST_P(SinceV6, InventoryWithDigestsPackagesAndZones) {
+  EXPECT_EQ(ParseInventory(Read("inventory")).value(),
+            (Inventory{.collation_digests = {{"5a19658396b3079d", "502e50493dadf0e9"}},
+                       .extension_packages = {{"postgis", "3.4.2"}},
+                       .unusual_zones = {"Europe/Newtown"}}));
 }
 
 TEST_P(SinceV6, FirstFrameOfABackfill) {

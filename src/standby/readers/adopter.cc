@@ -111,16 +111,24 @@ Result<std::optional<std::string>> Adopter::Tend(Connection& session) {
 }
 
 std::optional<std::string> Adopter::warning() const {
-  if (!shaded_ || shaded_->withheld.empty())
-    return older_release_ ? std::optional(older_release_->Text()) : std::nullopt;
-  constexpr size_t kMostNamed = 10;
-  const std::span names(shaded_->withheld);
-  return fmt::format(
-      "{}queries fail if they need a time zone or dictionary that is not as the plant's: {}{}. Hint: install "
-      "the plant's release of tzdata, or copy its files of tsearch_data and timezonesets",
-      older_release_ ? older_release_->Text() + "; " : "",
-      fmt::join(names.first(std::min(names.size(), kMostNamed)), ", "),
-      names.size() > kMostNamed ? fmt::format(" and {} more", names.size() - kMostNamed) : "");
+  std::vector<std::string> warnings;
+  if (older_release_) warnings.push_back(older_release_->Text());
+  if (shaded_ && !shaded_->other_extensions.empty()) {
+    warnings.push_back(
+        fmt::format("queries fail if they call an extension of another version: {}. Hint: give both machines "
+                    "the same package",
+                    fmt::join(shaded_->other_extensions, ", ")));
+  }
+  if (shaded_ && !shaded_->withheld.empty()) {
+    constexpr size_t kMostNamed = 10;
+    const std::span names(shaded_->withheld);
+    warnings.push_back(fmt::format(
+        "queries fail if they need a time zone or dictionary that is not as the plant's: {}{}. Hint: install "
+        "the plant's release of tzdata, or copy its files of tsearch_data and timezonesets",
+        fmt::join(names.first(std::min(names.size(), kMostNamed)), ", "),
+        names.size() > kMostNamed ? fmt::format(" and {} more", names.size() - kMostNamed) : ""));
+  }
+  return warnings.empty() ? std::nullopt : std::optional(fmt::to_string(fmt::join(warnings, "; ")));
 }
 
 Result<> Adopter::Shade(Connection& session) {

@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 
 #include <boost/algorithm/string.hpp>
+#include <regex>
+#include <sstream>
 
 #include "primary/usual_zones.h"
 
@@ -25,6 +27,20 @@ std::optional<std::string> EssenceOfZone(const std::string& file, size_t grids) 
   return text;
 }
 
+// A setting in an extension's control file. Empty if it has none.
+std::string ValueIn(const std::string& control_file, std::string_view name) {
+  static const std::regex kSetting(R"(\s{0,99}(\w{1,99})[\s=]{1,99}'?([^'\s#]{1,999}))");
+  std::string value;
+  std::istringstream lines(control_file);
+  std::smatch part;
+  for (std::string line; std::getline(lines, line);) {
+    if (std::regex_search(line, part, kSetting, std::regex_constants::match_continuous) &&
+        part.str(1) == name)
+      value = part[2];
+  }
+  return value;
+}
+
 }  // namespace
 
 Shadows::Shadows(Path zones, Path share, RootDirectory root)
@@ -43,11 +59,14 @@ Shadows::Choice Shadows::Choose(const Inventory& inventory) {
   }
   Facts facts{inventory, zone_digests_.Take(zones_, root_), set_digests_.Take(share_ / "timezonesets", root_),
               dictionary_digests_.Take(share_ / "tsearch_data", root_)};
+  for (const auto& [name, version] : inventory.extension_packages)
+    facts.control_files[name] = Read(share_ / "extension" / (Path(name).filename() += ".control"));
   if (facts == facts_) return choice_;
   facts_ = std::move(facts);
   choice_ = {};
   for (const std::string& name : Unmatched(facts_->dictionaries, inventory.dictionary_digests))
     Withhold("dictionary/", name);
+  ChooseExtensions();
   ChooseZones();
   ChooseAbbreviations();
   return choice_;
@@ -57,6 +76,18 @@ void Shadows::Withhold(const std::string& kind, const std::string& name) {
   choice_.files[kind + name] = "";
   choice_.withheld.push_back(name);
   choice_.differs = true;
+}
+
+void Shadows::ChooseExtensions() {
+  for (const auto& [name, plants] : facts_->plant.extension_packages) {
+    const std::string& control_file = facts_->control_files.at(name);
+    const std::string own = ValueIn(control_file, "default_version");
+    const std::string library = Path(ValueIn(control_file, "module_pathname")).filename();
+    // A library such as timescaledb-2.9.3 is that version everywhere.
+    if (own.empty() || own == plants || library.ends_with('-' + own)) continue;
+    choice_.files["list/libraries"] += (library.empty() ? name : library) + '\n';
+    choice_.other_extensions.push_back(fmt::format("{} is {} here and {} on the plant", name, own, plants));
+  }
 }
 
 void Shadows::ChooseZones() {

@@ -9,17 +9,19 @@ namespace pgdiode {
 // Time zones, their abbreviations and dictionaries are files of this machine, which may not be as the
 // plant's. This says what the standby must read in their place: the plant's rules where the inventory has
 // them, and otherwise nothing, so that just the queries that need such a file fail.
+// So do those that call the library of an extension whose package has another version.
 class Shadows {
  public:
   struct Choice {
-    std::map<std::string, std::string> files;  // As for DataDirectory::WriteShadows().
-    std::vector<std::string> withheld;         // What cannot be used.
-    bool differs = false;                      // Whether any of the files is not as this machine's.
+    std::map<std::string, std::string> files;   // As for DataDirectory::WriteShadows().
+    std::vector<std::string> withheld;          // What cannot be used.
+    std::vector<std::string> other_extensions;  // Those whose library cannot be used, with both versions.
+    bool differs = false;                       // Whether any of the files is not as this machine's.
 
     bool operator==(const Choice&) const = default;
   };
 
-  // `share` has the directories tsearch_data and timezonesets. Both paths are those inside `root`.
+  // `share` has the directories extension, tsearch_data and timezonesets. Both paths are inside `root`.
   Shadows(Path zones, Path share, RootDirectory root = {});
 
   // It takes a few milliseconds, unless the inventory or files have changed.
@@ -29,10 +31,12 @@ class Shadows {
   struct Facts {
     Inventory plant;
     Digests zones, sets, dictionaries;
+    std::map<std::string, std::string> control_files;  // By extension.
 
     bool operator==(const Facts&) const = default;
   };
 
+  void ChooseExtensions();
   void ChooseZones();
   void ChooseAbbreviations();
   // For the file. Nothing if this machine cannot give the plant's meaning.

@@ -1,0 +1,61 @@
+"""An extension's package is updated on a mirror first, as the manual says."""
+
+import re
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from handlers import HANDLER, handled, outcome_in
+from small_labs import bring_up
+from test_zone_files import fact, own_copy
+
+from lab import wait_for
+from lab.plant import PATIENCE
+
+UNIT = "SELECT unit FROM units"
+
+
+def update(extensions):
+    for name in "hstore", "intagg":
+        control = extensions / f"{name}.control"
+        old = re.search("default_version = '(.*)'", control.read_text())[1]
+        (extensions / f"{name}--{old}--9.0.sql").touch()
+        (extensions / "new").write_text(control.read_text().replace(f"'{old}'", "'9.0'"))
+        (extensions / "new").rename(control)
+
+
+@pytest.mark.cold
+def test_only_calls_of_its_library_fail_until_the_plant_has_it_too(create_lab, monkeypatch):
+    lab = create_lab(receivers=1)
+    h = lab.historian
+    primary, mirror = h.primary, h.mirrors[0]
+    directory = Path(fact(primary, "SHAREDIR"), "extension")
+    plants, own = (own_copy(daemon, directory, monkeypatch) for daemon in (primary, mirror))
+    primary.restart()
+    # The database's version is older than both packages. intagg has no library.
+    primary.sql(
+        f"""CREATE EXTENSION hstore VERSION '1.4'; CREATE EXTENSION intagg; CREATE EXTENSION citext;
+        CREATE TABLE tags AS SELECT 1 AS id, 'unit=>bar'::hstore AS notes;
+        CREATE VIEW units AS SELECT notes->'unit' AS unit FROM tags; {HANDLER}"""
+    )
+    bring_up(lab)
+
+    def outcome(query):
+        with closing(mirror.connect()) as session:
+            return outcome_in(session, query)
+
+    def warns():
+        return "hstore is 9.0 here" in str(mirror.status()["warnings"])
+
+    assert outcome(UNIT) == "bar"
+    update(own)
+    wait_for(lambda: outcome(UNIT) == "ERROR 58000", "the library to be refused", PATIENCE)
+    wait_for(warns, "a warning", PATIENCE)
+    assert outcome("SELECT notes FROM tags") == "ERROR 58000"
+    assert outcome(handled(UNIT)) == "FATAL 58000"
+    primary.sql("UPDATE tags SET id = 2")
+    h.sync(PATIENCE)
+    assert outcome("SELECT int_array_aggregate(id) FROM tags WHERE 'A'::citext = 'a'") == "{2}"
+
+    update(plants)
+    wait_for(lambda: outcome(UNIT) == "bar" and not warns(), "the library to serve again", PATIENCE)
