@@ -1,0 +1,41 @@
+"""What is left of the differences in locales, and in time zones behind PgBouncer."""
+
+import shutil
+
+import pytest
+from small_labs import bring_up
+from steps import ask, restart_cleanly, within
+from test_edited_locale import LOCALES
+from test_login_settings_through_pgbouncer import DAY, bounced_site
+from test_zone_files import own_directory
+from verdict import open_bug, promise
+
+from lab import plant, wait_for
+from lab.plant import PATIENCE
+
+__all__ = ["bounced_site"]
+
+
+@pytest.mark.cold
+@open_bug("only a locale's order and cases are compared")
+def test_money_has_the_plants_format(create_lab, monkeypatch):
+    lab = create_lab(receivers=1, primary_settings={"lc_monetary": "en_US.UTF-8"})
+    h = lab.historian
+    own = own_directory(h.mirrors[0], LOCALES, monkeypatch)
+    for name in "C.utf8", "en_US.utf8":
+        shutil.copytree(LOCALES / name, own / name)
+    shutil.copy(LOCALES / "en_GB.utf8/LC_MONETARY", own / "en_US.utf8")
+    bring_up(lab)
+    price, _ = ask(h.mirrors[0], "SELECT 1::money")
+    promise(price in (h.primary.value("SELECT 1::money"), None), price)
+
+
+@open_bug("a mirror that has just started does not know the old zone", race=True)
+def test_a_session_before_the_refreshers_next_look_has_the_new_zone(bounced_site):
+    h, _, corporate = bounced_site
+    for refresher in corporate.refreshers:
+        refresher.kill()
+    plant.reload(h.primary, timezone="Asia/Tokyo")
+    restart_cleanly(h.mirrors[0])
+    wait_for(lambda: ask(h.mirrors[0], DAY)[0] == 15, "the mirror to have the new zone", PATIENCE)
+    promise(within(15, lambda: ask(corporate, DAY)[0]) != 24, "24 rows for the plant's 15")
