@@ -272,9 +272,19 @@ void RecordPrepared(Node* command) {
     WriteRecordOrEnd({"prepared", found->plansource->query_string});
 }
 
+void RecordBound(const char* text, ParamListInfo parameters) {
+  WriteRecordOrEnd({"prepared", text});
+  if (parameters != nullptr && parameters->paramFetch == nullptr)
+    WriteRecordOrEnd({"parameters", BuildParamLogString(parameters, nullptr, -1)});
+}
+
 void RecordCommand(PlannedStmt* statement, const char* text, bool read_only_tree,
                    ProcessUtilityContext context, ParamListInfo parameters, QueryEnvironment* environment,
                    DestReceiver* destination, QueryCompletion* completion) {
+  // A bound command begins only as it is run. If Execute runs it, its text is the client's current one.
+  if (LogsStatements() && ActivePortal != nullptr && text == ActivePortal->sourceText &&
+      text != debug_query_string && context != PROCESS_UTILITY_SUBCOMMAND && ActivePortal->name[0] != 0)
+    RecordBound(text, parameters);
   if (LogsStatements()) RecordPrepared(statement->utilityStmt);
   reader_log.run_command(statement, text, read_only_tree, context, parameters, environment, destination,
                          completion);
@@ -287,9 +297,7 @@ void RecordPortal(QueryDesc* query, int flags) {
       query->sourceText == ActivePortal->sourceText && ActivePortal->name[0] != 0 &&
       (ActivePortal->cursorOptions & CURSOR_OPT_FAST_PLAN) == 0 && debug_query_string != nullptr &&
       strcmp(debug_query_string, query->sourceText) == 0) {
-    WriteRecordOrEnd({"prepared", query->sourceText});
-    if (query->params != nullptr)
-      WriteRecordOrEnd({"parameters", BuildParamLogString(query->params, nullptr, -1)});
+    RecordBound(query->sourceText, query->params);
   }
   reader_log.start_query(query, flags);
 }

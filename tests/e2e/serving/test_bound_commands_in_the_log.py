@@ -4,17 +4,13 @@ import pytest
 from small_labs import FOR_READERS, bring_up
 from steps import add_readings, records
 from test_records_for_auditors import bind
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 from lab.plant import PATIENCE
 
-NO_EXECUTOR = open_bug("a Bind of a utility command starts no executor, whose hook writes the record")
 
-
-@pytest.mark.parametrize(
-    "text", [pytest.param("CALL total(NULL)", marks=NO_EXECUTOR), "SELECT count(*) AS total FROM readings"]
-)
+@pytest.mark.parametrize("text", ["CALL total(NULL)", "SELECT count(*) AS total FROM readings"])
 def test_the_log_has_its_text(new_lab, text):
     lab = new_lab(FOR_READERS, config={"mirror": {"log.readers": "statements"}})
     h, mirror = lab.historian, lab.historian.mirrors[0]
@@ -29,4 +25,4 @@ def test_the_log_has_its_text(new_lab, text):
         session.execute("SELECT 'the end'")
     wait_for(lambda: "the end" in str(records(mirror)), "the session's records", PATIENCE)
     texts = [record.get("text") for record in records(mirror)]
-    promise(text in texts, texts[-4:])
+    promise(texts.count(text) == 1, texts[-4:])
