@@ -8,25 +8,38 @@
 #include <array>
 #include <cerrno>
 #include <climits>
+#include <cstdio>
 #include <cstdlib>
 #include <string_view>
 
 #include "pgext/shared/shim.h"
 
 namespace pgdiode {
+namespace {
+
+// Landlock must allow all of /dev/shm. The server opens its own memory by shm_open(), which does not come
+// here.
+bool IsSharedMemory(std::string_view real) {
+  std::array<char, 32> of_mirrors{};
+  snprintf(of_mirrors.data(), of_mirrors.size(), "/dev/shm/pgdiode-%u/", geteuid());
+  return real.starts_with("/dev/shm/PostgreSQL.") || real.starts_with(of_mirrors.data());
+}
+
+}  // namespace
 
 // The server works in its data directory, where SQL can make no link.
 bool MayOpen(const char* path) {
   const char* const openable = secure_getenv(kOpenableVariable);  // The server moves its environment.
-  if (openable == nullptr || (path[0] != '/' && std::string_view(path).find("..") == std::string_view::npos))
-    return true;
+  if (path[0] != '/' && std::string_view(path).find("..") == std::string_view::npos) return true;
   std::array<char, PATH_MAX> resolved;
   struct stat file {};
-  if (stat(path, &file) != 0) return errno == ENOENT;
+  if (stat(path, &file) != 0) return openable == nullptr || errno == ENOENT;
   if (S_ISDIR(file.st_mode)) return true;
-  if (realpath(path, resolved.data()) == nullptr) return false;
+  if (realpath(path, resolved.data()) == nullptr) return openable == nullptr;
   const std::string_view real = resolved.data();
   errno = EACCES;
+  if (IsSharedMemory(real)) return false;
+  if (openable == nullptr) return true;
   if (real.starts_with("/proc/") && real.ends_with("/mem")) return false;
   std::string_view rest = openable;
   for (size_t end = 0; (end = rest.find('\n')) != std::string_view::npos; rest.remove_prefix(end + 1)) {

@@ -1,6 +1,8 @@
 """What readers can and cannot do on a mirror."""
 
 import contextlib
+import os
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -117,6 +119,15 @@ def test_a_superusers_function_cannot_read_the_key_file(start_lab):
     refusal = pytest.raises(psycopg.DatabaseError, match="could not open file .*Permission denied")
     with refusal if hidden else contextlib.nullcontext():
         mirror.sql(f"SELECT run($$SELECT pg_read_file('{key}')$$)")
+
+
+def test_a_superusers_function_cannot_read_another_servers_shared_memory(start_lab):
+    h = start_lab(lambda h: h.primary.sql(RUN_AS_SUPERUSER)).historian
+    with tempfile.NamedTemporaryFile(dir="/dev/shm", prefix="PostgreSQL.") as memory:
+        os.chmod(memory.name, 0o644)
+        for path in (memory.name, f"/proc/self/root/dev/..{memory.name}"):
+            with pytest.raises(psycopg.DatabaseError, match="could not open file .*Permission denied"):
+                h.mirrors[0].sql(f"SELECT run($$SELECT pg_read_binary_file('{path}')$$)")
 
 
 def test_paused_replay_is_named_and_resumed(start_lab):
