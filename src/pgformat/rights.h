@@ -35,6 +35,7 @@ struct Securable {
     kLogin = 'l',
     kMemberships = 'm',  // Of the role `oid`.
     kAltered = 'a',      // Only in a mirror's own notes: a commit has changed the role whose hash is `oid`.
+    kLent = 'b',         // Only as a cause: the relation `oid`, as the owners of views and functions read it.
     kEnd = 't',
   };
 
@@ -70,6 +71,7 @@ struct Right {
     // No rights either, and senders up to 0.5.0 give none of them.
     kDefinition = 'q',  // `part` is a hash of what a view or function does, or 0 for any other object.
     kParent = 'h',      // The table's rows show in the table `part`.
+    kViewName = 'v',    // `part` is a hash of a view's schema and name.
     kDropped = 'd',     // The column `part` is reported as open to all only because it has been dropped.
   };
 

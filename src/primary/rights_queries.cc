@@ -46,6 +46,12 @@ std::string HashOfForm(const char* column) {
                      column);
 }
 
+// Before version 16 it names the view itself, whose OID changes if it is made again.
+constexpr const char* kViewsForm = "replace(ev_action::text, concat(':relid ', ev_class, ' '), '')";
+constexpr const char* kHashOfName =
+    "hashtext(concat((SELECT nspname FROM pg_namespace n WHERE n.oid = relnamespace), '.', relname)) & "
+    "4294967295";
+
 // The plant reports a dropped column as open to all, so that nobody loses it: version 18 clears its grants.
 constexpr const char* kObjects = R"(
   SELECT {database}, kind, oid, concat(more, users, (SELECT string_agg(' r 0 ' || grantee, '')
@@ -54,6 +60,7 @@ constexpr const char* kObjects = R"(
     SELECT 'r', oid, relnamespace, relacl, relowner, 'SELECT', concat(columns, parents, ' q ', CASE WHEN relkind = 'v' AND oid >= 16384 THEN (
         SELECT hashtext(concat({view}, ' ', relowner, ARRAY(SELECT o FROM unnest(reloptions) o WHERE o ^@ 'security_' ORDER BY 1)))
         FROM pg_rewrite WHERE ev_class = pg_class.oid AND ev_type = '1') & 4294967295 ELSE 0 END, ' 0',
+      CASE WHEN relkind = 'v' AND oid >= 16384 THEN concat(' v ', {name}, ' 0') END,
       CASE WHEN relrowsecurity THEN concat(' x 0 0', CASE WHEN NOT relforcerowsecurity THEN ' p 0 ' || relowner END, policies) END)
     FROM pg_class LEFT JOIN (
       SELECT attrelid, string_agg(concat(kind, attnum & 65535, ' ', grantee), '') FROM (
@@ -78,14 +85,15 @@ constexpr const char* kObjects = R"(
     WHERE privilege_type = 'USAGE' GROUP BY 1) s (schema, users) USING (schema)
   WHERE {which})";
 
+constexpr const char* kWorthReporting = "acl IS NOT NULL OR kind <> 'L' AND oid >= 16384";
+
 // Large objects can be millions. One that has just got a new owner is among the last written, and either was
 // written after one with a higher OID or is its owner's highest there. Few of those that are merely new are.
-constexpr const char* kWorthReporting = R"(acl IS NOT NULL OR CASE WHEN kind <> 'L' THEN oid >= 16384
-    ELSE oid IN (SELECT oid FROM (
+constexpr const char* kMayHaveNewOwner = R"(kind = 'L' AND oid = ANY (ARRAY(SELECT oid FROM (
       SELECT oid, count(*) OVER () <= 1000 OR age < max(age) OVER (ORDER BY oid DESC)
         OR oid = max(oid) OVER (PARTITION BY lomowner) AS wanted
       FROM (SELECT oid, lomowner, age(xmin) & 4294967295 AS age FROM pg_largeobject_metadata ORDER BY 3 LIMIT 1001) latest
-    ) judged WHERE wanted) END)";
+    ) judged WHERE wanted)))";
 
 // Only a plant is known by its life. A mirror needs no pieces, and may have no disk for them.
 Result<RightsReport> Read(Connection& sql, const std::string& query) {
@@ -111,9 +119,9 @@ Result<RightsReport> ReadObjects(Connection& sql, Oid database, const std::strin
                                  const std::string& relations) {
   return Read(
       sql, fmt::format(kObjects, fmt::arg("database", database), fmt::arg("plant", sql.life() != 0),
-                       fmt::arg("view", HashOfForm("ev_action")), fmt::arg("policy", HashOfForm("polqual")),
-                       fmt::arg("body", HashOfForm("prosqlbody")), fmt::arg("which", which),
-                       fmt::arg("relations", relations)));
+                       fmt::arg("view", HashOfForm(kViewsForm)), fmt::arg("name", kHashOfName),
+                       fmt::arg("policy", HashOfForm("polqual")), fmt::arg("body", HashOfForm("prosqlbody")),
+                       fmt::arg("which", which), fmt::arg("relations", relations)));
 }
 
 }  // namespace
@@ -129,9 +137,16 @@ Result<RightsReport> ReadSharedRights(Connection& sql, const std::set<Oid>& outl
   return Read(sql, fmt::format(kShared, fmt::join(outlined, ","), own, no_library));
 }
 
-Result<RightsReport> ReadObjectRights(Connection& sql, Oid database, const std::set<Oid>& only) {
+Result<RightsReport> ReadObjectRights(Connection& sql, Oid database, const std::set<Oid>& only,
+                                      const std::set<uint32_t>& names) {
+  std::set<Oid> oids = only;
+  if (!names.empty()) {
+    const std::string views = fmt::format("SELECT oid FROM pg_class WHERE relkind = 'v' AND {} = ANY ({})",
+                                          kHashOfName, OidArray(names));
+    for (const Row& row : TRY(sql.Query(views))) oids.insert(static_cast<Oid>(TRY(ParseInteger(row.at(0)))));
+  }
   return ReadObjects(sql, database,
-                     only.empty() ? kWorthReporting : fmt::format("oid = ANY ({})", OidArray(only)),
+                     only.empty() ? kWorthReporting : fmt::format("oid = ANY ({})", OidArray(oids)),
                      "IS NOT NULL");
 }
 
@@ -141,6 +156,10 @@ Result<RightsReport> ReadChangedRights(Connection& sql, Oid database, const std:
       sql, database, kWorthReporting,
       fmt::format("= ANY ({} || ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhdetachpending))",
                   OidArray(relations)));
+}
+
+Result<RightsReport> ReadLatestLargeObjects(Connection& sql, Oid database) {
+  return ReadObjects(sql, database, kMayHaveNewOwner, "IS NULL");
 }
 
 bool IsInOwnDatabase(Securable::Kind kind) {

@@ -16,8 +16,11 @@ constexpr Duration kUntilVisible = 50ms;
 // other trouble may end at any moment, so the wait is a small share of how long it has lasted.
 constexpr std::array<Duration, 3> kRetries = {2s, 1min, 10min};
 constexpr int kRetryShare = 20;
+constexpr int kSearchShare = 20;
 // Retention often detaches a partition just before it drops it, which must end no audit.
 constexpr Duration kUntilDropped = 5s;
+// Nor must a view that is made again, and gets its grants in a later commit.
+constexpr Duration kUntilGranted = 3s;
 
 // No reader can enter a database in which no role is named. A limit of -2 marks an interrupted DROP DATABASE.
 constexpr const char* kDatabases = R"(
@@ -51,13 +54,14 @@ RightsSurvey::RightsSurvey(std::string conninfo, ServerLife server, std::stop_to
 
 bool RightsSurvey::due() const {
   return repeating_ || std::ranges::any_of(databases_, [](const auto& database) {
-           return (database.second.failures > 0 || database.second.put_off) &&
-                  Now() >= database.second.retry_at;
+           return (database.second.search_owed && Now() >= database.second.search_at) ||
+                  ((database.second.failures > 0 || database.second.put_off) &&
+                   Now() >= database.second.retry_at);
          });
 }
 
 // Afterwards `relations` are those that were looked for.
-Result<RightsReport> RightsSurvey::ReadInside(Connection& sql, Oid oid, std::set<Oid>& relations) const {
+Result<RightsReport> RightsSurvey::ReadGrants(Connection& sql, Oid oid, std::set<Oid>& relations) const {
   for (const Securable& securable : fresh_) {
     if (securable.database == oid && securable.kind == Securable::kRelation)
       AddRelations(relations, {securable.oid});
@@ -75,11 +79,23 @@ Result<RightsReport> RightsSurvey::ReadInside(Connection& sql, Oid oid, std::set
   return ReadObjectRights(sql, oid);
 }
 
+Result<RightsReport> RightsSurvey::ReadInside(Connection& sql, Oid oid, Database& database) {
+  RightsReport report = TRY(ReadGrants(sql, oid, database.relations));
+  const Instant began = Now();
+  database.search_owed = began < database.search_at;
+  if (database.search_owed) return report;
+  report.merge(TRY(ReadLatestLargeObjects(sql, oid)));
+  const Duration took = Now() - began;
+  searching_ += took;
+  database.search_at = began + kSearchShare * took;
+  return report;
+}
+
 Result<RightsReport> RightsSurvey::Enter(Oid oid, const std::string& name, Connection& peer,
-                                         std::set<Oid>& relations) const {
+                                         Database& database) {
   RightsReport report;
   const auto read = [&](Connection& sql) -> Result<> {
-    report = TRY(ReadInside(sql, oid, relations));
+    report = TRY(ReadInside(sql, oid, database));
     return {};
   };
   TRY(Visit(conninfo_, peer, oid, Impatient(VisitBeside(peer, name)), read, stop_));
@@ -111,8 +127,22 @@ void RightsSurvey::PutOffDetachment(const Securable& table, const Holders& befor
   if (!put_off) detached_.erase(table);
 }
 
+void RightsSurvey::PutOffName(const Securable& view, Holders& now) {
+  const auto name = std::ranges::find(now.rights, Right::kViewName, &Right::kind);
+  if (name == now.rights.end()) return;
+  if (!known_.empty() && !known_.contains(view)) new_views_.try_emplace(view, Now());
+  const auto seen = new_views_.find(view);
+  if (seen == new_views_.end()) return;
+  if (Now() < seen->second + kUntilGranted) {
+    now.rights.erase(name);
+  } else {
+    new_views_.erase(seen);
+  }
+}
+
 Result<RightsReport> RightsSurvey::Read(const ChangedRelations& changed) {
   for (auto& [oid, database] : databases_) {
+    if (Now() >= database.search_at && std::exchange(database.search_owed, false)) database.changed = true;
     for (const Oid which : {oid, kAnyDatabase}) {
       if (!changed.contains(which)) continue;
       database.changed = true;
@@ -130,6 +160,7 @@ Result<RightsReport> RightsSurvey::Read(const ChangedRelations& changed) {
   for (const Row& row : TRY(sql.Query(kInProgress))) in_progress_.insert(TRY(ParseInteger(row.at(0))));
   const std::set<int64_t> locked = TRY(LockedDatabases(sql));
   Duration waited = kUntilVisible;
+  searching_ = {};
   RightsReport found;
   std::map<Oid, Database> current;
   std::set<Oid> outlined;
@@ -149,12 +180,15 @@ Result<RightsReport> RightsSurvey::Read(const ChangedRelations& changed) {
       database.retry_at = std::max(database.retry_at, Now() + (is_new ? kLeaveNewDatabase : kRetries[0]));
     } else if (database.changed && Now() >= database.retry_at) {
       const Instant tried = Now();
-      Result<RightsReport> read = row[1] == first[1] ? ReadInside(sql, oid, database.relations)
-                                                     : Enter(oid, row[1], sql, database.relations);
+      Result<RightsReport> read =
+          row[1] == first[1] ? ReadInside(sql, oid, database) : Enter(oid, row[1], sql, database);
       if (read) {
         found.merge(*read);
         if (!database.relations.contains(kAnyRelation)) partly_read[oid] = database.relations;
-        database = {.changed = false, .relations = {}};
+        database = {.changed = false,
+                    .relations = {},
+                    .search_owed = database.search_owed,
+                    .search_at = database.search_at};
         continue;
       }
       database.NoteFailure(read.error());
@@ -168,7 +202,7 @@ Result<RightsReport> RightsSurvey::Read(const ChangedRelations& changed) {
   for (const auto& entry : known_) {
     if (entry.first.kind == Securable::kConnect) found.try_emplace(entry.first);
   }
-  cost_ = Now() - began - waited;
+  cost_ = Now() - began - waited - searching_;
 
   databases_ = std::move(current);
   repeating_ = false;
@@ -178,6 +212,7 @@ Result<RightsReport> RightsSurvey::Read(const ChangedRelations& changed) {
     holders.at = position;
     const auto before = known_.find(securable);
     if (before != known_.end()) PutOffDetachment(securable, before->second, holders);
+    PutOffName(securable, holders);
     const bool differs = before == known_.end() || before->second.rights != holders.rights;
     if (fresh_.erase(securable) > 0 || differs) news[securable] = holders;
     if (differs) fresh_.insert(securable);
@@ -187,12 +222,17 @@ Result<RightsReport> RightsSurvey::Read(const ChangedRelations& changed) {
     const auto read = partly_read.find(entry.first.database);
     if (entry.first.kind == Securable::kRelation && read != partly_read.end())
       return read->second.contains(entry.first.oid);
+    if (entry.first.kind == Securable::kLargeObject && databases_.contains(entry.first.database) &&
+        databases_.at(entry.first.database).search_owed)
+      return false;
     return !IsInOwnDatabase(entry.first.kind) || !unread.contains(entry.first.database);
   });
   for (auto& [securable, holders] : found) known_[securable] = std::move(holders);
   std::erase_if(fresh_, [&](const Securable& securable) { return !known_.contains(securable); });
-  std::erase_if(detached_, [&](const auto& entry) { return !known_.contains(entry.first); });
-  for (const auto& entry : detached_) ReadAgain(entry.first);
+  for (auto* put_off : {&detached_, &new_views_}) {
+    std::erase_if(*put_off, [&](const auto& entry) { return !known_.contains(entry.first); });
+    for (const auto& entry : *put_off) ReadAgain(entry.first);
+  }
   if (regrouped) RepeatRestrictions();
   news[kEndOfReport].at = position;
   return news;

@@ -36,15 +36,19 @@ class RightsSurvey {
     int failures = 0;  // In a row.
     Instant failing_since;
     Instant retry_at;
+    // The search among large objects rests by itself, so that it delays no other revocation.
+    bool search_owed = false;
+    Instant search_at;
 
     void NoteFailure(const Error& error);
   };
 
-  Result<RightsReport> ReadInside(Connection& sql, Oid oid, std::set<Oid>& relations) const;
-  Result<RightsReport> Enter(Oid oid, const std::string& name, Connection& peer,
-                             std::set<Oid>& relations) const;
+  Result<RightsReport> ReadGrants(Connection& sql, Oid oid, std::set<Oid>& relations) const;
+  Result<RightsReport> ReadInside(Connection& sql, Oid oid, Database& database);
+  Result<RightsReport> Enter(Oid oid, const std::string& name, Connection& peer, Database& database);
   void ReadAgain(const Securable& relation);
   void RepeatRestrictions();
+  void PutOffName(const Securable& view, Holders& now);
   void PutOffDetachment(const Securable& table, const Holders& before, Holders& now);
 
   const std::string conninfo_;
@@ -52,11 +56,13 @@ class RightsSurvey {
   const std::stop_token stop_;
   std::map<Oid, Database> databases_;
   RightsReport known_;
-  std::set<Securable> fresh_;              // To be given at their next reading, changed or not.
-  std::map<Securable, Instant> detached_;  // When each was first seen so, until that is reported.
+  std::set<Securable> fresh_;               // To be given at their next reading, changed or not.
+  std::map<Securable, Instant> detached_;   // When each was first seen so, until that is reported.
+  std::map<Securable, Instant> new_views_;  // When each was first seen, until its name is reported.
   std::set<int64_t> in_progress_;
   bool repeating_ = false;
   Duration cost_{};
+  Duration searching_{};  // Among large objects, in this reading.
   int major_version_ = 0;
 };
 

@@ -16,7 +16,8 @@ using Usable = std::set<std::pair<Right::Kind, uint32_t>>;
 Usable UsableBy(const std::set<Oid>& reach, const std::set<Right>& rights) {
   Usable usable;
   for (const Right& right : rights) {
-    if (right.kind == Right::kDefinition || right.kind == Right::kParent) continue;
+    if (right.kind == Right::kDefinition || right.kind == Right::kParent || right.kind == Right::kViewName)
+      continue;
     if (reach.contains(right.role)) usable.emplace(right.kind, right.part);
   }
   return usable;
@@ -119,18 +120,64 @@ bool Lacks(const Holders& plant, const Holders& standby, Right::Kind kind) {
          });
 }
 
+bool IsExempt(const Usable& usable) { return usable.contains({Right::kPermit, 0}); }
+
+bool ReadsWhole(const Usable& usable) {
+  return usable.contains({Right::kUse, 0}) && usable.contains({Right::kName, 0}) &&
+         (!usable.contains({Right::kRestrict, 0}) || IsExempt(usable));
+}
+
+// A view needs no right to its table's schema, and no policy binds a table's owner.
+bool LosesAsOwner(Usable before, Usable after) {
+  const bool exempt = IsExempt(after);
+  for (Usable* usable : {&before, &after}) {
+    std::erase_if(*usable, [&](const auto& right) {
+      return right.first == Right::kName || (exempt && right.first != Right::kUse);
+    });
+  }
+  return Loses(before, after);
+}
+
+std::optional<uint32_t> ViewName(const Holders& holders) {
+  const auto name = holders.rights.lower_bound({Right::kViewName});
+  if (name == holders.rights.end() || name->kind != Right::kViewName) return std::nullopt;
+  return name->part;
+}
+
+// For each of the plant's views that `standby` lacks, its view of that name, unless that was only renamed.
+std::map<Securable, Securable> FindRemade(const std::vector<Securable>& securables,
+                                          const RightsReport& standby, const RightsReport& plant) {
+  std::map<std::optional<uint32_t>, Securable> views;
+  for (const auto& [securable, holders] : standby) {
+    const auto name = ViewName(holders);
+    if (name && (!plant.contains(securable) || ViewName(plant.at(securable)) == name))
+      views[name] = securable;
+  }
+  std::map<Securable, Securable> remade;
+  for (const Securable& securable : securables) {
+    const auto old = views.find(ViewName(plant.at(securable)));
+    if (old != views.end() && !standby.contains(securable)) remade[securable] = old->second;
+  }
+  return remade;
+}
+
 }  // namespace
 
 RolesByCause FindDoubts(const Roles& roles, const RightsReport& standby, const RightsReport& plant) {
   RolesByCause doubts;
   std::vector<Securable> redefined;
   std::vector<Securable> detached;
+  std::vector<Change> regranted;
   std::set<std::pair<Oid, Oid>> reset;  // Each is a role, and a database where its settings differ.
   for (const auto& [securable, holders] : plant) {
     const auto here = standby.find(securable);
     if (here == standby.end()) continue;
     if (Lacks(holders, here->second, Right::kDefinition)) redefined.push_back(securable);
     if (Lacks(holders, here->second, Right::kParent)) detached.push_back(securable);
+    if (securable.kind == Securable::kRelation && holders.rights != here->second.rights &&
+        std::ranges::count(holders.rights, Right::kDefinition, &Right::kind) > 0)
+      regranted.push_back(
+          {{securable.database, Securable::kLent, securable.oid}, here->second.rights, holders.rights});
     if (securable.kind != Securable::kAllSettings) continue;
     std::vector<Right> changed;
     std::ranges::set_symmetric_difference(holders.rights, here->second.rights, std::back_inserter(changed),
@@ -139,6 +186,17 @@ RolesByCause FindDoubts(const Roles& roles, const RightsReport& standby, const R
   }
   const Groups groups = FindGroups(roles, plant, Way::kAny);
   const Groups inherited = FindGroups(roles, plant, Way::kInherited);
+  for (const auto& [oid, role] : roles.by_oid) {
+    if (role.superuser || regranted.empty()) continue;
+    std::set<Oid> before = Reach(inherited.before, oid);
+    std::set<Oid> after = Reach(inherited.after, oid);
+    for (const Change& change : regranted) {
+      EnterDatabase(roles, change.securable.database, before);
+      EnterDatabase(roles, change.securable.database, after);
+      if (LosesAsOwner(UsableBy(before, change.before), UsableBy(after, change.after)))
+        doubts[change.securable].insert(oid);
+    }
+  }
   for (const auto& [oid, role] : roles.by_oid) {
     if (!role.login) continue;
     std::set<Oid> reach = Reach(groups.after, oid);
@@ -154,7 +212,7 @@ RolesByCause FindDoubts(const Roles& roles, const RightsReport& standby, const R
     for (const Securable& object : redefined) doubts[object].insert(oid);
     for (const Securable& table : detached) {
       EnterDatabase(roles, table.database, reach);
-      if (!UsableBy(reach, plant.at(table).rights).contains({Right::kUse, 0})) doubts[table].insert(oid);
+      if (!ReadsWhole(UsableBy(reach, plant.at(table).rights))) doubts[table].insert(oid);
     }
   }
   return doubts;
@@ -200,10 +258,11 @@ Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsR
 Losses LossFinder::Settle(const Connect& connect, const Roles& roles, const RolesByCause& doubts,
                           Lsn catalogs) {
   std::erase_if(reliant_, [&](const auto& entry) { return !doubts.contains(entry.first); });
-  std::map<Oid, std::set<Securable>> wanted;
+  std::map<Oid, RolesByCause> wanted;
   for (const auto& [cause, doubted] : doubts) {
-    if (reliant_[cause].asked != catalogs && roles.databases.contains(cause.database))
-      wanted[cause.database].insert(cause);
+    const Reliant& known = reliant_[cause];
+    if ((known.asked != catalogs || known.doubted != doubted) && roles.databases.contains(cause.database))
+      wanted[cause.database][cause] = doubted;
   }
   std::erase_if(unsettled_, [&](const auto& entry) { return !wanted.contains(entry.first); });
   for (const auto& [database, causes] : wanted) {
@@ -211,15 +270,16 @@ Losses LossFinder::Settle(const Connect& connect, const Roles& roles, const Role
     const Result<RolesByCause> read = inside ? ReadReliance(*inside, causes) : Fail(inside.error());
     if (!read) spdlog::debug("cannot read what the standby's readers rely on: {}", read.error().Text());
     unsettled_[database].Set(!read && SetbackIn(read.error()) != Setback::kInTheWay);
-    for (const Securable& cause : causes) {
-      if (read) reliant_[cause] = {catalogs, read->at(cause)};
-      if (unsettled_[database].Over(kPatience)) reliant_[cause].roles = doubts.at(cause);
+    for (const auto& [cause, doubted] : causes) {
+      if (read) reliant_[cause] = {catalogs, doubted, read->at(cause)};
+      if (!unsettled_[database].Over(kPatience)) continue;
+      for (const auto& role : roles.by_oid) reliant_[cause].roles.insert(role.first);
     }
   }
   Losses losses;
   for (const auto& [cause, doubted] : doubts) {
     for (const Oid role : reliant_[cause].roles) {
-      if (doubted.contains(role)) losses.emplace(role, cause.database);
+      if (cause.kind == Securable::kLent || doubted.contains(role)) losses.emplace(role, cause.database);
     }
   }
   return losses;
@@ -230,6 +290,7 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
   const auto unreported = [&](const auto& entry) { return !plant.contains(entry.first); };
   std::erase_if(standby_, unreported);
   std::erase_if(asked_, unreported);
+  std::erase_if(remade_, unreported);
   if (plant.empty()) {
     *this = {};
     return Losses();
@@ -238,18 +299,21 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
   std::map<Oid, std::vector<Securable>> wanted;  // By the database to ask in, or 0 for any.
   for (const auto& entry : plant) {
     const Securable& securable = entry.first;
-    if (const auto asked = asked_.find(securable); asked == asked_.end() || asked->second != catalogs)
+    if (const auto asked = asked_.find(securable);
+        asked == asked_.end() || asked->second != std::pair(catalogs, ViewName(entry.second)))
       wanted[IsInOwnDatabase(securable.kind) ? securable.database : 0].push_back(securable);
   }
   const auto ask = [&](Oid database, const std::vector<Securable>& securables) -> Result<RightsReport> {
     std::set<Oid> oids;
+    std::set<uint32_t> names;
     for (const Securable& securable : securables) {
+      if (const auto name = ViewName(plant.at(securable))) names.insert(*name);
       if (database != 0 || securable.kind == Securable::kOutline) oids.insert(securable.oid);
     }
     if (database == 0) return ReadSharedRights(session, oids);
     if (!roles.databases.contains(database)) return RightsReport();
     Connection inside = TRY(connect(roles.databases.at(database)));
-    return ReadObjectRights(inside, database, oids);
+    return ReadObjectRights(inside, database, oids, names);
   };
   std::erase_if(unread_, [&](const auto& entry) { return !wanted.contains(entry.first); });
   for (const auto& [database, securables] : wanted) {
@@ -258,11 +322,15 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
     if (!read) spdlog::debug("cannot read the standby's rights: {}", read.error().Text());
     unread_[database].Set(!read && SetbackIn(read.error()) != Setback::kInTheWay);
     if (!read) continue;
+    std::map<Securable, Securable> remade = FindRemade(securables, *read, plant);
+    for (const auto& [view, old] : remade) read->emplace(view, read->at(old));
     for (const Securable& securable : securables) {
-      asked_[securable] = catalogs;
+      asked_[securable] = {catalogs, ViewName(plant.at(securable))};
       standby_.erase(securable);
       standby_.insert(read->extract(securable));
+      remade_.erase(securable);
     }
+    remade_.merge(remade);
   }
 
   // Once replay has passed an entry, a right that it lacks may be a later grant.
@@ -271,7 +339,13 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
     return plant.at(entry.first).at <= replayed && asked_.erase(entry.first) > 0;
   });
   Losses losses = FindLosses(roles, standby_, plant);
-  losses.merge(Settle(connect, roles, FindDoubts(roles, standby_, plant), catalogs));
+  RolesByCause doubts;
+  for (auto& [cause, doubted] : FindDoubts(roles, standby_, plant)) {
+    const auto old = remade_.find({cause.database, Securable::kRelation, cause.oid});
+    const bool is_remade = old != remade_.end() && cause.kind != Securable::kFunction;
+    doubts[{cause.database, cause.kind, is_remade ? old->second.oid : cause.oid}].merge(doubted);
+  }
+  losses.merge(Settle(connect, roles, doubts, catalogs));
   // If it cannot be known who has lost what, all may have.
   for (const auto& [database, unread] : unread_) {
     if (!unread.Over(kPatience)) continue;

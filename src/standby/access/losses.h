@@ -11,7 +11,7 @@ namespace pgdiode {
 Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsReport& plant);
 
 // The changes that take something only from those who rely on what has changed, each with the roles that no
-// grant of the plant's clears. No I/O.
+// grant of the plant's clears. A cause of the kind kLent has the roles that lose the relation. No I/O.
 RolesByCause FindDoubts(const Roles& roles, const RightsReport& standby, const RightsReport& plant);
 
 // Compares a standby's catalogs with what the sender has reported from further on in the log.
@@ -24,14 +24,17 @@ class LossFinder {
  private:
   struct Reliant {
     std::optional<Lsn> asked;  // As in `asked_`.
+    std::set<Oid> doubted;
     std::set<Oid> roles;
   };
 
   Losses Settle(const Connect& connect, const Roles& roles, const RolesByCause& doubts, Lsn catalogs);
 
-  RightsReport standby_;
-  std::map<Securable, Lsn> asked_;  // With `catalogs` as it then was. The standby may have no such thing.
-  std::map<Oid, Spell> unread_;     // By database, or 0 for the shared catalogs.
+  RightsReport standby_;                   // A view that the plant has made again is under its new OID.
+  std::map<Securable, Securable> remade_;  // And this has its old one.
+  // With `catalogs`, and any name of a view, as they then were. The standby may have no such thing.
+  std::map<Securable, std::pair<Lsn, std::optional<uint32_t>>> asked_;
+  std::map<Oid, Spell> unread_;  // By database, or 0 for the shared catalogs.
   std::map<Securable, Reliant> reliant_;
   std::map<Oid, Spell> unsettled_;  // By database.
 };

@@ -7,18 +7,27 @@
 namespace pgdiode {
 namespace {
 
-// $1 and $2 pair up the kinds and OIDs of the causes. Only catalogs are read, so no table's lock holds it up.
+// $1 to $3 are the kinds and OIDs of the causes, and who has lost each. Only catalogs are read, so no table's
+// lock holds it up.
 //
 // pg_depend lists no built-in object, so those are looked for in the stored forms. Nor does it list what the
 // body of a function uses, so that goes by its words.
 //
 // A new membership only adds to what a policy shows if AND and OR alone take its truth values. A view hides
-// nothing from one who may read all that it reads, and a function nothing unless it runs as its owner.
-// A closed schema keeps a reader from a function, unless a stored object, such as a view, calls it.
+// nothing from one who may read and call all that it does, and a function nothing unless it runs as its
+// owner. A closed schema keeps a reader from a function, unless a stored object, such as a view, calls it.
 constexpr const char* kReliance = R"(
-  WITH RECURSIVE causes AS (SELECT * FROM unnest($1::text[], $2::oid[]) c (cause, id)),
+  WITH RECURSIVE causes AS (SELECT * FROM unnest($1::text[], $2::oid[], $3::oid[]) c (cause, id, loser)),
   sources (cause, id, class, oid) AS (
-    SELECT cause, id, CASE cause WHEN 'r' THEN 'pg_class'::regclass ELSE 'pg_proc' END::oid, id FROM causes WHERE id <> 0
+    SELECT cause, id, CASE cause WHEN 'r' THEN 'pg_class'::regclass ELSE 'pg_proc' END::oid, id FROM causes
+    WHERE id <> 0 AND cause <> 'b'
+    UNION SELECT cause, id, v.tableoid, v.oid FROM causes JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = id
+      JOIN pg_rewrite w ON (classid, objid) = (w.tableoid, w.oid) JOIN pg_class v ON v.oid = ev_class
+    WHERE relowner = loser AND ev_type = '1' AND relkind = 'v' AND v.oid <> id AND NOT EXISTS (
+      SELECT FROM pg_options_to_table(reloptions) WHERE CASE WHEN option_name = 'security_invoker' THEN option_value::bool END)
+    UNION ALL SELECT cause, id, p.tableoid, p.oid FROM causes JOIN pg_class c ON c.oid = id JOIN pg_proc p ON proowner = loser
+    WHERE prosecdef AND (strpos(lower(prosrc), lower(relname)) > 0 OR EXISTS (
+      SELECT FROM pg_depend WHERE (classid, objid, refclassid, refobjid) = (p.tableoid, p.oid, c.tableoid, id)))
     UNION ALL SELECT cause, id, p.tableoid, oid FROM causes, pg_proc p WHERE id = 0 AND oid < 16384 AND proname ~
       CASE cause WHEN 'S' THEN '^current_setting$' ELSE '^(pg_has_role|has_\w+_privilege)$' END
     UNION ALL SELECT cause, id, c.tableoid, oid FROM causes, pg_class c WHERE cause = 'm' AND oid < 16384
@@ -65,24 +74,32 @@ constexpr const char* kReliance = R"(
       ELSE (SELECT bool_and(has_table_privilege(u.oid, c.oid, 'SELECT') AND NOT relrowsecurity
           AND has_schema_privilege(u.oid, relnamespace, 'USAGE')) IS NOT TRUE
         FROM pg_rewrite w JOIN pg_depend ON (classid, objid) = (w.tableoid, w.oid)
-          JOIN pg_class c ON (refclassid, refobjid) = (c.tableoid, c.oid) WHERE ev_class = g.oid AND ev_type = '1') END)
+          JOIN pg_class c ON (refclassid, refobjid) = (c.tableoid, c.oid) WHERE ev_class = g.oid AND ev_type = '1')
+        OR EXISTS (SELECT FROM pg_rewrite, regexp_matches(ev_action::text, '(?:funcid|fnoid) (\d+)', 'g') called, pg_proc p
+          WHERE ev_class = g.oid AND ev_type = '1' AND p.oid = called[1]::oid AND NOT (
+            has_function_privilege(u.oid, p.oid, 'EXECUTE') AND has_schema_privilege(u.oid, pronamespace, 'USAGE'))) END)
   SELECT cause, id, string_agg(DISTINCT role::text, ' ') FROM reached JOIN users USING (class, oid) GROUP BY 1, 2)";
 
 }  // namespace
 
-Result<RolesByCause> ReadReliance(Connection& session, const std::set<Securable>& causes) {
+Result<RolesByCause> ReadReliance(Connection& session, const RolesByCause& causes) {
   RolesByCause reliant;
   std::vector<char> kinds;
   std::vector<Oid> oids;
-  for (const Securable& cause : causes) {
+  std::vector<Oid> losers;
+  for (const auto& [cause, roles] : causes) {
     reliant[cause];
-    kinds.push_back(cause.kind);
-    oids.push_back(cause.oid);
+    for (const Oid loser : cause.kind == Securable::kLent ? roles : std::set<Oid>{0}) {
+      kinds.push_back(cause.kind);
+      oids.push_back(cause.oid);
+      losers.push_back(loser);
+    }
   }
   const auto array = [](const auto& items) { return fmt::format("{{{}}}", fmt::join(items, ",")); };
-  for (const Row& row : TRY(session.Query(kReliance, {array(kinds), array(oids)}))) {
-    std::set<Oid>& roles = reliant[{causes.begin()->database, static_cast<Securable::Kind>(row.at(0).at(0)),
-                                    static_cast<Oid>(TRY(ParseInteger(row.at(1))))}];
+  for (const Row& row : TRY(session.Query(kReliance, {array(kinds), array(oids), array(losers)}))) {
+    std::set<Oid>& roles =
+        reliant[{causes.begin()->first.database, static_cast<Securable::Kind>(row.at(0).at(0)),
+                 static_cast<Oid>(TRY(ParseInteger(row.at(1))))}];
     std::istringstream words(row.at(2));
     for (Oid role = 0; words >> role;) roles.insert(role);
   }

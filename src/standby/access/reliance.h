@@ -12,6 +12,7 @@ namespace pgdiode {
 using RolesByCause = std::map<Securable, std::set<Oid>>;
 
 // For each of `causes`, all in the session's database, those from whom a change of it may hide something.
-Result<RolesByCause> ReadReliance(Connection& session, const std::set<Securable>& causes);
+// Only a cause of the kind kLent needs roles: those that have lost the relation.
+Result<RolesByCause> ReadReliance(Connection& session, const RolesByCause& causes);
 
 }  // namespace pgdiode

@@ -51,6 +51,18 @@ def change_and_wait(h, mirror, change):
             race=True,
         ),
         case("same_join", WITH_JOIN, JOINED),
+        case("made_again", WITH_JOIN, f"DROP VIEW memos; {JOINED}; {ONLY_VIEW}"),
+        case(
+            "another_role_loses_the_views_table",
+            f"{WITH_JOIN}; GRANT SELECT ON levels TO @_group",
+            "REVOKE ALL ON levels FROM @_group",
+        ),
+        case(
+            "policy_on_the_owners_own_table",
+            f"""{WITH_JOIN}; GRANT SELECT ON all_memos TO @_group;
+            ALTER TABLE levels OWNER TO @_group; ALTER VIEW memos OWNER TO @_group""",
+            "ALTER TABLE levels ENABLE ROW LEVEL SECURITY",
+        ),
     ],
 )
 def test_a_reader_who_loses_nothing_goes_on(held, setup, change):
@@ -74,20 +86,17 @@ def test_a_reader_who_loses_nothing_goes_on(held, setup, change):
             "detached_in_a_closed_schema",
             f"{GRANT}; {CLOSED}; ALTER TABLE secret_memos SET SCHEMA closed",
             f"{DETACH} closed.secret_memos",
-            "a grant on the partition clears the doubt, though its schema is closed",
         ),
         case(
             "detached_with_row_security",
             f"{GRANT}; ALTER TABLE secret_memos ENABLE ROW LEVEL SECURITY",
             f"{DETACH} secret_memos",
-            "a grant on the partition clears the doubt, though row security hides its rows",
         ),
         case(
             "view_of_a_closed_function",
             f"""{HIDE}; {CLOSED}; CREATE FUNCTION closed.listed() RETURNS TABLE (level int, note text)
             SECURITY DEFINER BEGIN ATOMIC TABLE all_memos; END; {LISTED}; {ONLY_VIEW}""",
             f"{LISTED} WHERE level = 1",
-            "a view that names no table is taken to hide nothing",
         ),
     ],
 )

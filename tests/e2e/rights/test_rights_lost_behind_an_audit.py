@@ -6,7 +6,7 @@ import pytest
 from small_labs import FOR_READERS, bring_up
 from steps import ask, ended, within
 from test_rights_not_seen import postgres_from
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 from lab.plant import PATIENCE
@@ -176,17 +176,17 @@ def test_a_setting_that_a_policy_reads_counts(held, before, after):
     assert not ended(audit)
 
 
-@open_bug("neither a dropped view nor the rights of a view's owner count as the reader's loss")
 @pytest.mark.parametrize(
     "setup, change",
     [
         ("", f"DROP VIEW memos; {VIEW} WHERE level = 1; {ONLY_VIEW}"),
+        ("", f"DROP VIEW memos; {VIEW}; REVOKE ALL ON memos FROM pgdiode_readers"),
         (
             "GRANT SELECT ON all_memos TO @_group; ALTER VIEW memos OWNER TO @_group",
             "REVOKE SELECT ON all_memos FROM @_group",
         ),
     ],
-    ids=["made_again_narrower", "owner_loses_the_table"],
+    ids=["made_again_narrower", "made_again_closed", "owner_loses_the_table"],
 )
 def test_a_loss_through_a_view_counts(held, setup, change):
     h, mirror, _ = held({"ann": f"{HIDE}; {VIEW}; {ONLY_VIEW}; {setup}", "witness": ""})
