@@ -100,7 +100,8 @@ class Survey {
       const std::optional<Branch> branch = TRY(BranchRecord(disk, directory).Load());
       if (!branch) continue;
       NoteBranch(*branch);
-      const std::shared_ptr<Spool> spool = TRY(Spool::Open(disk, directory / "spool", keys_.verifier));
+      const std::shared_ptr<Spool> spool =
+          TRY(Spool::Open(disk, directory / "spool", keys_.verifier.OfThePast()));
       holders_.mirrors.emplace_back([branch,
                                      spool](const FetchRequest& request) -> Result<std::vector<Frame>> {
         const auto leg = branch->LegAt(request.from);
@@ -207,7 +208,7 @@ Result<> ExportForPlant(const Path& config, const Path& out, bool partial) {
     }
     return draft->Add(frame);
   };
-  const Gathered gathered = TRY(Gather(survey.holders(), survey.keys().verifier, begin, emit));
+  const Gathered gathered = TRY(Gather(survey.holders(), survey.keys().verifier.OfThePast(), begin, emit));
   progress.reset();
   const std::string end = gathered.chain.DescribeEnd();
   if (!gathered.left_behind.empty() && !partial) {

@@ -40,9 +40,13 @@ Extent FurthestHeld(const Catalog& catalog) {
   return furthest;
 }
 
-// How far the plant had got, in any of its histories, once it had stopped signing with `old`. Nothing if it
-// is not heard to have.
-Result<std::optional<Extent>> HandoverPoint(ReceiverClient& receiver, const Verifier& verifier, KeyId old) {
+struct Reached {
+  Extent present;
+  Extent abandoned;  // By any other history.
+};
+
+// How far the plant had got once it had stopped signing with `old`. Nothing if it is not heard to have.
+Result<std::optional<Reached>> HandoverPoint(ReceiverClient& receiver, const Verifier& verifier, KeyId old) {
   // A frame may have been in the making as the first beacon under the new key was, so the second one counts.
   Bytes first;
   for (const Instant deadline = Now() + kBeaconWait; Now() < deadline; Sleep(100ms, {})) {
@@ -56,7 +60,7 @@ Result<std::optional<Extent>> HandoverPoint(ReceiverClient& receiver, const Veri
     std::erase_if(catalog.runs, [&](const RunSummary& run) {
       return run.run == beacon->run || run.run == beacon->copy.run || !catalog.roll.Vouched(run.run);
     });
-    return std::max(Extent{beacon->plant->system_id, beacon->plant->flushed}, FurthestHeld(catalog));
+    return Reached{{beacon->plant->system_id, beacon->plant->flushed}, FurthestHeld(catalog)};
   }
   return std::nullopt;
 }
@@ -68,9 +72,9 @@ struct Revocation {
   bool again = false;
   bool everything = false;
 
-  Result<Extent> Point(const Path& path, const PlantKey& key) const {
-    if (everything) return Extent{};
-    if (key.revoked_at && !again) return *key.revoked_at;
+  Result<Reached> Point(const Path& path, const PlantKey& key) const {
+    if (everything) return Reached{};
+    if (key.revoked_at && !again) return Reached{*key.revoked_at, key.abandoned_at.value_or(Extent{})};
     if (key.revoked_at && key.revoked_at->lsn == 0) {
       return Fail(
           fmt::format("plant key {} vouches for nothing, and nodes refuse a file that takes that back", id),
@@ -84,9 +88,9 @@ struct Revocation {
     }
     const Keys keys = TRY(LoadKeys(path));
     ReceiverClient client(TRY(Endpoint::Parse(receiver)), *keys.channel, {});
-    auto point =
-        now ? client.Describe({}).map([](const Catalog& held) { return std::optional(FurthestHeld(held)); })
-            : HandoverPoint(client, keys.verifier, key.id());
+    auto point = now ? client.Describe({}).map(
+                           [](const Catalog& held) { return std::optional(Reached{FurthestHeld(held)}); })
+                     : HandoverPoint(client, keys.verifier, key.id());
     if (!point) {
       return Fail(
           fmt::format("cannot ask the receiver at {}: {}", receiver, point.error().message),
@@ -108,7 +112,8 @@ struct Revocation {
     const KeyFile keys = TRY(KeyFile::Read(path));
     const auto key = std::ranges::find(keys.plant, number, &PlantKey::id);
     const bool of_plant = keys.holder == Holder::kReceiver && key != keys.plant.end();
-    PrintKeyChange(TRY(RevokeKey(path, number, of_plant ? TRY(Point(path, *key)) : Extent{})), kCopyFiles);
+    const Reached reached = of_plant ? TRY(Point(path, *key)) : Reached{};
+    PrintKeyChange(TRY(RevokeKey(path, number, reached.present, reached.abandoned)), kCopyFiles);
     if (of_plant && now) {
       fmt::print(
           "Once the plant has a new key, run this with --again in place of --now, to accept what the real "

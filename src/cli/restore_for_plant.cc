@@ -34,7 +34,7 @@ Result<Verifier> TrustedKeys(const KeyFile& file, const std::vector<std::string>
       return Fail(fmt::format("the key file has no key with the fingerprint {}", Quoted(fingerprint)),
                   "check what you typed. If it is right, this is not the plant's key file");
     }
-    trusted.push_back({key->key, key->revoked_at});
+    trusted.push_back({key->key, key->revoked_at, key->abandoned_at});
   }
   return Verifier(file.historian, trusted);
 }
@@ -47,7 +47,7 @@ Result<> RestoreForPlant(const Path& from, const Path& key_file, const std::vect
       primary.slot.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") != std::string::npos)
     return Fail("a slot's name has only lower-case letters, digits and underscores");
   const KeyFile keys = TRY(KeyFile::Read(key_file));
-  const Verifier verifier = TRY(TrustedKeys(keys, fingerprints));
+  const Verifier verifier = TRY(TrustedKeys(keys, fingerprints)).OfThePast();
   ExportReader reader = TRY(ExportReader::Open(RealDisk(), from, keys.historian, keys.export_keys()));
   Progress progress("Checking and unpacking", reader.size());
   const SignedChain chain = TRY(BuildPrimary(primary, verifier, [&]() -> Result<std::optional<Frame>> {

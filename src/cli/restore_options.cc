@@ -73,7 +73,7 @@ Result<RestoreSetup> RestoreOptions::Load() const {
   spdlog::set_level(spdlog::level::warn);
   RestoreSetup setup{
       .vault_directory = *vault_ ? Path(Value(vault_)) : past->directory,
-      .keys = {mirror.keys.verifier, mirror.keys.exports},
+      .keys = {mirror.keys.verifier.OfThePast(), mirror.keys.exports},
       .server = {.standby = mirror.standby, .work_dir = "/var/tmp", .mirror_data_dir = mirror.data_dir}};
   setup.server.standby.port = 0;
   if (*root_) setup.server.standby.root = RootDirectory(Value(root_));

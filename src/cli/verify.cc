@@ -165,18 +165,19 @@ struct Options {
 Result<> Run(const Options& options, const std::optional<Interval>& wanted) {
   const KeyFile keys = TRY(KeyFile::Read(options.keys));
   for (const Path& path : options.paths) {
-    const vault::Store store{&RealDisk(), path, {keys.verifier(), keys.export_keys()}};
+    const vault::Store store{&RealDisk(), path, {keys.verifier().OfThePast(), keys.export_keys()}};
     if (!IsVault(store)) continue;
     if (options.paths.size() == 1 && !wanted) return VerifyVault(store, keys, options.threads, options.json);
     return Fail(path.string() + " is a vault, which is verified whole and by itself",
                 "leave out the other paths, --from and --to");
   }
   std::optional<Progress> progress;
-  const Findings findings = TRY(Verify(RealDisk(), options.paths, keys.verifier(), keys.export_keys(),
-                                       options.threads, [&](uint64_t done, uint64_t total) {
-                                         if (!progress) progress.emplace("Reading each file twice", total);
-                                         progress->Show(done);
-                                       }));
+  const Findings findings =
+      TRY(Verify(RealDisk(), options.paths, keys.verifier().OfThePast(), keys.export_keys(), options.threads,
+                 [&](uint64_t done, uint64_t total) {
+                   if (!progress) progress.emplace("Reading each file twice", total);
+                   progress->Show(done);
+                 }));
   progress.reset();
   const Json report = ToJson(findings, keys, wanted);
   if (options.json) {

@@ -46,7 +46,7 @@ Result<std::unique_ptr<Follower>> Follower::Open(Disk& disk, const Path& directo
   BranchRecord record(disk, directory);
   auto branch = TRY(record.Load());
   if (!branch) return nullptr;
-  auto spool = TRY(Spool::Open(disk, directory / "spool", verifier));
+  auto spool = TRY(Spool::Open(disk, directory / "spool", verifier.OfWhatWasTaken()));
   spool->ExpectFrequentSyncs();
   std::unique_ptr<Follower> follower(
       new Follower(std::move(record), std::move(*branch), std::move(spool), verifier));

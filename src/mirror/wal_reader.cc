@@ -74,21 +74,23 @@ bool WalReader::FetchOnce(Lsn from, Branch branch, const LiveRuns& runs) {
   const auto choose = [&](const Catalog& catalog) {
     return ChooseRun(from, branch, catalog, runs, [](RunId) { return true; });
   };
-  if (const auto own = choose({}); own && own_spool_ && Buffer(*own, own_spool_(*own))) return true;
+  // The database may depend on WAL that came before the news of a revocation.
+  if (const auto own = choose({});
+      own && own_spool_ && Buffer(*own, Verified(*own, own_spool_(*own), verifier_.OfWhatWasTaken())))
+    return true;
   for (size_t tried = 0; tried < receivers_.size(); ++tried) {
     Receiver& receiver = receivers_.front();
     if (const auto request = choose(receiver.catalog)) {
       Result<std::vector<Frame>> answer = receiver.fetch(*request);
       if (!answer) receiver.catalog = {};
-      if (Buffer(*request, std::move(answer))) return true;
+      if (Buffer(*request, Verified(*request, std::move(answer), verifier_))) return true;
     }
     std::rotate(receivers_.begin(), receivers_.begin() + 1, receivers_.end());
   }
   return false;
 }
 
-bool WalReader::Buffer(const FetchRequest& request, Result<std::vector<Frame>> answer) {
-  std::vector<Frame> frames = Verified(request, std::move(answer));
+bool WalReader::Buffer(const FetchRequest& request, std::vector<Frame> frames) {
   frames_.assign(std::make_move_iterator(frames.begin()), std::make_move_iterator(frames.end()));
   next_ = request.from;
   until_ = request.until;
@@ -96,13 +98,14 @@ bool WalReader::Buffer(const FetchRequest& request, Result<std::vector<Frame>> a
 }
 
 // The frames of the answer, for as long as they are the plant's and follow on without a break.
-std::vector<Frame> WalReader::Verified(const FetchRequest& request, Result<std::vector<Frame>> answer) const {
+std::vector<Frame> WalReader::Verified(const FetchRequest& request, Result<std::vector<Frame>> answer,
+                                       const Verifier& verifier) {
   std::vector<Frame> verified;
   Lsn end = request.from;
   for (Frame& frame : std::move(answer).value_or(std::vector<Frame>())) {
     const FrameHeader& header = frame.header();
     if (end >= request.until || header.kind != FrameKind::kLog || header.place.segment.run != request.run ||
-        header.start > end || header.end <= end || !frame.SignedBy(verifier_))
+        header.start > end || header.end <= end || !frame.SignedBy(verifier))
       break;
     end = header.end;
     verified.push_back(std::move(frame));
@@ -118,7 +121,7 @@ bool WalReader::TraceBackTo(Lsn from, Branch branch) {
   for (const Receiver& receiver : receivers_) {
     const auto fetch = [&](RunId run, Lsn start, Lsn until) {
       const FetchRequest request{run, start, until};
-      return Verified(request, receiver.fetch(request));
+      return Verified(request, receiver.fetch(request), verifier_);
     };
     traced |= TraceBack(branch, from, receiver.catalog.runs, fetch);
   }

@@ -48,8 +48,9 @@ class WalReader {
   };
 
   bool FetchOnce(Lsn from, Branch branch, const LiveRuns& runs);
-  bool Buffer(const FetchRequest& request, Result<std::vector<Frame>> answer);
-  std::vector<Frame> Verified(const FetchRequest& request, Result<std::vector<Frame>> answer) const;
+  bool Buffer(const FetchRequest& request, std::vector<Frame> frames);
+  static std::vector<Frame> Verified(const FetchRequest& request, Result<std::vector<Frame>> answer,
+                                     const Verifier& verifier);
   bool TraceBackTo(Lsn from, Branch branch);
 
   const Verifier verifier_;

@@ -36,6 +36,8 @@ Result<> ChangeKeys(const Site& site, Json& expected) {
   TRY(RotatePlantKey(senders));
   TRY(Enrol(site.path() / "h1.enrolment", site.path()));
   TRY(ActivatePlantKey(senders));
+  TRY(RevokeKey(receivers, first.plant[0].id(), {kSystem, kRevokedAt}, {kSystem, 0x5678}));
+  fs::copy_file(site.path() / "h1.auditor.key", site.path() / "forked.auditor.key");
   TRY(RevokeKey(receivers, first.plant[0].id(), {kSystem, kRevokedAt}));
   TRY(RotateChannelKey(receivers));
   for (const ChannelKey& key : TRY(RevokeKey(receivers, first.channel[0].id, {})).keys.channel)

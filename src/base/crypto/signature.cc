@@ -65,11 +65,27 @@ KeyId Verifier::ClaimedKey(ByteView signed_bytes) {
 }
 
 std::optional<Verifier::Loaded> Verifier::FindLoaded(KeyId id) const {
-  return shared_->keys.With([&](const std::vector<Loaded>& keys) {
+  std::optional<Loaded> key = shared_->keys.With([&](const std::vector<Loaded>& keys) {
     const auto found =
-        std::find_if(keys.begin(), keys.end(), [&](const Loaded& key) { return key.id == id; });
+        std::find_if(keys.begin(), keys.end(), [&](const Loaded& each) { return each.id == id; });
     return found == keys.end() ? std::nullopt : std::optional(*found);
   });
+  if (!key || !key->revoked_at || key->revoked_at->lsn == 0) return key;
+  if (subject_ == Subject::kPast) key->revoked_at = std::max(key->revoked_at, key->abandoned_at);
+  if (subject_ == Subject::kTaken) key->revoked_at = Extent{UINT64_MAX, UINT64_MAX};
+  return key;
+}
+
+Verifier Verifier::OfThePast() const {
+  Verifier view = *this;
+  view.subject_ = Subject::kPast;
+  return view;
+}
+
+Verifier Verifier::OfWhatWasTaken() const {
+  Verifier view = *this;
+  view.subject_ = Subject::kTaken;
+  return view;
 }
 
 std::optional<Verifier::Key> Verifier::Find(KeyId id) const { return FindLoaded(id); }

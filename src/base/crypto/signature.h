@@ -32,7 +32,8 @@ class Verifier {
  public:
   struct Key {
     PublicKey key{};
-    std::optional<Extent> revoked_at;  // From then on, it vouches only for what reaches no further.
+    std::optional<Extent> revoked_at;    // From then on, it vouches only for what reaches no further.
+    std::optional<Extent> abandoned_at;  // A history that the plant had left by then went this much further.
   };
   enum class Verdict { kGood, kForged, kUnknownKey, kRevoked };
 
@@ -48,6 +49,11 @@ class Verifier {
   }
   // The key that `signed_bytes` names, which proves nothing until it is verified.
   static KeyId ClaimedKey(ByteView signed_bytes);
+
+  // Views of the same keys for frames that were checked as they came. In the first, a revoked key also
+  // vouches for an abandoned history. In the second, for all that it signed, unless it vouches for nothing.
+  Verifier OfThePast() const;
+  Verifier OfWhatWasTaken() const;
 
   const std::string& historian() const { return historian_; }
   std::optional<Key> Find(KeyId id) const;
@@ -69,6 +75,9 @@ class Verifier {
 
   std::optional<Loaded> FindLoaded(KeyId id) const;
 
+  enum class Subject { kNew, kPast, kTaken };
+
+  Subject subject_ = Subject::kNew;
   std::string historian_;
   std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
 };

@@ -37,7 +37,7 @@ VaultKeeper::VaultKeeper(const MirrorConfig& config, PastConfig past)
       sums_(config.data_dir, *config.logbook),
       store_{&disk_,
              past_.directory,
-             {config.keys.verifier, config.keys.exports},
+             {config.keys.verifier.OfThePast(), config.keys.exports},
              std::bind_front(&vault::Space::Reserve, &space_),
              [this](const std::string& name, const Sha256::Value& sum) {
                troubles_.Note("the vault's files are not listed", sums_.Add(name, sum));

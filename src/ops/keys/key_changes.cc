@@ -152,11 +152,13 @@ Result<KeyChange> Reissue(const Path& receiver_file) {
   return Change(Holder::kReceiver, receiver_file, kCorporate, [](KeyFile&) { return Result<>(); });
 }
 
-Result<KeyChange> RevokeKey(const Path& receiver_file, KeyId id, const Extent& at) {
+Result<KeyChange> RevokeKey(const Path& receiver_file, KeyId id, const Extent& at,
+                            const Extent& abandoned_at) {
   return Change(Holder::kReceiver, receiver_file, kCorporate, [&](KeyFile& keys) -> Result<> {
     if (const auto key = std::ranges::find(keys.plant, id, &PlantKey::id); key != keys.plant.end()) {
       // Keeps only the public key, and the secret that opens old exports.
       *key = {{key->key, at}, {}, {}, key->ExportKey()};
+      if (abandoned_at > at) key->abandoned_at = abandoned_at;
       return {};
     }
     const auto key = std::ranges::find(keys.channel, id, &ChannelKey::id);

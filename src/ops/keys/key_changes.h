@@ -30,6 +30,7 @@ Result<KeyChange> RotateChannelKey(const Path& receiver_file);
 // Writes the files again, and changes no key.
 Result<KeyChange> Reissue(const Path& receiver_file);
 // Revokes a plant key or a channel key. What a plant key signed up to `at` stays valid.
-Result<KeyChange> RevokeKey(const Path& receiver_file, KeyId id, const Extent& at);
+Result<KeyChange> RevokeKey(const Path& receiver_file, KeyId id, const Extent& at,
+                            const Extent& abandoned_at = {});
 
 }  // namespace pgdiode

@@ -52,6 +52,9 @@ struct Body {
       if (!key.revoked_at) continue;
       Add("revoked_in_cluster", std::to_string(key.revoked_at->system_id));
       Add("revoked_after", FormatLsn(key.revoked_at->lsn));
+      if (!key.abandoned_at) continue;
+      Add("abandoned_in_cluster", std::to_string(key.abandoned_at->system_id));
+      Add("abandoned_after", FormatLsn(key.abandoned_at->lsn));
     }
     for (size_t i = 0; i < file.channel.size(); ++i) {
       text += fmt::format("\n[channel.{}]\n", i + 1);
@@ -94,9 +97,9 @@ std::optional<Secret> ReadSecret(TomlFile& file, const std::string& name) {
 }
 
 // A value that cannot be read shows as a wrong checksum.
-std::optional<Extent> ReadRevocation(TomlFile& file, const std::string& table) {
-  const std::string cluster = boost::trim_copy(file.Text(table + "revoked_in_cluster", ""));
-  const std::string after = boost::trim_copy(file.Text(table + "revoked_after", ""));
+std::optional<Extent> ReadExtent(TomlFile& file, const std::string& prefix) {
+  const std::string cluster = boost::trim_copy(file.Text(prefix + "_in_cluster", ""));
+  const std::string after = boost::trim_copy(file.Text(prefix + "_after", ""));
   if (cluster.empty() && after.empty()) return std::nullopt;
   Extent extent{.lsn = ParseLsn(after).value_or(UINT64_MAX)};
   std::from_chars(cluster.data(), cluster.data() + cluster.size(), extent.system_id);
@@ -111,7 +114,8 @@ void ReadKeys(TomlFile& file, const Share& share, KeyFile& keys) {
     if (share.signing) key.signing = ReadSecret(file, table + "signing_key");
     if (share.link) key.link = ReadSecret(file, table + "link_key");
     if (!key.link) key.exports = ReadSecret(file, table + "export_key");
-    key.revoked_at = ReadRevocation(file, table);
+    key.revoked_at = ReadExtent(file, table + "revoked");
+    key.abandoned_at = ReadExtent(file, table + "abandoned");
   }
   for (std::string table = "channel.1."; share.channel && file.Has(table + "id");
        table = fmt::format("channel.{}.", keys.channel.size() + 1)) {

@@ -1,5 +1,7 @@
 """A revoked key goes on vouching for all that it had signed, in every history."""
 
+import tomllib
+
 import pytest
 from restore_tools import KEEPS_PAST, past_answer, wait_until_kept
 from small_labs import FOR_READERS, bring_up
@@ -53,5 +55,7 @@ def test_a_period_before_a_fork_outlasts_a_rotation_of_the_key(new_lab, held):
     keeper.revoke(old)
     if lsn_number(h.primary.lsn()) >> 24 >= abandoned >> 24:
         missed("the plant has reached the last segment of the history that it abandoned")
+    vouched = tomllib.loads(h.key_file("mirror").read_text())["plant"]["1"]["revoked_after"]
+    assert lsn_number(vouched) <= lsn_number(h.primary.lsn())
     got = past_answer(h, moment, COUNT)
     promise(got == rows, f"{got}, where it had {rows} rows before the rotation")

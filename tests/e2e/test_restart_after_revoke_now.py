@@ -4,10 +4,9 @@ import pytest
 from small_labs import FOR_PLANT, bring_up
 from steps import brief, follows, noise, within
 from test_keys import Keeper
-from verdict import open_bug, promise
+from verdict import promise
 
 
-@open_bug("the mirror no longer accepts WAL that it has replayed")
 @pytest.mark.parametrize("end", ["stop", "kill"])
 def test_a_mirror_that_restarts_after_a_revocation_goes_on_answering(new_lab, end):
     """The files are changed in the operator's directory, and then copied, as `site apply` does."""
