@@ -1,9 +1,11 @@
 #include "hub/fdw/catalog_check.h"
 
+#include "hub/fdw/catalog_queries.h"
 #include "hub/fdw/options.h"
 #include "hub/fdw/query_tree.h"
 #include "hub/fdw/setting_check.h"
 #include "hub/fdw/settings.h"
+#include "hub/fdw/sql_text.h"
 
 extern "C" {
 #include <parser/parse_coerce.h>
@@ -72,10 +74,15 @@ const char* NameOfCall(Node* node, const FunctionUse& use) {
   return get_func_name(use.function);
 }
 
+void AddName(List*& names, const char* name) {
+  if (name != nullptr && !IsOneOf(name, names)) names = lappend(names, pstrdup(name));
+}
+
 // `overloads` has the texts of each one's three fields.
-void RequireNoOverload(Node* node, const FunctionUse& use, const List* overloads) {
-  if (overloads == NIL || !OidIsValid(use.function) || use.function >= FirstNormalObjectId) return;
+void RequireNoOverload(Node* node, const FunctionUse& use, const List* overloads, UsedBuiltins& used) {
+  if (!OidIsValid(use.function) || use.function >= FirstNormalObjectId) return;
   const char* const name = NameOfCall(node, use);
+  AddName(used.calls, name);
   for (int i = 0; name != nullptr && i + 2 < list_length(overloads); i += 3) {
     const auto field = [&](int place) { return As<char>(list_nth(overloads, i + place)); };
     if (strcmp(field(1), name) != 0) continue;
@@ -92,7 +99,7 @@ void RequireNoOverload(Node* node, const FunctionUse& use, const List* overloads
   }
 }
 
-void RequirePlantsSearch(const FunctionUse& use) {
+void RequirePlantsSearch(const FunctionUse& use, UsedBuiltins& used) {
   if (!use.IsNamed({"to_tsvector", "json*_to_tsvector", "*to_tsquery", "ts_headline", "ts_match_t?",
                     "ts_debug", "ts_lexize"}))
     return;
@@ -103,12 +110,15 @@ void RequirePlantsSearch(const FunctionUse& use) {
   } else if (!use.IsNamed({"ts_lexize"})) {
     configuration = getTSCurrentConfig(false);
   }
-  for (char* name : Each<char>(TextListOf(settings.unlike_searches))) {
+  for (const char* search : Each<char>(TextListOf(settings.own_searches))) {
+    char* const name = pnstrdup(search, strcspn(search, " "));
     if (OidIsValid(configuration) &&
         configuration !=
             get_ts_config_oid(lappend(lappend(NIL, makeString(pstrdup("pg_catalog"))), makeString(name)),
                               true))
       continue;
+    AddName(used.searches, name);
+    if (!IsOneOf(name, TextListOf(settings.unlike_searches))) continue;
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
             errmsg("the hub's text search configuration \"%s\" is not that of all plants", name),
             errdetail("A plant has changed it or one of its dictionaries, or its version of PostgreSQL has "
@@ -162,13 +172,38 @@ void RequireNoOidOfPlants(Node* node, const QueryScope& scope) {
 
 }  // namespace
 
-void RequirePlantsDefinitions(Query* query) {
+const char* UsedBuiltins::ObjectionsSql() const {
+  SqlList queries(" UNION ALL ");
+  if (calls != NIL) {
+    const List* const overloads = TextListOf(settings.plant_overloads);
+    SqlList known;
+    for (int i = 0; i + 2 < list_length(overloads); i += 3) {
+      const auto field = [&](int place) { return As<char>(list_nth(overloads, i + place)); };
+      if (IsOneOf(field(1), calls))
+        known.Add(Utf8BytesSql(psprintf("%s %s %s", field(0), field(1), field(2))));
+    }
+    queries.Add(psprintf(R"(
+      SELECT format('the plant has a new "%%s", and the hub has yet to follow', (word::text[])[2]) FROM (%s) o
+      WHERE convert_to(array_to_string(word::text[], ' '), 'UTF8') <> ALL (ARRAY[%s]::bytea[]))",
+                         OverloadsSql(calls), known.sql()));
+  }
+  if (searches != NIL) {
+    queries.Add(psprintf(R"(
+      SELECT 'the plant has changed its text search, and the hub has yet to follow'
+      FROM (%s) s WHERE word = ANY (%s) HAVING count(*) < %d)",
+                         SearchesSql(searches), quote_literal_cstr(settings.own_searches),
+                         list_length(searches)));
+  }
+  return queries.sql();
+}
+
+void RequirePlantsDefinitions(Query* query, UsedBuiltins& used) {
   const List* const overloads = TextListOf(settings.plant_overloads);
   bool uses_hubs_oids = false;
   VisitQuery(query, [&](Node* node, const QueryScope& /*scope*/) {
     const FunctionUse use = FunctionUse::Of(node);
-    RequireNoOverload(node, use, overloads);
-    RequirePlantsSearch(use);
+    RequireNoOverload(node, use, overloads, used);
+    RequirePlantsSearch(use, used);
     uses_hubs_oids = uses_hubs_oids || UsesHubsOids(node, use);
   });
   if (uses_hubs_oids)

@@ -4,10 +4,6 @@
 #include "hub/fdw/session_settings.h"
 #include "hub/fdw/sql_text.h"
 
-extern "C" {
-#include <mb/pg_wchar.h>
-}
-
 namespace pgdiode::hub {
 namespace {
 
@@ -15,7 +11,7 @@ namespace {
 // A library is taken to read the settings that begin with its name.
 constexpr const char* kCodeMayReadSql = R"sql(
   WITH RECURSIVE used (class, id) AS (
-    SELECT 'pg_class'::regclass::oid, scanned::oid
+    SELECT 'pg_class'::regclass::oid, scanned
     UNION
     SELECT next.* FROM used, LATERAL (
       SELECT r.tableoid, r.oid FROM pg_class c JOIN pg_rewrite r ON ev_class = c.oid
@@ -46,14 +42,6 @@ constexpr const char* kCodeMayReadSql = R"sql(
 constexpr const char* kTableHasCodeSql =
     "SELECT FROM pg_class WHERE oid = scanned AND (relkind = 'v' OR row_security_active(oid))";
 
-// The plant's encoding may lack its characters.
-const char* Utf8BytesSql(const char* text) {
-  const std::string_view bytes = pg_server_to_any(text, static_cast<int>(strlen(text)), PG_UTF8);
-  char* const digits = NewArray<char>(2 * bytes.size() + 1).data();
-  hex_encode(bytes.data(), bytes.size(), digits);
-  return psprintf("decode('%s', 'hex')", digits);
-}
-
 }  // namespace
 
 const char* CustomSettingObjectionsSql(const char* schema, const char* table) {
@@ -70,9 +58,9 @@ const char* CustomSettingObjectionsSql(const char* schema, const char* table) {
   const auto objections = [&](const char* readers) {
     return psprintf(R"(
       SELECT format('a view or a policy there may read %%s, which a hub does not pass on. RESET it', name)
-      FROM to_regclass(%s) scanned, (VALUES %s) own (name, value)
+      FROM %s t (scanned), (VALUES %s) own (name, value)
       WHERE convert_to(coalesce(current_setting(name, true), ''), 'UTF8') <> value AND EXISTS (%s))",
-                    quote_literal_cstr(psprintf("%s.%s", Quoted(schema), Quoted(table))), own.sql(), readers);
+                    TableOidSql(schema, table), own.sql(), readers);
   };
   return UnlessHiddenSql("{pg_depend, pg_operator, pg_policy, pg_proc, pg_rewrite}",
                          objections(kCodeMayReadSql), objections(kTableHasCodeSql));

@@ -14,7 +14,7 @@ inline const char* UnlessHiddenSql(const char* catalogs, const char* query, cons
     return quote_literal_cstr(psprintf("SELECT array_to_tsvector(ARRAY[word]) FROM (%s) q (word)", sql));
   };
   return psprintf(R"(SELECT word FROM pg_catalog.ts_stat(CASE WHEN (
-    SELECT pg_catalog.every(pg_catalog.has_table_privilege(c, 'SELECT'))
+    SELECT pg_catalog.every(pg_catalog.has_table_privilege(c, 'SELECT')) IS NOT FALSE
     FROM pg_catalog.unnest(%s::pg_catalog.text[]) c) THEN %s ELSE %s END) ORDER BY word COLLATE pg_catalog."C")",
                   quote_literal_cstr(catalogs), literal(query), literal(otherwise));
 }

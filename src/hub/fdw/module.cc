@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "hub/fdw/catalog_queries.h"
 #include "hub/fdw/date_input.h"
 #include "hub/fdw/hidden_catalogs.h"
 #include "hub/fdw/join_planner.h"
@@ -225,6 +226,16 @@ PG_FUNCTION_INFO_V1(pgdiode_unless_hidden_sql);
 Datum pgdiode_unless_hidden_sql(PG_FUNCTION_ARGS) {
   return CStringGetTextDatum(pgdiode::hub::UnlessHiddenSql(TextDatumGetCString(PG_GETARG_DATUM(0)),
                                                            TextDatumGetCString(PG_GETARG_DATUM(1))));
+}
+
+PG_FUNCTION_INFO_V1(pgdiode_searches_sql);
+Datum pgdiode_searches_sql(FunctionCallInfo /*fcinfo*/) {
+  return CStringGetTextDatum(pgdiode::hub::SearchesSql(NIL));
+}
+
+PG_FUNCTION_INFO_V1(pgdiode_overloads_sql);
+Datum pgdiode_overloads_sql(FunctionCallInfo /*fcinfo*/) {
+  return CStringGetTextDatum(pgdiode::hub::OverloadsSql(NIL));
 }
 
 PG_FUNCTION_INFO_V1(pgdiode_widest_type);

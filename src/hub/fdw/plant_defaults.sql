@@ -112,6 +112,7 @@ CREATE PROCEDURE pgdiode.derive_settings() LANGUAGE sql BEGIN ATOMIC
     ('unlike_libraries', ARRAY(SELECT left(library, 1) || historian
                                FROM pgdiode.surveyed, jsonb_array_elements_text(database -> 'libraries') library
                                WHERE library NOT IN (SELECT pgdiode.ask_hub(pgdiode.libraries_sql())) ORDER BY 1)::text),
+    ('own_searches', ARRAY(SELECT pgdiode.ask_hub(pgdiode.searches_sql()))::text),
     ('unlike_searches', ARRAY(SELECT DISTINCT split_part(search, ' ', 1)
                               FROM pgdiode.ask_hub(pgdiode.searches_sql()) search, pgdiode.surveyed
                               WHERE NOT database -> 'searches' ? search ORDER BY 1)::text);

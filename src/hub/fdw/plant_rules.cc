@@ -31,6 +31,7 @@ struct Findings {
   SettingSet settings = 0;     // Those that it may depend on.
   List* checked_bodies = NIL;  // The OIDs of functions that the planner may inline.
   List* named_bare = NIL;      // The OIDs of the tables that the search path may have found.
+  UsedBuiltins builtins;
 };
 Findings planned_query;
 
@@ -62,7 +63,7 @@ void CheckValues(Query* query, Findings& found) {
   const SettingSet used = SettingsOfValues(query);
   found.settings |= used;
   RequireChosenSettings(found.settings);
-  RequirePlantsDefinitions(query);
+  RequirePlantsDefinitions(query, found.builtins);
   RequireSameMeaningInVersions(query, used);
   VisitQuery(query, [&](Node* node, const QueryScope& /*scope*/) {
     const Oid function = FunctionUse::Of(node).function;
@@ -126,6 +127,8 @@ SettingSet SettingsOfPlannedQuery(Oid table) {
   return planned_query.settings &
          (list_member_oid(planned_query.named_bare, table) ? kAllSettings : ~kSearchPath);
 }
+
+const char* ObjectionsToPlannedQuerySql() { return planned_query.builtins.ObjectionsSql(); }
 
 // A plan's invalItems list the functions that are not built in.
 SettingSet SettingsOfCodeAround(const PlannedStmt& plan) {

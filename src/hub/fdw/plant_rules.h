@@ -18,6 +18,9 @@ void CheckCodeOfCommand(const Node& command, Callback<> run);
 // The settings that the query which is being planned may depend on, in its scans of that table.
 SettingSet SettingsOfPlannedQuery(Oid table);
 
+// As UsedBuiltins::ObjectionsSql().
+const char* ObjectionsToPlannedQuerySql();
+
 // The settings that the functions which run `plan`, or which it calls, may depend on.
 SettingSet SettingsOfCodeAround(const PlannedStmt& plan);
 

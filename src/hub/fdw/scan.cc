@@ -36,7 +36,9 @@ class FleetScan {
         table_(statement_.table, statement_.columns, statement_.only),
         historian_test_(ExecInitQual(lappend(NIL, linitial(plan().fdw_exprs)), &node->ss.ps)),
         parameters_(ExecInitExprList(list_copy_tail(plan().fdw_exprs, 1), &node->ss.ps)),
-        memory_(NewMemoryContext(CurrentMemoryContext, "pgdiode scan")) {}
+        memory_(NewMemoryContext(CurrentMemoryContext, "pgdiode scan")) {
+    if (*statement_.objections_sql != '\0') objections_ = lappend(NIL, pstrdup(statement_.objections_sql));
+  }
 
   TupleTableSlot* Next() {
     if (rows_ == nullptr) Fetch();
@@ -119,6 +121,12 @@ class FleetScan {
     }
   }
 
+  MirrorSettings OnMirrors(const List* objections) const {
+    return MirrorSettings::For(
+        statement_.settings | SettingsOfCodeAround(*node_->ss.ps.state->es_plannedstmt), table_.schema(),
+        table_.name(), objections);
+  }
+
   // Conditions, parameters and keys may run other scans, so all are evaluated before any mirror is asked.
   std::span<Question> WriteQuestions() const {
     std::span<Historian*> historians = Historians();
@@ -134,16 +142,15 @@ class FleetScan {
         statement_.keys == NIL
             ? nullptr
             : New<JoinKeys>(outerPlanState(node_), statement_.keys, historians, table_.encodings());
-    const MirrorSettings on_mirrors =
-        MirrorSettings::For(statement_.settings | SettingsOfCodeAround(*node_->ss.ps.state->es_plannedstmt),
-                            table_.schema(), table_.name());
+    const MirrorSettings at_first = OnMirrors(objections_);
+    const MirrorSettings later = OnMirrors(NIL);
     const auto questions = NewArray<Question>(historians.size());
     size_t count = 0;
     for (size_t i = 0; i < historians.size(); ++i) {
       if (keys != nullptr && !keys->SetParameters(i, parameters)) continue;
       parameters.Set(kHistorianParameter, TEXTOID, historians[i]->name_as_text, false);
       questions[count] = table_.QuestionFor(historians[i], statement_.select_list, statement_.clauses);
-      questions[count].settings = on_mirrors;
+      questions[count].settings = list_member_ptr(checked_, historians[i]) ? later : at_first;
       questions[count].has_infinite_interval = has_infinite_interval;
       questions[count++].parameters = parameters.Copy();
     }
@@ -179,6 +186,9 @@ class FleetScan {
     }
     Report(answers, tolerance);
     rows_ = rows;
+    MemoryContextSwitchTo(MemoryContextGetParent(memory_));
+    for (const Question& question : questions)
+      checked_ = list_append_unique_ptr(checked_, question.historian);
     MemoryContextSwitchTo(caller);
   }
 
@@ -189,6 +199,8 @@ class FleetScan {
   List* parameters_;      // Of ExprState.
   MemoryContext memory_;  // For one fetch.
   RowStore* rows_ = nullptr;
+  List* objections_ = NIL;  // Queries, which a rescan does not repeat.
+  List* checked_ = NIL;     // The historians that have run them.
 };
 
 FleetScan& ScanOf(ForeignScanState* node) { return *As<FleetScan>(node->fdw_state); }

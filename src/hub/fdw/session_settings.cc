@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "hub/fdw/custom_settings.h"
+#include "hub/fdw/hidden_catalogs.h"
 #include "hub/fdw/setting_check.h"
 #include "hub/fdw/settings.h"
 #include "hub/fdw/sql_text.h"
@@ -89,7 +90,7 @@ void AddObjections(SqlList& calls, const char* query) {
       psprintf("pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true), "
                "pg_catalog.set_config('jit', 'off', true), (%s LIMIT 1) AS objection, "
                "pg_catalog.set_config('jit', NULL, true)",
-               query));
+               UnlessHiddenSql("{}", query)));
 }
 
 }  // namespace
@@ -143,14 +144,18 @@ const char* PlainSpelling(const char* name, const char* value) {
   return psprintf("%s%s", pnstrdup(value, strcspn(value, ".@")), value + strcspn(value, "@"));
 }
 
-MirrorSettings MirrorSettings::For(SettingSet used, const char* schema, const char* table) {
+MirrorSettings MirrorSettings::For(SettingSet used, const char* schema, const char* table,
+                                   const List* objections) {
   // An earlier scan in the mirror's transaction may have set these, from a function with a SET clause.
   static SettingSet ever_passed = 0;
   const SettingSet chosen = ChosenBySession(kAllSettings) | SettingsIn(settings.chosen_settings);
   const SettingSet compared = used & ~chosen;
   SqlList calls;
-  if (const char* objections = CustomSettingObjectionsSql(schema, table)) {
-    AddObjections(calls, objections);
+  SqlList queries(" UNION ALL ");
+  for (const char* query : Each<char>(objections)) queries.Add(psprintf("(%s)", query));
+  if (const char* query = CustomSettingObjectionsSql(schema, table)) queries.Add(psprintf("(%s)", query));
+  if (!queries.empty()) {
+    AddObjections(calls, queries.sql());
     ever_passed |= kSearchPath;
   }
   ForEachSetting(kAllSettings, [&](SettingSet one) {

@@ -56,6 +56,8 @@ void DefineSettings() {
         name, description, nullptr, value, 0, 0, PG_INT32_MAX, PGC_SIGHUP, 0, nullptr,
         [](int, void*) { ResetPlanCache(); }, nullptr);
   };
+  define_array("pgdiode.own_searches", "The digests of the hub's text search configurations.",
+               &settings.own_searches);
   define_array("pgdiode.unlike_searches", "Text search configurations that differ on some plant.",
                &settings.unlike_searches);
   define_array("pgdiode.unlike_libraries",

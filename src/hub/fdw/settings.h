@@ -14,6 +14,7 @@ struct Settings {
   char* followed_settings = nullptr;
   char* chosen_settings = nullptr;
   char* unchosen_settings = nullptr;
+  char* own_searches = nullptr;
   char* unlike_searches = nullptr;
   char* unlike_libraries = nullptr;
   char* plant_overloads = nullptr;

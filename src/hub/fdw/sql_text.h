@@ -1,7 +1,13 @@
 // Pieces of the SQL that mirrors are sent.
 #pragma once
 
+#include <string_view>
+
 #include "hub/fdw/server.h"
+
+extern "C" {
+#include <mb/pg_wchar.h>
+}
 
 namespace pgdiode::hub {
 
@@ -12,6 +18,22 @@ constexpr const char* kByBytes = R"( COLLATE pg_catalog."C")";
 inline const char* Quoted(const char* identifier) {
   const char* const quoted = quote_identifier(identifier);
   return quoted == identifier ? psprintf(R"("%s")", identifier) : quoted;
+}
+
+// As a bytea, since the plant's encoding may lack its characters. The search path must be pg_catalog.
+inline const char* Utf8BytesSql(const char* text) {
+  const std::string_view bytes = pg_server_to_any(text, static_cast<int>(strlen(text)), PG_UTF8);
+  char* const digits = NewArray<char>(2 * bytes.size() + 1).data();
+  hex_encode(bytes.data(), bytes.size(), digits);
+  return psprintf("decode('%s', 'hex')", digits);
+}
+
+// Unlike to_regclass(), it needs no right to the schema. The search path must be pg_catalog.
+inline const char* TableOidSql(const char* schema, const char* table) {
+  return psprintf(
+      "(SELECT oid FROM pg_class WHERE relname = %s AND relnamespace = (SELECT oid FROM pg_namespace WHERE "
+      "nspname = %s))",
+      quote_literal_cstr(table), quote_literal_cstr(schema));
 }
 
 // As psprintf() with strings, but null if any of them is.

@@ -25,7 +25,8 @@ List* Statement::ToNodes() const {
   List* nodes = NIL;
   for (void* node : std::initializer_list<void*>{
            makeString(pstrdup(select_list)), makeString(pstrdup(clauses)), lappend_oid(NIL, table), zones,
-           columns, targets, conversions, keys, makeBoolean(only), makeInteger(static_cast<int>(settings))}) {
+           columns, targets, conversions, keys, makeBoolean(only), makeInteger(static_cast<int>(settings)),
+           makeString(pstrdup(objections_sql))}) {
     nodes = lappend(nodes, node);
   }
   return nodes;
@@ -42,7 +43,8 @@ Statement Statement::FromNodes(const List* nodes) {
           list(6),
           list(7),
           boolVal(list_nth(nodes, 8)),
-          static_cast<SettingSet>(intVal(list_nth(nodes, 9)))};
+          static_cast<SettingSet>(intVal(list_nth(nodes, 9))),
+          strVal(list_nth(nodes, 10))};
 }
 
 StatementWriter::StatementWriter(const FleetRelation& relation)
@@ -151,6 +153,7 @@ PlannedStatement* StatementWriter::Finish() {
   statement_.table = relation_.table;
   statement_.only = relation_.only;
   statement_.settings = SettingsOfPlannedQuery(relation_.table);
+  statement_.objections_sql = ObjectionsToPlannedQuerySql();
   statement_.zones = deparser_.zones();
   statement_.columns = deparser_.columns();
   return New<PlannedStatement>(

@@ -45,6 +45,7 @@ struct Statement {
   List* keys = NIL;         // For each column of the scan's outer plan, the parameter that lists its values.
   bool only = false;        // As FleetRelation::only.
   SettingSet settings = 0;  // Those that the whole query may depend on.
+  const char* objections_sql = "";  // As UsedBuiltins::ObjectionsSql().
 };
 
 // A finished statement, with what else a plan needs. It is the only item of a ForeignPath's fdw_private.

@@ -1,0 +1,54 @@
+#include "hub/fdw/catalog_queries.h"
+
+#include "hub/fdw/hidden_catalogs.h"
+#include "hub/fdw/sql_text.h"
+
+namespace pgdiode::hub {
+namespace {
+
+// PostgreSQL 14 to 17 have the same stemmers.
+constexpr const char* kSearchesSql = R"(
+  SELECT cfgname || ' ' || encode(sha256(convert_to(string_agg(
+           concat_ws(' ', cfgparser, maptokentype, tmplname, dictinitoption,
+                     CASE WHEN tmplname = 'snowball' AND major NOT BETWEEN 14 AND 17 THEN major END),
+           ';' ORDER BY maptokentype, mapseqno), 'SQL_ASCII')), 'hex')
+  FROM pg_ts_config c JOIN pg_ts_config_map ON mapcfg = c.oid JOIN pg_ts_dict d ON d.oid = mapdict
+       JOIN pg_ts_template t ON t.oid = dicttemplate, int4div(current_setting('server_version_num')::int, 10000) major
+  WHERE cfgnamespace = 'pg_catalog'::regnamespace AND %s GROUP BY cfgname)";
+
+// The tests of intarray answer as the built-in ones do. The hub reads a domain as its base type.
+constexpr const char* kOverloadsSql = R"(
+  SELECT ARRAY[nspname::text, name::text, array_to_string(types, ' ')]::text
+  FROM (SELECT pronamespace, proname,
+               ARRAY(SELECT CASE WHEN provariadic <> 0 AND i >= pronargs THEN provariadic ELSE proargtypes[i - 1] END
+                     FROM generate_series(1, count) i)
+        FROM pg_proc p, generate_series(pronargs - pronargdefaults, pronargs + CASE provariadic WHEN 0 THEN 0 ELSE 8 END) count
+        WHERE oid >= 16384 AND prokind <> 'p'
+          AND EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND oid < 16384 OFFSET 0)
+        UNION ALL
+        SELECT oprnamespace, oprname, array_remove(ARRAY[oprleft, oprright], 0::oid) FROM pg_operator o
+        WHERE oid >= 16384 AND NOT EXISTS (SELECT FROM pg_proc WHERE oid = o.oprcode AND probin = '$libdir/_int' OFFSET 0)
+       ) added (namespace, name, declared) JOIN pg_namespace n ON n.oid = namespace,
+       LATERAL (SELECT ARRAY(SELECT (SELECT coalesce(nullif(typbasetype, 0), oid) FROM pg_type WHERE oid = type)
+                             FROM unnest(declared) type) OFFSET 0) bases (types)
+  WHERE nspname !~ '^pg_temp_' AND 10000 > ALL (types) AND %s)";
+
+const char* AmongSql(const char* column, const List* names) {
+  SqlList literals;
+  for (const char* name : Each<char>(names)) literals.Add(quote_literal_cstr(name));
+  return names == NIL ? "true" : psprintf("%s IN (%s)", column, literals.sql());
+}
+
+}  // namespace
+
+const char* SearchesSql(const List* names) {
+  return UnlessHiddenSql("{pg_ts_config, pg_ts_config_map, pg_ts_dict, pg_ts_template}",
+                         psprintf(kSearchesSql, AmongSql("cfgname", names)));
+}
+
+const char* OverloadsSql(const List* names) {
+  return UnlessHiddenSql("{pg_proc, pg_operator, pg_namespace, pg_type}",
+                         psprintf(kOverloadsSql, AmongSql("name", names)));
+}
+
+}  // namespace pgdiode::hub

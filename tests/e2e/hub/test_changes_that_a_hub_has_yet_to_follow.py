@@ -1,0 +1,67 @@
+"""Between a plant's change and the hub's next look, a query that depends on it fails."""
+
+import contextlib
+import signal
+
+import pytest
+from hub_tools import HUB_SERVERS, change, hub_over, is_refusal, needs_hub, outcome, rows
+from verdict import open_bug, promise
+
+pytestmark = needs_hub
+
+_PLANT = """
+CREATE TABLE notes AS
+  SELECT note, note AS tag, 2.5::real AS level, 1 AS n FROM unnest('{the pump, Valve}'::text[]) note;
+CREATE EXTENSION citext"""
+_UNAFFECTED = (
+    "SELECT sum(n), max(note) FROM notes WHERE note = 'Valve' AND to_tsvector('simple', note) @@ 'valve'"
+)
+_CHANGES = {
+    "collation": ("SELECT min(tag) FROM notes", 'ALTER TABLE notes ALTER tag TYPE text COLLATE "en-x-icu"'),
+    "function": (
+        "SELECT max(round(level)) FROM notes",
+        "CREATE FUNCTION round(real) RETURNS numeric RETURN round($1::numeric)",
+    ),
+    "text search": (
+        "SELECT count(*) FROM notes WHERE to_tsvector('english', note) @@ 'the'",
+        "ALTER TEXT SEARCH DICTIONARY english_stem (stopwords)",
+    ),
+}
+
+
+@pytest.fixture(scope="module")
+def site(create_plant):
+    lab = create_plant(pg_bin=HUB_SERVERS[0])
+    lab.historian.primary.sql(_PLANT)
+    with hub_over({"north": lab}, HUB_SERVERS[0], allow_stale=True) as hub:
+        yield lab, hub
+
+
+@contextlib.contextmanager
+def not_following(hub):
+    hub.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        hub.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "function",
+        "text search",
+        pytest.param("collation", marks=open_bug("no scan checks its columns' collations")),
+    ],
+)
+def test_a_hub_does_not_answer_as_before_the_change(site, kind):
+    lab, hub = site
+    query, command = _CHANGES[kind]
+    hub.reload()
+    with hub.session() as alice, not_following(hub):
+        before = rows(alice, query)
+        change(lab, command)
+        got, right = outcome(alice, query), lab.historian.primary.sql(query)
+        assert rows(alice, _UNAFFECTED) == [(1, "Valve")]
+    assert right != before
+    promise(got == right or is_refusal(got), f"{got} for the plant's {right}")
