@@ -12,6 +12,10 @@ Stems count as the same only within one version, or within 14 to 17.
 **Still open.** That is a list of known changes, and no proof of the rest. A list of all that is the same would have to cover some 3,000 functions, and refusing every other version would shut out plants on 14.
 [Input is now checked as it is read](a-hub-refused-dates-that-all-plants-read-alike.md), but a parameter or a column that names the zone of `AT TIME ZONE` is not.
 
+**Later.** The built-in functions of common types were run with the same sample arguments on 14 to 18. That found three more differences.
+The hub now refuses one, a constant format with `of`, `tzh` or `tzm`. The others are `age()` of an infinite time (17), and `width_bucket()` of a `numeric` within rounding of a bound (16).
+They depend on the rows, so refusing them would fail many sound queries.
+
 **Cost.** Those queries fail on a site of mixed versions. Text search there needs `simple`, or a configuration from an SQL file.
 
 **Test.** `tests/e2e/hub/test_hub_of_another_version.py`.

@@ -12,5 +12,6 @@ The names are kept in `known-tables.json`, since each start makes a new database
 **What was rejected.** Keeping the old definition in the plant's catalog would have kept tables on the hub that every plant had dropped.
 
 **Cost.** After a plant drops something for good, fleet-wide queries of it fail for a day. A hub that starts with an empty `data_dir` cannot know what was lost before.
+A mirror's SQL shows no trace of a dropped table, so a fix needs the mirrors to keep such a list too.
 
 **Test.** `tests/e2e/hub/test_lost_tables.py`.

@@ -117,6 +117,21 @@ void CheckZoneNames(Query* query, bool has_times) {
   if (may_be_any) VisitQuery(query, check);
 }
 
+// Version 14 knows these patterns only in capitals.
+void RequireNoSmallZonePattern(std::string_view format) {
+  for (bool quoted = false; !format.empty(); format.remove_prefix(1)) {
+    if (format.starts_with(R"(\")")) {
+      format.remove_prefix(1);
+    } else if (format.starts_with('"')) {
+      quoted = !quoted;
+    } else if (!quoted &&
+               (format.starts_with("of") || format.starts_with("tzh") || format.starts_with("tzm"))) {
+      RefuseChangeIn(15, R"(the meaning of "of", "tzh" and "tzm" in a format)",
+                     "Write it in capitals or in double quotes");
+    }
+  }
+}
+
 void CheckCall(const FunctionUse& use) {
   if (use.arguments == NIL) return;
   const Oid last = exprType(As(llast(use.arguments)));
@@ -125,6 +140,9 @@ void CheckCall(const FunctionUse& use) {
   if (last == INTERVALOID && Divides(18) && use.IsNamed({"extract", "date_part"}) &&
       use.ArgumentMayFit(0, {"[Qq]*"}))
     RefuseChangeIn(18, "the quarter of an interval", "Use its months");
+  if (Divides(15) && use.IsNamed({"to_char"}) && IsA(llast(use.arguments), Const) &&
+      use.ArgumentMayFit(1, {"*of*", "*tz[hm]*"}))
+    RequireNoSmallZonePattern(TextDatumGetCString(As<Const>(llast(use.arguments))->constvalue));
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 import pytest
 from hub_tools import BY_AGE, HUB_SERVERS, hub_over, is_refusal, outcome
-from verdict import promise
+from verdict import open_bug, promise
 
 from lab.hub import major_of
 
@@ -24,9 +24,11 @@ _QUERIES = [
     """SELECT ts >= ANY ('{"2026-01-05 08:00 CST"}') FROM log""",
     "SELECT ts AT TIME ZONE 'CST' FROM log",
     "SELECT date_trunc('day', ts, z) FROM log, (VALUES ('cst')) v (z)",
+    "SELECT to_char(ts, 'DD of Month') FROM log",
     "SELECT extract(quarter FROM -interval '5 months') FROM log",
 ]
 _ALIKE = """SELECT ts >= '2026-01-05 08:00 EST', ts >= '2026-01-05 08:00+08', risk::float8 ^ 8,
+  to_char(ts, 'DD "of" Month OF'),
   ts + interval '2 years 1.5 days', to_tsvector('simple', note), extract(quarter FROM ts) FROM log"""
 
 
@@ -48,16 +50,27 @@ def test_a_hub_of_any_version_gives_the_plants_answer_or_fails(lab, server):
             promise(got == right or (differ and is_refusal(got)), f"{got} for the plant's {right}: {query}")
 
 
-def test_a_parameter_is_read_as_the_plants_version_does(create_plant):
+@pytest.mark.parametrize(
+    "start, value",
+    [
+        ("$1", "2026-01-05 08:00 CST"),
+        pytest.param(
+            "timestamp '2026-01-05 08:00' AT TIME ZONE $1",
+            "CST",
+            marks=open_bug("a hub sees the name of a zone only if it is a constant"),
+        ),
+    ],
+)
+def test_a_parameter_is_read_as_the_plants_version_does(create_plant, start, value):
     old, new = min(HUB_SERVERS, key=major_of), BY_AGE[-1]
     if not major_of(old) < 18 <= major_of(new):
         pytest.skip("it needs PostgreSQL 18 or later, and an earlier one")
     lab = create_plant(pg_bin=new, primary_settings={"timezone": "Asia/Shanghai"})
     lab.historian.primary.sql(_PLANT)
-    query = "EXECUTE since ('2026-01-05 08:00 CST')"
+    query = f"EXECUTE since ('{value}')"
     with hub_over({"north": lab}, old, allow_stale=True) as hub:
         with hub.session() as alice, lab.historian.primary.connect() as on_plant:
             for session in (alice, on_plant):
-                session.execute("PREPARE since AS SELECT count(*) FROM log WHERE ts >= $1")
+                session.execute(f"PREPARE since AS SELECT count(*) FROM log WHERE ts >= {start}")
             got, right = outcome(alice, query), outcome(on_plant, query)
     promise(got == right or is_refusal(got), f"{got} for the plant's {right}")

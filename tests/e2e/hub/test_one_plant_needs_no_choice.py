@@ -1,7 +1,8 @@
 """A hub with no settings, over one plant whose locale it has, answers as that plant's mirror does."""
 
 import pytest
-from hub_tools import HUB_SERVERS, fails, hub_over, needs_hub, rows
+from hub_tools import HUB_SERVERS, fails, hub_over, needs_hub, outcome, rows
+from verdict import open_bug, promise
 
 from lab import wait_for
 
@@ -61,3 +62,11 @@ def test_a_name_or_a_comment_does_not_stop_ilike(hub, lab, person, comment):
         if (person, comment) != ("jan", "EUR"):
             with fails("42P22", "only lower.. and ILIKE are the same"):  # LATIN1 has no capital of µ or ÿ.
                 alice.execute("SELECT upper(c) FROM letters")
+
+
+@open_bug("in UTF-8, the hub refuses upper() even of text whose capitals the plant's encoding has")
+def test_a_name_does_not_stop_upper(hub):
+    hub.reload({"person": [hub.person("alice"), hub.person("jürgen")]})
+    with hub.session() as alice:
+        got = outcome(alice, "SELECT upper(name) FROM public.places WHERE name = 'Zulu'")
+    promise(got == [("ZULU",)], got)

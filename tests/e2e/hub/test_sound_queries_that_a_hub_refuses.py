@@ -2,7 +2,7 @@
 
 import pytest
 from hub_tools import BY_AGE, HUB_SERVERS, fails, hub_over, needs_hub, outcome, rows
-from verdict import promise
+from verdict import open_bug, promise
 
 from lab.hub import major_of
 
@@ -122,3 +122,14 @@ def test_what_two_versions_read_alike_is_answered(plant_with, plants, hubs, quer
     with hub_over({"north": lab}, _SERVERS[hubs], allow_stale=True) as hub, hub.session() as alice:
         got = outcome(alice, query)
     promise(got == lab.historian.primary.sql(query), got)
+
+
+@open_bug("the setting of the role that the hub reads as hides the value of the plant's configuration")
+def test_a_role_without_a_setting_has_the_plants_own(plant_with):
+    lab = plant_with(timezone="Asia/Kolkata")
+    lab.historian.primary.sql("ALTER ROLE reader SET timezone = 'Asia/Tokyo'")
+    with hub_over({"north": lab}, HUB_SERVERS[0], allow_stale=True) as hub:
+        hub.reload({"mapping": [{"role": "crew", "for": ["alice"]}, {"role": "reader"}]})
+        with hub.session() as alice:
+            got = outcome(alice, "SELECT to_char(ts, 'HH24:MI') FROM notes")
+    promise(got == [("14:30",)], got)

@@ -5,6 +5,7 @@ from steps import ask, within
 from verdict import promise
 
 from lab import wait_for
+from lab.build import CHECKOUT
 
 pytestmark = needs_hub
 
@@ -26,3 +27,16 @@ def test_a_hub_that_starts_while_a_historian_is_down_has_its_tables(create_plant
         labs["north"].start()
         wait_for(lambda: hub.value("SELECT to_regclass('renamed')"), "the hub to follow", 120, 0.2)
         assert hub.value("SELECT to_regclass('north_only')") is None
+
+
+def test_a_hub_reads_the_list_of_tables_that_an_earlier_one_kept(create_plant):
+    lab = create_plant()
+    with hub_over({"north": lab}, HUB_SERVERS[0]) as hub:
+        hub.stop()
+        lab.stop()
+        kept = CHECKOUT / "tests/formats/v6/samples/since-v6/known-tables.json"
+        (hub.data_dir / kept.name).write_bytes(kept.read_bytes())
+        hub.start()
+        hub.wait_until(lambda status: status["cause"] == "no_historian", "run without a historian", 120)
+        assert hub.sql("SELECT note, tag, level, n FROM notes LIMIT 0") == []
+        assert hub.admin.sql("SELECT table_name FROM pgdiode.former_tables") == [("daily",)]
