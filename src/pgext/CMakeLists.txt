@@ -18,8 +18,8 @@ link_libraries(older_glibc)
 file(GLOB shim CONFIGURE_DEPENDS shim/*.cc)
 add_library(pgdiode-shim MODULE ${shim})
 target_compile_options(pgdiode-shim PRIVATE -fno-builtin -U_FORTIFY_SOURCE)
-# The one part of the shim that a hub needs.
-add_library(pgdiode-hub-shim MODULE shim/allocations.cc)
+# The parts of the shim that a hub needs.
+add_library(pgdiode-hub-shim MODULE shim/allocations.cc shim/temporary_files.cc hub_shim/file_calls.cc)
 target_compile_options(pgdiode-hub-shim PRIVATE -fno-builtin)
 
 file(GLOB common CONFIGURE_DEPENDS *.cc)
