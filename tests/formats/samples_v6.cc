@@ -7,6 +7,8 @@
 #include "mirror/node/vault_scrub_notes.h"
 #include "mirror/node/vault_witness.h"
 #include "mirror/succession.h"
+#include "pagestore/comparison.h"
+#include "pagestore/page_map_file.h"
 #include "past/vault/doubts.h"
 #include "pgext/log_sink.h"
 #include "pgformat/inventory.h"
@@ -45,6 +47,17 @@ Result<> OfMirror(const Path& directory) {
   return notes.Save(RealDisk(), directory);
 }
 
+Result<> OfPageMap(const Path& directory) {
+  Manifest manifest;
+  PageMapFile file(RealDisk(), directory);
+  TRY(file.Create(manifest));
+  Bytes page(kPageBytes);
+  MakeBlankPage(page, 0);
+  const Slice slice{"base/1/7", 0, page.size(), page};
+  CHECK(Learn(manifest, slice, Provenance::kPlant) && !Compare(manifest, slice));
+  return file.Save(manifest);
+}
+
 Result<> OfVault(const Path& directory) {
   TRY(vault::WriteSampleVault(RealDisk(), directory / "vault"));
   const auto periods = TRY(vault::Period::List(vault::TestStore(RealDisk(), directory / "vault")));
@@ -81,6 +94,7 @@ Result<> WriteSamplesOfV6(const Path& directory, const SenderConfig& sender) {
   TRY(RealDisk().MakeDirectories(directory));
   TRY(OfSender(directory, *sender.keys.signer));
   TRY(OfMirror(directory));
+  TRY(OfPageMap(directory));
   TRY(OfVault(directory));
   TRY(OfLog(directory));
   return OfSiteAndHub(directory, sender.keys.file.parent_path());

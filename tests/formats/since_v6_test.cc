@@ -9,8 +9,11 @@
 #include "mirror/node/vault_scrub_notes.h"
 #include "mirror/node/vault_witness.h"
 #include "mirror/succession.h"
+#include "pagestore/comparison.h"
+#include "pagestore/page_map_file.h"
 #include "pgext/log_sink.h"
 #include "pgformat/inventory.h"
+#include "pgformat/native.h"
 #include "primary/slot_owner.h"
 #include "sender/ledger.h"
 #include "site/delivery.h"
@@ -74,6 +77,22 @@ TEST_P(SinceV6, AVaultsReceiptsDoubtsAndWitness) {
   Logbook logbook(RealDisk(), samples);
   EXPECT_FALSE(VaultWitness(samples, logbook).Check({}, ""));
   EXPECT_TRUE(VaultWitness(samples, logbook).Check(periods, ""));
+}
+
+TEST_P(SinceV6, TagAndSealOfAnUnloggedPage) {
+  PageMapFile file(RealDisk(), samples);
+  Manifest manifest = file.Load().value();
+  Bytes page(kPageBytes);
+  const Slice slice{"base/1/7", 0, page.size(), page};
+  MakeBlankPage(page, 0);
+  for (uint32_t value = 1; value == 1 || StateOfPage(page, 0) != PageState::kSound; ++value)
+    StoreNative(page, 4096, value);
+  EXPECT_EQ(Compare(manifest, slice), "base/1/7 has changed under the same checksum at page 0");
+  page.back() = 1;
+  SetChecksum(page, 0);
+  EXPECT_EQ(Compare(manifest, slice), "base/1/7 is not as the plant's WAL left it at page 0");
+  MakeBlankPage(page, 0);
+  EXPECT_EQ(Compare(manifest, slice), std::nullopt);
 }
 
 TEST_P(SinceV6, AScrubUnderWay) {
