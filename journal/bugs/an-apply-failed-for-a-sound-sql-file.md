@@ -6,8 +6,10 @@
 
 **Cause.** The files were judged before that mirror had told the new hub of its tables.
 
-**Fix.** The hub keeps the digests of the files that have run. While a historian is unheard, those fail no apply.
+**Fix.** A hub now keeps a historian's tables across a restart, so the file runs.
 
-**Cost.** One more small file in the hub's `data_dir`. A new file that needs the missing tables still fails the command.
+**Cost.** None of its own.
+
+**What failed.** The first fix excused any file that had once run, while a historian was unheard. A model-run test of site files then removed a person whom a file names. The view vanished, and the apply succeeded. That excuse is gone.
 
 **Test.** `tests/e2e/sites/test_sound_sql_file_at_a_restart.py`.

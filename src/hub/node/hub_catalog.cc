@@ -5,7 +5,6 @@
 
 #include <ranges>
 
-#include "base/crypto/sha256.h"
 #include "base/text/quote.h"
 
 namespace pgdiode {
@@ -24,12 +23,6 @@ std::set<std::string> WithChangedTables(const HistorianLooks& looks) {
     if (look.tables_changed) historians.insert(name);
   }
   return historians;
-}
-
-std::string DigestLine(const SqlFile& file) {
-  Sha256 hash;
-  hash.Add(AsBytes(file.text));
-  return fmt::format("{:02x}\n", fmt::join(hash.value(), ""));
 }
 
 }  // namespace
@@ -75,7 +68,6 @@ Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlF
   TRY(Query("COMMIT"));
   applied_ = std::move(next);
   if (surveys) warn_of(KeepTables());
-  if (const Result<> kept = KeepProvenFiles(); !kept) spdlog::warn("{}", kept.error().message);
   const bool blocked = applied_.files_due || !applied_.busy_tables.empty() || (blocked_since_ && !retry);
   blocked_since_ = blocked ? std::optional(blocked_since_.value_or(Now())) : std::nullopt;
   return {};
@@ -234,16 +226,6 @@ Result<> HubCatalog::KeepTables() {
   return RealDisk().ReplaceFile(known_tables_, TRY(Query("TABLE pgdiode.known_tables"))[0][0]);
 }
 
-Result<> HubCatalog::KeepProvenFiles() const {
-  const std::string before = RealDisk().ReadFile(ProvenFilesPath()).value_or("");
-  std::string proven;
-  for (const SqlFile& file : applied_.files) {
-    const std::string line = DigestLine(file);
-    if (!applied_.failed_files.contains(file.path) || before.find(line) != std::string::npos) proven += line;
-  }
-  return proven == before ? Result<>() : RealDisk().ReplaceFile(ProvenFilesPath(), proven);
-}
-
 Result<> HubCatalog::RunSqlFiles(Applied& next) {
   const std::string begin = "CALL pgdiode_supervisor.begin_sql_files()";
   const std::string end = "CALL pgdiode_supervisor.end_sql_files()";
@@ -333,15 +315,8 @@ std::vector<std::string> HubCatalog::Warnings() const {
 
 Result<> HubCatalog::CheckFilesRun() {
   if (applied_.failed_files.empty()) return {};
-  const bool lacks_tables =
-      TRY(Query("SELECT historian FROM pgdiode.surveyed")).size() < applied_.declared.servers.size();
-  const std::string excused = lacks_tables ? RealDisk().ReadFile(ProvenFilesPath()).value_or("") : "";
-  for (const SqlFile& file : applied_.files) {
-    const auto failed = applied_.failed_files.find(file.path);
-    if (failed != applied_.failed_files.end() && excused.find(DigestLine(file)) == std::string::npos)
-      return Fail(fmt::format("{} is left out: {}", file.path.string(), failed->second));
-  }
-  return {};
+  const auto& [path, error] = *applied_.failed_files.begin();
+  return Fail(fmt::format("{} is left out: {}", path.string(), error));
 }
 
 void HubCatalog::Disconnect() {

@@ -57,7 +57,7 @@ class HubCatalog {
 
   // Of tables that do not follow the plants', and of SQL files that are left out.
   std::vector<std::string> Warnings() const;
-  // Fails if an SQL file is left out, unless it has run before and a historian has yet to tell of its tables.
+  // Fails if an SQL file is left out.
   Result<> CheckFilesRun();
 
   void Disconnect();
@@ -87,8 +87,6 @@ class HubCatalog {
   Result<> SyncTables(const std::set<std::string>& historians, Applied& next);
   Result<> RecallTables();
   Result<> KeepTables();
-  Path ProvenFilesPath() const { return known_tables_.parent_path() / "proven-sql-files"; }
-  Result<> KeepProvenFiles() const;
   Result<> RunSqlFiles(Applied& next);
   Result<bool> OnlyAdds(const std::string& commands);
   Result<> EndDependentSessions();

@@ -25,3 +25,20 @@ def test_more_connections_for_the_hub(site, mirror):
     site.b.run("systemctl start pgdiode-site")
     wait_to_read(HUB, TOTAL)
     promise(applied.returncode == 0, applied.stdout)
+
+
+def test_an_apply_that_breaks_a_file_fails_though_a_historian_is_silent(site):
+    crew = '\n[[hub.group]]\nname = "night_crew"\n'
+    site.a.run("mkdir -m 755 /etc/pgdiode/sql")
+    site.start(site.hub().replace("[hub]\n", f"[hub]\n{SQL_DIR}") + crew, mirrors=["corp-b"])
+    site.join()
+    wait_to_read(HUB)
+    site.a.write(
+        "/etc/pgdiode/sql/a.sql", "CREATE VIEW total AS SELECT 1; GRANT SELECT ON total TO night_crew"
+    )
+    site.a.run(APPLY)
+    site.edit(crew, "")
+    site.edit(SQL_DIR, f"{SQL_DIR}postgres.max_connections = 100\n")
+    site.b.run("systemctl stop pgdiode-site")
+    applied = site.a.attempt(APPLY)
+    promise(applied.returncode != 0 and "night_crew" in applied.stdout, applied.stdout)
