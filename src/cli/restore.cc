@@ -26,7 +26,7 @@ Result<> Serve(const RestorePlan& plan, RestoreSource& source, const PastServer:
   const auto server = TRY(PastServer::Restore(plan, source, options, ShowProgress("Replaying WAL"), stop));
   Say(fmt::format("Restored {} in {}. Ctrl-C ends the server.", Moment(plan),
                   FormatSeconds(Seconds(Now() - began))));
-  Say("The operator can connect with: " + server->private_conninfo());
+  Say("The operator can connect with: " + server->OperatorsConninfo());
   spdlog::set_level(spdlog::level::info);  // For the records of readers' logins.
   const Endpoint address{options.standby.host, options.standby.port};
   const Instant report_by = Now() + 30s;  // A lock that the plant held at that moment is never released.

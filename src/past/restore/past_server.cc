@@ -150,4 +150,9 @@ std::optional<Error> PastServer::vault_failure() const {
   return of_wal ? of_wal : files_.Get()->failure();
 }
 
+std::string PastServer::OperatorsConninfo() const {
+  return fmt::format("{} options='-c session_preload_libraries= -c local_preload_libraries={}'",
+                     private_conninfo(), inventory_.Get().version >= 170000 ? " -c event_triggers=off" : "");
+}
+
 }  // namespace pgdiode

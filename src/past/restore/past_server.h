@@ -34,6 +34,8 @@ class PastServer {
 
   // For the superuser, on the private socket.
   std::string private_conninfo() const { return standby_->private_conninfo(); }
+  // The same, with options that keep the plant's libraries and triggers from failing the login.
+  std::string OperatorsConninfo() const;
   Path pgdata() const { return directory_->path() / "pgdata"; }
   // The last failure to read the vault, if there was one.
   std::optional<Error> vault_failure() const;
