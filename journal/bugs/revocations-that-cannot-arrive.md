@@ -15,4 +15,6 @@ Refusing all would end every audit at each outage, and close the mirrors just wh
 
 A grant on the column `xmin` of `pg_authid` would name the role without showing a hash. It needs a superuser's step on every plant, and cannot tell a renewal from a new password. It was not built.
 
+If the sender never read that WAL, a mirror could only refuse every password at a gap, and so every reader. If it did, as in a long cut, it could repeat which roles that WAL altered. That has not been tried.
+
 **Test.** `test_password_changed_in_lost_wal.py`, expected to fail.
