@@ -1,6 +1,6 @@
-# Four seeds that still fail
+# Four seeds that failed for a long time
 
-**Found by** simulator seeds 46,000,001 to 46,036,000. One has since been fixed.
+**Found by** simulator seeds 46,000,001 to 46,036,000. All are now fixed: see [the false alarms](a-set-clock-made-two-plants.md) and [the halt](a-hopeless-fetch-hid-another.md). This is what was known before.
 
 | Seed | How it showed | What is known |
 |---|---|---|
@@ -15,5 +15,3 @@ Seed 97200445 is [fixed](a-passed-on-beacon-made-a-takeover.md) too. [The batch 
 
 In seed 90001211, two emptied receivers could not see a delay of 4.5 s, and passed the old run's beacons on as fresh. The third dated the next run rightly, so to it
 two runs with different clocks and lives spoke together. An original with a slow clock and its clone would look the same to that node.
-
-**Test.** `PinnedScenarioTest.SeedsOfOpenBugsAreExpectedToFail`.

@@ -76,9 +76,22 @@ bool BeaconTracker::Admit(const Beacon& beacon) {
   return true;
 }
 
+// A run whose clock is wrong does not become the latest, but it has seen what that machine's clock did since.
+const DelayGauge& BeaconTracker::GaugeBefore(const Beacon& first) const {
+  if (!latest_ || first.boot == 0 || latest_->beacon.boot != first.boot) return gauge();
+  const auto uptime = [](const Beacon& beacon) { return beacon.time - beacon.clock_origin; };
+  const Run* last = &runs_.at(latest_->beacon.run);
+  for (const auto& [id, run] : runs_) {
+    const Beacon& said = run.heard.beacon;
+    if (said.boot == first.boot && uptime(said) > uptime(last->heard.beacon) && uptime(said) <= uptime(first))
+      last = &run;
+  }
+  return last->gauge;
+}
+
 const HeardBeacon& BeaconTracker::Date(Beacon beacon, ByteView bytes, Instant at, WallTime wall,
                                        Duration held_up, Duration slack) {
-  if (!runs_.contains(beacon.run)) runs_.emplace(beacon.run, Run{gauge().HandOver(beacon)});
+  if (!runs_.contains(beacon.run)) runs_.emplace(beacon.run, Run{GaugeBefore(beacon).HandOver(beacon)});
   auto& [gauge, heard, said] = runs_.at(beacon.run);
   said.emplace_back(beacon.sequence, Crc32c(bytes));
   if (said.size() > kMaxSaid) said.pop_front();

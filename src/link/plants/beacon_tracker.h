@@ -88,6 +88,7 @@ class BeaconTracker {
   void Compare(const Beacon& beacon, ByteView bytes);
   const HeardBeacon& Date(Beacon beacon, ByteView bytes, Instant at, WallTime wall, Duration held_up,
                           Duration slack);
+  const DelayGauge& GaugeBefore(const Beacon& first) const;
   const DelayGauge& gauge() const { return latest_ ? runs_.at(latest_->beacon.run).gauge : restored_gauge_; }
 
   Verifier verifier_;

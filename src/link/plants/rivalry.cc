@@ -14,6 +14,7 @@ constexpr Duration kJitter = 100ms;
 constexpr Duration kOvertaken = 1s;  // On one path, no packet is overtaken by this much.
 // A spare cannot take over, send three beacons and hand back in less.
 constexpr Duration kShortestTurn = 1400ms;
+constexpr Duration kLongestEcho = 10s;
 constexpr Duration kBeingHeard = 1500ms;
 constexpr Duration kReportedFor = 10s;
 constexpr size_t kMaxVoices = 256;
@@ -46,6 +47,7 @@ bool Rivalry::Voice::Hear(const Beacon& beacon, Instant at, Duration held_up) {
   }
   speaker = Speaker::Of(beacon);
   last_at = std::max(last_at, at);
+  spoke_until = next.at;
   flushed = beacon.plant->flushed;
   time = beacon.time;
   word_time = beacon.time - beacon.plant->silence;
@@ -54,6 +56,14 @@ bool Rivalry::Voice::Hear(const Beacon& beacon, Instant at, Duration held_up) {
 
 bool Rivalry::Voice::Overlaps(const Voice& other) const {
   return word_time > other.first_time + kJitter && other.word_time > first_time + kJitter;
+}
+
+// A machine's uptime orders its runs however its clock is set. A clone with its memory counts that uptime
+// again, so a run that comes much later than the next one is no echo.
+bool Rivalry::Voice::EndsBeforeInOneBoot(const Voice& next) const {
+  const Duration uptime = time - clock_origin;
+  const Duration late = (last_at - uptime) - (next.last_at - (next.time - next.clock_origin));
+  return boot != 0 && boot == next.boot && uptime < next.first_uptime && late <= kLongestEcho;
 }
 
 bool Rivalry::Voice::SpeaksOver(const Voice& other) const {
@@ -66,6 +76,7 @@ bool Rivalry::Voice::SpeaksOver(const Voice& other) const {
 // Whether one plant can have sent all of `old` before `next`, however late it comes. One clock proves that.
 // Two do not, but a plant's WAL only grows, and what it sent before its primary restarted is long overdue.
 bool Rivalry::Precedes(const Voice& old, const Voice& next) const {
+  if (old.EndsBeforeInOneBoot(next)) return true;
   if (SameClock(old.clock_origin, next.clock_origin))
     return !old.Overlaps(next) && old.first_time <= next.first_time;
   if (old.wrong_clock || old.flushed > next.first_flushed || old.word_time > next.first_time + kOvertaken)
@@ -115,11 +126,17 @@ bool Rivalry::SpeaksForThePlant(const Voice& voice, uint64_t sequence) const {
 // A sender whose runs are all short speaks over another all the same, so a run goes on with the last one's
 // count, and from where that began unless another sender can have come between.
 Rivalry::Voice Rivalry::NewVoice(const Beacon& beacon, Instant at, Duration held_up, bool first_hand) const {
-  Voice voice{.first_at = at - held_up, .last_at = at, .first_flushed = beacon.plant->flushed};
+  Voice voice{.first_at = at - held_up,
+              .last_at = at,
+              .first_flushed = beacon.plant->flushed,
+              .boot = beacon.boot,
+              .first_uptime = beacon.time - beacon.clock_origin};
   const Voice* last = nullptr;
   for (const auto& [run, earlier] : voices_) {
     // A beacon that a peer passes on may be older than one that has come from another run meanwhile.
     voice.interrupted |= !first_hand && earlier.last_at > at && !Ignores(earlier);
+    // A beacon that overtakes a queue makes those in it seem replays, and so their run seem silent.
+    voice.interrupted |= earlier.spoke_until > voice.first_at + kQuiet && !Ignores(earlier);
     if (SameClock(earlier.clock_origin, beacon.clock_origin) &&
         earlier.speaker.SharesLife(Speaker::Of(beacon)) && !Ignores(earlier) &&
         (!last || earlier.last_at > last->last_at)) {

@@ -40,11 +40,13 @@ class Rivalry {
     // queue lets go in a lump, or that are played out of order, are not, and do not show who is sending now.
     bool Hear(const Beacon& beacon, Instant at, Duration held_up);
     bool Overlaps(const Voice& other) const;
+    bool EndsBeforeInOneBoot(const Voice& next) const;
     bool SpeaksOver(const Voice& other) const;
 
     Speaker speaker;
     Instant first_at;  // Over the quickest path, which a late echo of an earlier run has not taken.
     Instant last_at;
+    Instant spoke_until;            // Over the quickest path too.
     std::deque<DatedBeacon> dated;  // The last few beacons whose dates can be trusted.
     int alone = 0;                  // Beacons in step that this node has heard itself since any other voice.
     uint64_t heard_first_hand = 0;  // Beacons that this node has heard itself, in step or not.
@@ -59,6 +61,8 @@ class Rivalry {
     WallTime first_time;
     WallTime time;
     WallTime word_time;  // When its primary last spoke.
+    uint64_t boot = 0;
+    Duration first_uptime{};
   };
 
   // A sender that has no primary. It is nobody's rival, but may be a clone's all the same.
