@@ -13,6 +13,11 @@ void LogNeeds::NoteFetch(RunId run, uint64_t from, Instant now) {
   while (fetches_.size() > kMaxFetches || now - fetches_.front().at > kFetchLife) fetches_.pop_front();
 }
 
+bool LogNeeds::IsFetched(RunId run, Instant now) const {
+  return std::ranges::any_of(
+      fetches_, [&](const Fetch& fetch) { return fetch.run == run && now - fetch.at <= kFetchLife; });
+}
+
 std::vector<Lsn> LogNeeds::Positions(const std::map<RunId, bool>& abandoned, const Intervals& held,
                                      const Beacon& beacon, Instant now) {
   std::vector<Lsn> positions;

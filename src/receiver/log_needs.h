@@ -14,6 +14,7 @@ class LogNeeds {
   void NoteMirrors(std::vector<Shown> mirrors) { mirrors_ = std::move(mirrors); }
   // A mirror that is closed makes no statement, so whoever is asking counts too, for a few seconds.
   void NoteFetch(RunId run, uint64_t from, Instant now);
+  bool IsFetched(RunId run, Instant now) const;
 
   // Those positions, and where the first hole begins that the sender can repair, in order. It leaves out
   // statements of a history that the plant has left. `abandoned` tells that of every run of WAL that is or

@@ -33,6 +33,7 @@ enum class Retention::Worth {
   kBestCopy,
   kLogBeforeNextCopy,
   kCrowdingNextCopy,  // It is too large to keep whole. Mirrors can still take it as it passes.
+  kRepeatedLog,       // It is needed, but another run has it too, as after each start of the sender.
   kLog,
   kNextCopy,
   kNeededLog,
@@ -207,8 +208,18 @@ bool Retention::LostLastCopy() const {
   });
 }
 
+// Whether another run has all of this one's WAL before `stop`. Needs the lock.
+bool Retention::Repeats(const RunSummary& log, Lsn stop, const std::vector<RunSummary>& runs) const {
+  const Intervals wal = log.held & Interval(0, stop);
+  return std::ranges::any_of(runs, [&](const RunSummary& other) {
+    return other.run != log.run && !other.facts.is_copy && other.facts.system_id == log.facts.system_id &&
+           contains(other.held, wal) && !disowned_.contains(other.run) &&
+           !history_.Abandoned(other.run, other.facts);
+  });
+}
+
 std::optional<Retention::Victim> Retention::NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon,
-                                                        Lsn needed_from) const {
+                                                        Lsn needed_from, Instant now) const {
   const std::vector<RunSummary> runs = spool_.Runs();
   const std::lock_guard lock(mutex_);
   const auto age_order = [&](const RunSummary& run) {
@@ -244,8 +255,10 @@ std::optional<Retention::Victim> Retention::NextToEvict(uint64_t limit, const st
     };
     // A segment with no whole frame yet is a hole that is being filled.
     if (needed_from != UINT64_MAX && (stop >= needed_from || (stop == 0 && age_order(run).first)) &&
-        !abandoned)
-      return Worth::kNeededLog;
+        !abandoned) {
+      const bool spare = !age_order(run).first && Repeats(run, stop, runs) && !needs_.IsFetched(run.run, now);
+      return spare ? Worth::kRepeatedLog : Worth::kNeededLog;
+    }
     if (age_order(run).first && stop == 0) return Worth::kLog;
     if (best && (precedes(*best) || (!age_order(run).first && run.facts.time < best->facts.time))) {
       return Worth::kLogBeforeBestCopy;
@@ -364,8 +377,8 @@ Result<> Retention::MakeRoomForImport(uint64_t limit, const std::optional<Beacon
   const Lsn start = imported_.lower();
   lock.unlock();
   while (spool_.bytes() > limit) {
-    const auto next = NextToEvict(capacity_, beacon, needed_from);
-    if (!next || next->worth > dearest) break;
+    const auto next = NextToEvict(capacity_, beacon, needed_from, now);
+    if (!next || next->worth > dearest || next->worth == Worth::kRepeatedLog) break;
     const auto& [run, id, worth] = *next;
     const bool precedes = run.facts.is_copy ? worth == Worth::kBestCopy && run.facts.log_start < start
                                             : spool_.Index(id).stop() <= start;
@@ -382,14 +395,16 @@ Result<> Retention::Trim(uint64_t limit, const std::optional<Beacon>& beacon, In
   const bool idle = spool_.bytes() <= limit && FloorPositions().empty();
   const Lsn needed_from = beacon && !idle ? NeededFrom(limit, *beacon, now) : UINT64_MAX;
   while (spool_.bytes() > limit) {
-    const auto next = NextToEvict(limit, beacon, needed_from);
+    const auto next = NextToEvict(limit, beacon, needed_from, now);
     if (!next) break;
     const RunSummary& run = next->run;
     const SegmentId& victim = next->id;
     // A mirror halts below a floor, so needed WAL gets none that a later pass would take back.
-    const bool comes_back = !run.facts.is_copy && spool_.Index(victim).stop() > needed_from &&
-                            !OfPresentHistory({run}).empty() && spool_.bytes() <= Collectable(capacity_);
-    const SegmentId id = comes_back ? LastToBeRead(victim, *beacon) : victim;
+    const bool repeated = next->worth == Worth::kRepeatedLog;
+    const bool comes_back =
+        repeated || (!run.facts.is_copy && spool_.Index(victim).stop() > needed_from &&
+                     !OfPresentHistory({run}).empty() && spool_.bytes() <= Collectable(capacity_));
+    const SegmentId id = comes_back && !repeated ? LastToBeRead(victim, *beacon) : victim;
     std::unique_lock lock(mutex_);
     if (comes_back) crowded_until_ = now + kCrowdedFor;
     if (!comes_back && reason == Reason::kDiskFull) squeezed_.insert(run.run);

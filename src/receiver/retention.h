@@ -95,8 +95,9 @@ class Retention {
   Lsn NeededFrom(uint64_t limit, const Beacon& beacon, Instant now);
   bool MakeCollectable(Lsn from, uint64_t room);
   bool Stranded(const RunSummary& copy) const;
-  std::optional<Victim> NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon,
-                                    Lsn needed_from) const;
+  bool Repeats(const RunSummary& log, Lsn stop, const std::vector<RunSummary>& runs) const;
+  std::optional<Victim> NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon, Lsn needed_from,
+                                    Instant now) const;
 
   Spool& spool_;
   const uint64_t capacity_;

@@ -232,6 +232,20 @@ TEST_F(RetentionTest, AFetchThatIsBeyondHopeHidesNoOtherFromAPassingShortage) {
   EXPECT_EQ(roomy.FloorOf(kLog).position, starts[1]);
 }
 
+TEST_F(RetentionTest, WalThatTwoRunsHoldGoesBeforeWhatAMirrorNeedsAndLeavesNoFloor) {
+  constexpr RunId kFirst = 5;
+  constexpr RunId kFetched = 6;
+  constexpr RunId kRepeat = 7;
+  ASSERT_TRUE(spool->Put(TestRun{.run = kFirst, .position = 100, .time = kNoon}.Segment(1, 2)[0]));
+  for (const RunId run : {kFetched, kRepeat})
+    ASSERT_TRUE(
+        spool->Put(TestRun{.run = run, .position = starts[0], .time = kNoon + run * 1min}.Segment(1, 2)[0]));
+  retention.NoteFetch(kFirst, 100, kStart);
+  retention.NoteFetch(kFetched, starts[0], kStart);
+  EXPECT_THAT(Evict(1), ElementsAre(kRepeat));
+  EXPECT_EQ(retention.EvictedTo(), 0);
+}
+
 TEST_F(RetentionTest, WhatGivesWayToAFullDiskIsRefusedOnlyWhileThatLasts) {
   ASSERT_TRUE(retention.Trim(spool->bytes() / 2, beacon, kStart, Retention::Reason::kDiskFull));
   EXPECT_TRUE(retention.Refuses({{kLog, 0}, 0, 1}));
