@@ -10,6 +10,7 @@ struct Descent {
   // another. A timeline or a slot proves nothing, since a restore may keep both.
   Life life = 0;
   bool forked = false;  // A fork has been found since.
+  WallTime found_at;    // By the plant's clock.
 
   bool ProvenIn(Life now) const { return life != 0 && life == now && !forked; }
   bool operator==(const Descent&) const = default;

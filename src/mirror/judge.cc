@@ -61,14 +61,26 @@ void Judge::TrackLag(const Situation& situation) {
 std::optional<Halt> Judge::TrackDescent(const Situation& situation, std::optional<Halt> halt) {
   const Beacon& beacon = situation.outlook.heard->beacon;
   const Life life = beacon.life();
-  if (halt && halt->contradicted) {
+  const WallTime cut_at = situation.log.tip.time;
+  // The plant has continued this WAL since, so it was restored to this history again.
+  if (descent_.found_at != WallTime() && cut_at > descent_.found_at) descent_ = {};
+  const auto note_fork = [&] {
+    if (!descent_.forked || beacon.run != halt_run_) descent_.found_at = std::max(beacon.time, cut_at);
     descent_.forked = true;
+  };
+  if (halt && halt->contradicted) {
+    note_fork();
     return halt;
   }
   if (situation.OnBranch()) descent_ = {life};
   // The sender names only its last run before a fork, and that run may have been lost in the gap.
-  descent_.forked |= halt && life != descent_.life && beacon.left.run != 0 &&
-                     beacon.left.lsn <= situation.tip() && beacon.forked_at > situation.log.tip.time;
+  // One from before our own tells nothing, since a sender with an old disk finds the same fork again.
+  const RunSummary* left = situation.outlook.catalog.Find(beacon.left.run);
+  const RunSummary* own = situation.outlook.catalog.Find(situation.log.run);
+  const bool earlier = left && own && !left->held.empty() && left->facts.time < own->facts.time;
+  if (halt && life != descent_.life && !earlier && beacon.left.run != 0 &&
+      beacon.left.lsn <= situation.tip() && cut_at != WallTime() && beacon.forked_at > cut_at)
+    note_fork();
   if (halt && descent_.forked) return ForkHalt("the plant was found to have left the WAL held here");
   if (halt && life != descent_.life) {
     halt->hint += ". If the plant was restored or has failed over meanwhile, first dump what it has lost";

@@ -43,7 +43,7 @@ Result<MirrorNotes> MirrorNotes::Load(Disk& disk, const Path& data_dir, bool ski
   const bool only_for_gap = in.U8() != 0;
   const Lsn gap_end = in.U64();
   const bool unasked = in.rest().empty() ? only_for_gap && skips_gaps : in.U8() != 0;
-  notes.descent = {in.U64(), in.U8() != 0};
+  notes.descent = {in.U64(), in.U8() != 0, in.Time()};
   if (scope == 0) return notes;
   using enum ReseedOrder::Scope;
   notes.order = {scope == 1 ? kSameHistory : std::min(static_cast<ReseedOrder::Scope>(scope), kPastFork),
@@ -67,6 +67,7 @@ Result<> MirrorNotes::Save(Disk& disk, const Path& data_dir) const {
     out.U8(unasked);
     out.U64(descent.life);
     out.U8(descent.forked);
+    if (descent.found_at != WallTime()) out.Time(descent.found_at);
   }
   return SaveState(disk, data_dir / kNotesName, bytes);
 }

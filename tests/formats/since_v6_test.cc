@@ -68,6 +68,7 @@ TEST_P(SinceV6, NotesOfAFork) {
   const MirrorNotes notes = MirrorNotes::Load(RealDisk(), samples).value();
   EXPECT_EQ(notes.order, (ReseedOrder{ReseedOrder::kOnlyForGap, 213, true}));
   EXPECT_EQ(notes.descent, (Descent{214, true}));
+  EXPECT_EQ(MirrorNotes::Load(RealDisk(), samples / "forked").value().descent, (Descent{215, true, kNoon}));
 }
 
 TEST_P(SinceV6, AVaultsReceiptsDoubtsAndWitness) {
