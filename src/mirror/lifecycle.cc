@@ -40,9 +40,16 @@ Lsn GapEnd(const Replica::Report& report) {
   return lacks_wal ? std::max(report.gap_end, report.log.tip.point.lsn + 1) : 0;
 }
 
+// Whether `staged` has got to `lsn`, and follows a primary that has run on since it had the WAL of `current`.
+bool IsProvenPast(Lsn lsn, const Replica::Report& staged, const Replica::Report& current,
+                  const Outlook& outlook) {
+  return staged.health.state == State::kLive && staged.log.tip.point.lsn >= lsn && outlook.heard &&
+         current.descent.ProvenIn(outlook.heard->beacon.life());
+}
+
 // Whether `staged` has the history of `current`, and begins within `reach` of it.
 bool Continues(const Replica::Report& staged, const Replica::Report& current, Lsn reach,
-               const Intervals& offered) {
+               const Intervals& offered, const Outlook& outlook) {
   const LogView& next = staged.log;
   const LogView& last = current.log;
   if (next.system_id != last.system_id || next.legs.front().from > reach) return false;
@@ -51,6 +58,10 @@ bool Continues(const Replica::Report& staged, const Replica::Report& current, Ls
   // With damaged files there is nothing to serve while it catches up.
   if (current.standby.damage && last.Includes(next.run, next.tip.point.lsn) &&
       ReachFrom(offered, next.tip.point.lsn) >= last.tip.point.lsn)
+    return true;
+  // If its disk has lost WAL too, it may never come to the same run.
+  if (current.standby.damage && !HasMetFork(current) &&
+      IsProvenPast(last.tip.point.lsn, staged, current, outlook))
     return true;
   // They fetch side by side, so the current one comes to the same run by itself, and proves each joint on its
   // way. One that is too full to fetch proves nothing, so the new one then waits for it, or for an order.
@@ -62,9 +73,8 @@ bool Continues(const Replica::Report& staged, const Replica::Report& current, Ls
 bool HasAllShown(const Replica::Report& staged, const Replica::Report& current, Lsn reach,
                  const Outlook& outlook) {
   if (staged.log.system_id != current.log.system_id || staged.log.legs.front().from > reach) return false;
-  if (staged.log.Includes(*current.unreached)) return true;
-  return staged.health.state == State::kLive && staged.log.tip.point.lsn >= current.unreached->lsn &&
-         outlook.heard && current.descent.ProvenIn(outlook.heard->beacon.life());
+  return staged.log.Includes(*current.unreached) ||
+         IsProvenPast(current.unreached->lsn, staged, current, outlook);
 }
 
 }  // namespace
@@ -456,7 +466,7 @@ void Lifecycle::ReviewCurrent(const Outlook& outlook, Instant now) {
       current_.shown_reach = std::max(current_.shown_reach, ReachFrom(offered, current.unreached->lsn));
     staged_.continues =
         staged_.replica &&
-        (Continues(staged_.report, current, current_.reach, offered) ||
+        (Continues(staged_.report, current, current_.reach, offered, outlook) ||
          (current_.outdated && HasAllShown(staged_.report, current, current_.shown_reach, outlook)));
   }
   current_.replica->Rest(HasGivenUp() && health.cause == "fork");
