@@ -8,6 +8,7 @@ namespace pgdiode {
 
 std::optional<FetchRequest> Scout::Next(const Holdings& holdings, const Catalog& catalog,
                                         const LiveRuns& runs) {
+  HeedNewWitnesses(holdings, runs);
   const Lsn at = std::max(position(), holdings.tip());
   const auto open = [&](const RunSummary& run) {
     return holdings.MayContinue(run) && !refused_.contains(run.run) && !astray_.contains(run.run);
@@ -93,6 +94,22 @@ Result<> Scout::Take(const Holdings& holdings, const LogHasher& at_tip, const st
   return {};
 }
 
+// It may have read past the start of a run that nobody vouched for yet, and on beyond a fork.
+void Scout::HeedNewWitnesses(const Holdings& holdings, const LiveRuns& runs) {
+  const bool failed = !PassedOver().empty();
+  if (hasher_ && !failed) return;
+  bool news = false;
+  for (const auto& catalog : runs.catalogs) {
+    for (const RunSummary& run : catalog->runs) {
+      if (holdings.MayContinue(run) && holdings.VouchedUntil(runs, run.run) > holdings.tip())
+        news |= set_out_with_.insert(run.run).second;
+    }
+  }
+  if (!news || !failed) return;
+  Return();
+  astray_.clear();
+}
+
 void Scout::Return() {
   trail_.clear();
   last_ = 0;
@@ -104,6 +121,7 @@ void Scout::Return() {
 void Scout::Restart(Lsn tip) {
   Return();
   astray_.clear();
+  set_out_with_.clear();
   const auto passed = [&](const auto& entry) { return entry.second != 0 && entry.second <= tip; };
   std::erase_if(proven_, passed);
   std::erase_if(witnesses_, passed);

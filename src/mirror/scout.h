@@ -36,6 +36,7 @@ class Scout {
 
  private:
   void Return();
+  void HeedNewWitnesses(const Holdings& holdings, const LiveRuns& runs);
 
   std::map<RunId, Lsn> proven_;
   std::map<RunId, Lsn> witnesses_;  // Each with the position at which it gave proof.
@@ -47,6 +48,7 @@ class Scout {
   std::set<RunId> vouched_;          // Of the runs that it has asked for there.
   std::set<RunId> refused_;          // They do not continue the trail.
   std::set<RunId> astray_;           // Nothing continues them.
+  std::set<RunId> set_out_with_;     // The runs that were vouched for when the search began.
 };
 
 }  // namespace pgdiode
