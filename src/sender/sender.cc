@@ -50,7 +50,9 @@ void PromiseBackfill(const Board& board, std::vector<RunSummary>& runs) {
       runs.insert(place, {.run = run, .facts = {.system_id = board.plant->system_id}});
   }
   for (RunSummary& run : runs) {
-    if (IsBackfillRun(run.run))
+    const bool of_earlier_wal =
+        !run.held.empty() && run.held.rbegin()->upper() < board.ledger.backfill->lower();
+    if (IsBackfillRun(run.run) && (!of_earlier_wal || run.run == board.backfill_run))
       run.held += run.run == BackfillRun(0) ? uncut : Intervals(*board.ledger.backfill);
   }
 }
