@@ -155,8 +155,33 @@ At `d9bcd49c`, 4 of 50,000 seeds from 310,000,001 failed. Of the 3,173 that had 
 | Seed | How it showed | Cause | Outcome |
 |---|---|---|---|
 | 310031671 | A mirror took the clone's WAL | Every node got an old disk and forgot the two plants, and the clone was then heard alone. The checker looked every 10 ms, missed a restart of 1 ms, and believed that one receiver still knew | Fixed in the checker, which now counts restarts |
-| 310019013 | A needless halt at a gap | The mirror was pinned to a run, and judged by beacons that were 1.4 s late. Within that time the sender came back from a rotten disk to an old one that held the run. The checker probably judges by the wrong moment | Open |
-| 310037621 | `repairing` for ever | After two plants and crash loops, the only receiver had evicted the mirror's run up to its position. Not traced further | Open |
-| 310041683 | A reseed never ended | Syncs failed on every node at once, and the new database lost the WAL before its tip. It never asked for that again, probably because the receivers had it only in another run than the one on record. Its status advises a reseed, which the model's operator does not order | Open |
+| 310019013 | A needless halt at a gap | The mirror was pinned to a run, and judged by beacons that were 1.4 s late. Within that time the sender came back from a rotten disk to an old one that held the run. The checker probably judges by the wrong moment | [Fixed in the checker](bugs/the-simulator-judged-a-halt-by-a-later-disk.md) |
+| 310037621 | `repairing` for ever | After two plants and crash loops, the only receiver had evicted the mirror's run up to its position. Not traced further | [Fixed](bugs/repeated-wal-crowded-out-a-repair.md) |
+| 310041683 | A reseed never ended | Syncs failed on every node at once, and the new database lost the WAL before its tip. It never asked for that again, probably because the receivers had it only in another run than the one on record. Its status advises a reseed, which the model's operator does not order | [Fixed](bugs/a-reseed-waited-for-lost-wal-for-ever.md) |
 
-The last two take over a minute together, so they are not pinned. After [the fix for seed 97200445](bugs/a-passed-on-beacon-made-a-takeover.md), none failed of 3,000 with `--clones 100` from 311,000,001.
+After [the fix for seed 97200445](bugs/a-passed-on-beacon-made-a-takeover.md), none failed of 3,000 with `--clones 100` from 311,000,001.
+
+## Old primaries
+
+The model's failover ended the old primary, and its mirrors never had `at_a_gap = "reseed"`. So it missed the worst bugs of 0.5.0. `old_primaries_test.cc` now runs the real
+`PrimaryFinder` over two model servers, with 20 seeds for each case. We ran the same on 0.5.0's code. Its choice of a server could only use sockets, so that rule was written out again for the model.
+
+| Case | Seeds that fail on 0.5.0 | How | Now |
+|---|---|---|---|
+| The old primary runs on | 20 | Falsely live | 0 |
+| It comes back before the sender | 10 | Falsely live | 0 |
+| It comes back, and the plant restarts | 20 | A needless break or halt | 0 |
+| The plant is restored inside a gap | 19 | The mirror went back with no order | 0 |
+
+These cases have the standard link's losses, but no storm, and no synchronous standby.
+
+A batch of 100 seeds once failed and named none. A rare path had never run, and it now says so.
+
+## The batches after 0.5.0
+
+| Seeds | Failed | With a clone | Excused: took it, halted | Outcome |
+|---|---|---|---|---|
+| 20,000 from 540,000,001, at `b387502d` | 7 | 1,268 | 47, 2 | All fixed |
+| 12,000 from 541,000,001, with the first fixes | 5 | 798 | 23, 2 | All fixed, one in the checker |
+
+Seed 542006296 still ends in a needless halt, as it does at `b387502d`. Both full receivers have evicted WAL that the mirrors need and that the checker holds to be repairable. It is not traced.

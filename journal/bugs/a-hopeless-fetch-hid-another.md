@@ -8,6 +8,6 @@
 
 **Cost.** About 100 kB for a busy historian.
 
-**Not shown.** That seed no longer takes the same path, so it is not proven that this was its cause. No test with real processes shows it.
+**Proof.** That seed no longer takes the same path. It fails at `35ee6659`, and passes there with only this fix added. No test with real processes shows it.
 
 **Test.** `RetentionTest.AFetchThatIsBeyondHopeHidesNoOtherFromAPassingShortage`.

@@ -50,12 +50,42 @@ Error Undecided(const std::vector<Contender>& contenders, const std::vector<Serv
           "primary.conninfo and reload"};
 }
 
+class RealServers final : public ListedServers {
+ public:
+  explicit RealServers(std::string conninfo) : conninfo_(std::move(conninfo)) {}
+
+  Instant now() const override { return Now(); }
+  Result<std::vector<ServerAddress>> List(const std::stop_token& stop) override {
+    return ListAddresses(conninfo_, stop);
+  }
+  std::vector<ServerProbe> Probe(const std::vector<ServerAddress>& addresses,
+                                 const std::function<bool(const Sighting&)>& suffices,
+                                 const std::stop_token& stop) override {
+    return ProbeServers(conninfo_, addresses, suffices, stop);
+  }
+  Result<ServerHistory> History(const ServerAddress& address, const std::stop_token& stop) override {
+    return ReadHistory(conninfo_, address, stop);
+  }
+  Result<bool> StoppedAt(const ServerAddress& address, Lsn lsn, const std::stop_token& stop) override {
+    return pgdiode::StoppedAt(conninfo_, address, lsn, stop);
+  }
+  bool MayCommit(const ServerLife& server, const std::stop_token& stop) override {
+    return pgdiode::MayCommit(conninfo_, server, stop);
+  }
+
+ private:
+  const std::string conninfo_;
+};
+
 }  // namespace
+
+PrimaryFinder::PrimaryFinder(std::string conninfo)
+    : PrimaryFinder(std::make_shared<RealServers>(std::move(conninfo))) {}
 
 // A server that takes writes keeps its timeline until it stops.
 Result<ServerHistory> PrimaryFinder::HistoryOf(const ServerLife& writable, const std::stop_token& stop) {
   auto& [life, history] = histories_[writable.address];
-  if (life != writable.began) history = TRY(ReadHistory(conninfo_, writable.address, stop));
+  if (life != writable.began) history = TRY(servers_->History(writable.address, stop));
   life = writable.began;
   return history;
 }
@@ -71,8 +101,8 @@ std::vector<Contender> PrimaryFinder::Writable(const std::vector<ServerProbe>& p
         .server = server,
         .flushed = probe.answer->flushed,
         .stopped_at =
-            [=, this](Lsn lsn) { return StoppedAt(conninfo_, server.address, lsn, stop).value_or(false); },
-        .may_commit = [=, this] { return MayCommit(conninfo_, server, stop); }};
+            [=, this](Lsn lsn) { return servers_->StoppedAt(server.address, lsn, stop).value_or(false); },
+        .may_commit = [=, this] { return servers_->MayCommit(server, stop); }};
     const auto same =
         std::ranges::find(found, server.began, [](const Contender& each) { return each.server.began; });
     if (same == found.end()) {
@@ -96,8 +126,9 @@ std::vector<Contender> PrimaryFinder::Absent(const std::vector<ServerProbe>& pro
     if (Answers(known.server, probes) || (listed && probe->answer && probe->answer->writable)) continue;
     const bool oldest = std::ranges::none_of(
         rivals_, [&](const auto& other) { return other.second.contender.IsOlderThan(known); });
-    if (oldest && listed && !probe->answer && !probe->Refused()) rival.counts_until = Now() + kRestartTime;
-    if (Now() < rival.counts_until) absent.push_back(known);
+    if (oldest && listed && !probe->answer && !probe->Refused())
+      rival.counts_until = servers_->now() + kRestartTime;
+    if (servers_->now() < rival.counts_until) absent.push_back(known);
   }
   return absent;
 }
@@ -107,9 +138,9 @@ void PrimaryFinder::Remember(const std::vector<Contender>& left, const std::vect
   if (left.size() == 1 && Answers(left[0].server, probes)) return;
   for (const Contender& each : left) {
     // More may be shipped from it before it is missed.
-    rivals_[each.server.began] = Answers(each.server, probes)
-                                     ? Rival{{each.server, each.history, UINT64_MAX}, Now() + kRestartTime}
-                                     : before.at(each.server.began);
+    rivals_[each.server.began] = Answers(each.server, probes) ? Rival{{each.server, each.history, UINT64_MAX},
+                                                                      servers_->now() + kRestartTime}
+                                                              : before.at(each.server.began);
   }
 }
 
@@ -151,7 +182,7 @@ Result<> PrimaryFinder::CheckGoingBack(const ServerLife& server, const std::vect
     const auto& [address, answer] = probe;
     if (older ? answer && answer->writable : answer || probe.Refused()) continue;
     // A cluster manager starts a primary as a standby at first.
-    if (answer && !shipped.LiesOn(TRY(ReadHistory(conninfo_, address, stop)))) continue;
+    if (answer && !shipped.LiesOn(TRY(servers_->History(address, stop)))) continue;
     GoingBack not_asked = GoingBack::kNotAsked;
     going_back_.compare_exchange_strong(not_asked, GoingBack::kRefused);
     if (!older) {
@@ -160,7 +191,7 @@ Result<> PrimaryFinder::CheckGoingBack(const ServerLife& server, const std::vect
                   "if the plant has failed over there, run `pgdiode resend --copy`");
     }
     const char* const besides =
-        MayCommit(conninfo_, server, stop) ? "" : ", and its synchronous standby does not confirm new WAL";
+        servers_->MayCommit(server, stop) ? "" : ", and its synchronous standby does not confirm new WAL";
     return Fail(fmt::format("waiting for {}, since {} has an older history than was shipped{}", Name(address),
                             Name(server.address), besides),
                 "if the plant was restored there, run `pgdiode resend --copy`");
@@ -176,12 +207,11 @@ void PrimaryFinder::AllowGoingBack() {
 Result<ServerLife> PrimaryFinder::Find(const Shipped& shipped, const std::stop_token& stop) {
   // A silent host takes long to pass over. While the last choice runs on, Review() can do that.
   const auto runs_on = [&](const Sighting& seen) { return seen.server == chosen_; };
-  const std::vector<ServerProbe> probes =
-      ProbeServers(conninfo_, TRY(ListAddresses(conninfo_, stop)), runs_on, stop);
+  const std::vector<ServerProbe> probes = servers_->Probe(TRY(servers_->List(stop)), runs_on, stop);
   const ServerLife server = TRY(Choose(probes, shipped, stop));
   TRY(CheckGoingBack(server, probes, shipped, stop));
   going_back_ = GoingBack::kNotAsked;
-  own_address_due_ = Now() + kOwnAddressInterval;
+  own_address_due_ = servers_->now() + kOwnAddressInterval;
   return chosen_ = server;
 }
 
@@ -196,13 +226,13 @@ Result<> PrimaryFinder::Review(const Shipped& shipped, const std::stop_token& st
   };
   std::vector<ServerAddress> own;
   std::vector<ServerAddress> others;
-  for (const ServerAddress& address : TRY(ListAddresses(conninfo_, stop)))
+  for (const ServerAddress& address : TRY(servers_->List(stop)))
     (LeadsTo(address, chosen_) ? own : others).push_back(address);
-  std::vector<ServerProbe> probes = ProbeServers(conninfo_, others, is_other, stop);
+  std::vector<ServerProbe> probes = servers_->Probe(others, is_other, stop);
   const auto contested = [&] { return !rivals_.empty() || std::ranges::any_of(probes, is_rival); };
-  if (Now() >= own_address_due_ || contested()) {
-    std::ranges::copy(ProbeServers(conninfo_, own, is_other, stop), std::inserter(probes, probes.begin()));
-    own_address_due_ = Now() + kOwnAddressInterval;
+  if (servers_->now() >= own_address_due_ || contested()) {
+    std::ranges::copy(servers_->Probe(own, is_other, stop), std::inserter(probes, probes.begin()));
+    own_address_due_ = servers_->now() + kOwnAddressInterval;
   }
   if (stop.stop_requested()) return Stopped();
   if (!contested()) {

@@ -1,10 +1,26 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 
 #include "primary/contenders.h"
 
 namespace pgdiode {
+
+// The servers that a connection string names, as server_probe.h asks them. The simulator has its own.
+class ListedServers {
+ public:
+  virtual ~ListedServers() = default;
+
+  virtual Instant now() const = 0;
+  virtual Result<std::vector<ServerAddress>> List(const std::stop_token& stop) = 0;
+  virtual std::vector<ServerProbe> Probe(const std::vector<ServerAddress>& addresses,
+                                         const std::function<bool(const Sighting&)>& suffices,
+                                         const std::stop_token& stop) = 0;
+  virtual Result<ServerHistory> History(const ServerAddress& address, const std::stop_token& stop) = 0;
+  virtual Result<bool> StoppedAt(const ServerAddress& address, Lsn lsn, const std::stop_token& stop) = 0;
+  virtual bool MayCommit(const ServerLife& server, const std::stop_token& stop) = 0;
+};
 
 // Tells which of the servers that a connection string names is the plant. docs/plant.md has the rules. For
 // one thread at a time.
@@ -14,7 +30,8 @@ class PrimaryFinder {
   // One of two that took writes still counts for this long after it has gone, since it may be restarting.
   static constexpr Duration kRestartTime = 15s;
 
-  explicit PrimaryFinder(std::string conninfo) : conninfo_(std::move(conninfo)) {}
+  explicit PrimaryFinder(std::string conninfo);
+  explicit PrimaryFinder(std::shared_ptr<ListedServers> servers) : servers_(std::move(servers)) {}
 
   // Asks every server, and gives the one whose WAL may be shipped.
   Result<ServerLife> Find(const Shipped& shipped, const std::stop_token& stop);
@@ -43,7 +60,7 @@ class PrimaryFinder {
   Result<> CheckGoingBack(const ServerLife& server, const std::vector<ServerProbe>& probes,
                           const Shipped& shipped, const std::stop_token& stop);
 
-  const std::string conninfo_;
+  const std::shared_ptr<ListedServers> servers_;
   ServerLife chosen_;
   std::optional<Error> doubt_;
   std::map<uint64_t, Rival> rivals_;  // By life: those between which the last choice could not decide.

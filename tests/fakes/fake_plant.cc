@@ -27,16 +27,15 @@ Bytes Payload(std::mt19937_64& random, size_t bytes, double noise) {
 class FakePlant::Stream final : public LogSource {
  public:
   Stream(FakePlant& plant, size_t slot)
-      : plant_(plant),
-        slot_(plant.slots_.at(slot)),
-        partner_(plant.slots_.at(1 - slot)),
-        wal_(plant.wal()),
+      : server_(plant.server_),
+        which_(slot),
+        history_(plant.histories_.size() - 1),
         connection_(plant.connections_),
-        timeline_(wal_.timeline()),
-        flushed_(wal_.end()),
+        timeline_(plant.wal().timeline()),
+        flushed_(plant.flushed()),
         life_(plant.life_) {}
 
-  const WalLayout& layout() const override { return wal_.layout(); }
+  const WalLayout& layout() const override { return wal().layout(); }
   Timeline timeline() const override { return timeline_; }
   Lsn flushed() const override { return flushed_; }
   uint64_t life() const override { return life_; }
@@ -46,28 +45,28 @@ class FakePlant::Stream final : public LogSource {
 
   Result<Slot> EnsureSlot() override {
     TRY(Alive());
-    const bool created = !slot_;
-    if (created) slot_ = partner_.value_or(plant_.redo_);
-    return Slot{*slot_, created};
+    const bool created = !slot();
+    if (created) slot() = plant().slots_.at(1 - which_).value_or(plant().redo_);
+    return Slot{*slot(), created};
   }
 
   Result<std::string> History(Timeline timeline) override {
     TRY(Alive());
-    return wal_.HistoryFile(timeline);
+    return wal().HistoryFile(timeline);
   }
 
   Result<bool> HasWal(Timeline, Lsn start) override {
     TRY(Alive());
-    return start >= plant_.oldest_;
+    return start >= plant().oldest_;
   }
 
   Result<> StartStreaming(Timeline timeline, Lsn start) override {
     TRY(Alive());
-    if (!slot_) return Fail("the replication slot does not exist");
-    const auto& spans = wal_.timelines();
+    if (!slot()) return Fail("the replication slot does not exist");
+    const auto& spans = wal().timelines();
     const auto span = std::find_if(spans.begin(), spans.end(),
                                    [&](const TimelineSpan& each) { return each.timeline == timeline; });
-    if (span == spans.end() || start > std::min(span->end, wal_.end())) {
+    if (span == spans.end() || start > std::min(span->end, wal().end())) {
       return Fail(
           fmt::format("{} on timeline {} is not in this server's history", FormatLsn(start), timeline));
     }
@@ -88,19 +87,19 @@ class FakePlant::Stream final : public LogSource {
     TRY(Alive());
     CHECK(span_.has_value());
     heard_ = deadline;
-    slot_ = std::max(*slot_, std::min(keep_, position_));
-    const Lsn timeline_end = wal_.timelines()[*span_].end;
-    const Lsn available = std::min(timeline_end, wal_.end());
-    StreamEvent event{.start = position_, .server_end = wal_.end()};
+    slot() = std::max(*slot(), std::min(keep_, position_));
+    const Lsn timeline_end = wal().timelines()[*span_].end;
+    const Lsn available = std::min(timeline_end, wal().end());
+    StreamEvent event{.start = position_, .server_end = wal().end()};
     if (position_ == timeline_end) return Fail("the primary ended the stream");
     if (position_ < available) {
-      if (position_ < plant_.oldest_ || !HasFile()) return Removed(position_);
-      if (!behind_slot_ && *slot_ != layout().SegmentStart(*slot_) &&
-          position_ < layout().SegmentStart(*slot_))
-        slot_ = layout().SegmentStart(position_);
+      if (position_ < plant().oldest_ || !HasFile()) return Removed(position_);
+      if (!behind_slot_ && *slot() != layout().SegmentStart(*slot()) &&
+          position_ < layout().SegmentStart(*slot()))
+        slot() = layout().SegmentStart(position_);
       const uint64_t page = layout().page_bytes;
       position_ = std::min(available, (position_ / page + kPagesInMessage) * page);
-      const ByteView bytes = wal_.Read(event.start, position_);
+      const ByteView bytes = wal().Read(event.start, position_);
       message_.assign(bytes.begin(), bytes.end());
       event.kind = StreamEvent::Kind::kData;
       event.bytes = message_;
@@ -112,27 +111,30 @@ class FakePlant::Stream final : public LogSource {
     TRY(Alive());
     heard_ = deadline;
     span_.reset();
-    return StreamEvent{.start = position_, .server_end = wal_.end()};
+    return StreamEvent{.start = position_, .server_end = wal().end()};
   }
 
  private:
   // A server reads the last segment of a timeline from the next one's file, and keeps only the newest.
   bool HasFile() const {
-    const auto& spans = wal_.timelines();
+    const auto& spans = wal().timelines();
     const Lsn segment = layout().SegmentStart(position_);
     const size_t file = *span_ + (layout().SegmentStart(spans[*span_].end) == segment ? 1 : 0);
     return spans[file] == SpanHolding(spans, segment + layout().segment_bytes - 1);
   }
 
   Result<> Alive() const {
-    if (connection_ != plant_.connections_) return Fail("the server closed the connection");
+    if (connection_ != plant().connections_) return Fail("the server closed the connection");
     return {};
   }
 
-  FakePlant& plant_;
-  std::optional<Lsn>& slot_;
-  const std::optional<Lsn>& partner_;
-  const WalHistory& wal_;
+  FakePlant& plant() const { return **server_; }
+  std::optional<Lsn>& slot() const { return plant().slots_.at(which_); }
+  const WalHistory& wal() const { return plant().histories_[history_]; }
+
+  std::shared_ptr<FakePlant*> server_;
+  size_t which_;
+  size_t history_;
   uint64_t connection_;
   Timeline timeline_;
   Lsn flushed_;
@@ -190,6 +192,7 @@ void FakePlant::Checkpoint(uint64_t slot_limit) {
 
 Result<std::unique_ptr<LogSource>> FakePlant::Connect(size_t slot) {
   if (!running_) return Fail("the server refused the connection");
+  if (!server_ || *server_ != this) server_ = std::make_shared<FakePlant*>(this);
   return std::make_unique<Stream>(*this, slot);
 }
 

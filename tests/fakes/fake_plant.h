@@ -37,6 +37,10 @@ class FakePlant {
   // Fails while the plant is stopped. Read() never waits, and takes its deadline for the time.
   Result<std::unique_ptr<LogSource>> Connect(size_t slot = 0);
   void DropConnections() { ++connections_; }
+  // The connections so far go on with `copy`, which has just been made of this plant.
+  void HandConnectionsTo(FakePlant& copy) {
+    if (server_) *server_ = &copy;
+  }
   void DropSlot();
 
   void Stop();
@@ -48,6 +52,11 @@ class FakePlant {
   void PartLives() { life_ += 1000; }
   // A standby that has the WAL up to `lsn` is promoted. It has no slot, and no segment before `oldest`'s.
   void Failover(Lsn lsn, Lsn oldest = 0);
+
+  // Takes in what a copy of it, made before a failover, has written on the old history since.
+  void NoteHistoryOf(const FakePlant& deposed) {
+    histories_.at(deposed.histories_.size() - 1) = deposed.wal();
+  }
 
   struct Image {
     size_t history = 0;
@@ -87,7 +96,8 @@ class FakePlant {
   uint64_t life_ = 1;
   bool running_ = true;
   bool crashing_ = false;
-  uint64_t connections_ = 0;  // Connections made under an earlier value are dead.
+  std::shared_ptr<FakePlant*> server_;  // Of its connections.
+  uint64_t connections_ = 0;            // Connections made under an earlier value are dead.
 };
 
 }  // namespace pgdiode

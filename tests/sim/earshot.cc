@@ -60,6 +60,7 @@ void Earshot::Hear(size_t receiver, ByteView datagram, Instant arrived) {
   std::optional<Instant>& knows_since = memories_[receiver].knows_since;
   if (!knows_since && ear.turns >= kTurnsTogether && world_.now() - ear.first_turn >= kTimeTogether)
     knows_since = world_.now();
+  world_.clone_was_known |= knows_since.has_value();
 }
 
 void Earshot::Step() {

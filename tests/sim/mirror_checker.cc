@@ -74,10 +74,12 @@ std::optional<Moment> MirrorChecker::Held(const MirrorHost::Serving& replica) co
   return replica.log.tip.point.lsn <= copy_end.lsn ? copy_end : world_.truth.Locate(replica.log.tip.point);
 }
 
-bool MirrorChecker::HearsClone() const {
+RunId MirrorChecker::HeardRun() const {
   const auto heard = mirror_.lifecycle()->context().sources.outlook(world_.now()).heard;
-  return heard && world_.truth.clones_runs.contains(heard->beacon.run);
+  return heard ? heard->beacon.run : 0;
 }
+
+bool MirrorChecker::HearsClone() const { return world_.truth.clones_runs.contains(HeardRun()); }
 
 bool MirrorChecker::MayBreak(const MirrorHost::Serving& replica) const {
   const auto held = Held(replica);
@@ -207,10 +209,12 @@ bool MirrorChecker::Contradicts(Spool& spool, RunId run, const LogPoint& tip) co
 bool MirrorChecker::Repairable(const MirrorHost::Serving& replica) const {
   const Lsn tip = replica.log.tip.point.lsn;
   if (Evicted(tip)) return false;
+  if (replica.log.pinned && site_.sender.Lacked(HeardRun(), replica.log.run, tip)) return false;
   // Where not every run will do, one that will must be in the sender's spool. Rot there may have left only
   // another history's.
   const Sender* sender = site_.sender.sender();
-  const bool rotten = sender && sender->yard().spool.damage() > 0 && !replica.log.foreign.empty();
+  const bool rotten = sender && (site_.sender.disk_misreads || sender->yard().spool.damage() > 0) &&
+                      !replica.log.foreign.empty();
   if (replica.log.pinned || MayBreak(replica) || rotten) {
     if (!sender) return false;
     Spool& spool = sender->yard().spool;

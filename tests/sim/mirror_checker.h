@@ -31,6 +31,7 @@ class MirrorChecker {
   void CheckHalt(const MirrorHost::Serving& replica, bool began);
   void CountRarePaths(const MirrorHost::Serving& replica);
   void WatchReceivers(bool woke);
+  RunId HeardRun() const;
   bool HearsClone() const;
   bool MayBreak(const MirrorHost::Serving& replica) const;
   bool Reachable(const ReceiverHost& host) const;

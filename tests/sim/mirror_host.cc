@@ -156,6 +156,7 @@ Result<> MirrorHost::Boot() {
                           .max_skew = World::kMaxSkew,
                           // The model's logs are short.
                           .quick_replay = uint64_t{4} * world().plan.layout.segment_bytes};
+  settings.skips_gaps = world().plan.skips_gaps;
   for (const auto& receiver : receivers_) settings.receivers.push_back(receiver->name());
   siblings_.clear();
   queue_.siblings.clear();

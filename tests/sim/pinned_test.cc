@@ -185,11 +185,94 @@ TEST(PinnedScenarioTest, TheCheckerSeesAnOldDiskHoweverQuicklyItsNodeRestarts) {
   EXPECT_TRUE(simulation.world.excused);
 }
 
-// The known issues have these.
+TEST(PinnedScenarioTest, AClockThatIsSetBetweenTwoRunsMakesNoSecondPlantBehindAnUnseenDelay) {
+  ExpectToPassThrough(Plan::FromSeed(90001211),
+                      {"FAULT sender: clock off by -8 s", "FAULT receiver-1: empty disk (0.08 s)",
+                       "FAULT packets take 4.5 s for 15.47 s", "FAULT sender: old disk (4.54 s)"});
+}
+
+TEST(PinnedScenarioTest, ARunTakesOverTheGaugeOfTheLastEvenIfItsClockWasWrong) {
+  ExpectToPassThrough(Plan::FromSeed(46029975),
+                      {"FAULT sender: clock off by 10800 s", "FAULT receiver-1: clock off by -10800 s",
+                       "FAULT the plant is restored to 0/62058", "FAULT packets take 4.5 s for 18.08 s"});
+}
+
+TEST(PinnedScenarioTest, AHaltIsJudgedByWhatTheSenderHeldInTheRunThatIsHeard) {
+  ExpectToPassThrough(Plan::FromSeed(310019013),
+                      {"FAULT sender: flipped bits", "FAULT sender: old disk (5.80 s)", "halted at 0/20098"},
+                      /*maintenance=*/true);
+}
+
+TEST(PinnedScenarioTest, WalThatACrashLoopRepeatsLeavesRoomToRepairAHole) {
+  ExpectToPassThrough(
+      Plan::FromSeed(310037621),
+      {"FAULT sender: crash loop", "begins with the frames from 0/11BFD0", "OPERATOR names the plant"},
+      /*maintenance=*/true);
+}
+
+TEST(PinnedScenarioTest, ADamagedDatabaseThatHasLostWalTooIsReplacedUnasked) {
+  ExpectToPassThrough(Plan::FromSeed(77001130),
+                      {"the disk has lost the WAL at 0/73F48", "FAULT mirror-1: it finds damage in its files",
+                       "built a database"},
+                      /*maintenance=*/true);
+}
+
+TEST(PinnedScenarioTest, AGapIsNoForkOnceThePlantHasComeBackToTheMirrorsHistory) {
+  for (const uint64_t seed : {540000797, 540006980}) {
+    ExpectToPassThrough(Plan::FromSeed(seed),
+                        {"the plant's WAL contradicts the WAL held here", "FAULT the plant is restored",
+                         "the log has a gap", "is missing, and no receiver has"},
+                        /*maintenance=*/true);
+  }
+}
+
+TEST(PinnedScenarioTest, AForkBeforeADatabasesCopyIsNotItsOwn) {
+  ExpectToPassThrough(
+      Plan::FromSeed(541006638),
+      {"FAULT failover at 0/54706", "FAULT sender: old disk", "the log has forked", "halted at 0/92B28"},
+      /*maintenance=*/true);
+  ExpectToPassThrough(Plan::FromSeed(540013813),
+                      {"FAULT the plant is restored", "FAULT mirror-1: empty disk", "halted at 0/80000"},
+                      /*maintenance=*/true);
+}
+
+TEST(PinnedScenarioTest, ACloneIsNoSuccessorOfARunWhoseLaterBeaconsOvertookIt) {
+  ExpectToPassThrough(Plan::FromSeed(541009806),
+                      {"FAULT packets take 4.5 s for 17.67 s", "FAULT the plant is cloned",
+                       "FAULT forged packets for 4.63 s"},
+                      /*maintenance=*/true);
+}
+
+TEST(PinnedScenarioTest, ARunThatIsVouchedForLateStillProvesTheWalBeforeIt) {
+  ExpectToPassThrough(Plan::FromSeed(541007401),
+                      {"FAULT the plant is restored to 0/10FDE0", "FAULT sender: empty disk",
+                       "proves the WAL up to 0/100000"},
+                      /*maintenance=*/true);
+}
+
+TEST(PinnedScenarioTest, TheCheckerKnowsOfRotFromBeforeTheSendersStart) {
+  ExpectToPassThrough(
+      Plan::FromSeed(541010613),
+      {"FAULT sender: flipped bits", "FAULT the plant is restored to 0/549C0, with its sender",
+       "They hold another history there"},
+      /*maintenance=*/true);
+}
+
+TEST(PinnedScenarioTest, ANewDatabaseThatCannotFetchItsLostWalIsGivenUp) {
+  ExpectToPassThrough(Plan::FromSeed(310041683),
+                      {"its disk has lost that WAL, and no receiver gives it again"}, /*maintenance=*/true);
+}
+
+TEST(PinnedScenarioTest, NoMirrorWaitsForTheBackfillOfAnEarlierFailover) {
+  ExpectToPassThrough(Plan::FromSeed(540017328),
+                      {"the earlier WAL has been shipped", "FAULT failover at 0/2EE3E0",
+                       "shipping earlier WAL", "cannot be proven"},
+                      /*maintenance=*/true);
+}
+
+// The README's known issues have it.
 TEST(PinnedScenarioTest, SeedsOfOpenBugsAreExpectedToFail) {
-  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(90001211), {}), "two plants were named");
-  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(46029975), {}), "two plants were named");
-  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(310019013), {}, /*maintenance=*/true),
+  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(542006296), {}, /*maintenance=*/true),
                           "needless halt");
 }
 

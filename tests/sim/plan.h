@@ -96,6 +96,9 @@ struct Plan {  // NOLINT(clang-analyzer-optin.performance.Padding): its fields a
   bool spare = false;  // A TwinStorm then comes before the other faults.
   Duration spares_clock_error{};
   bool second_fibre = false;
+
+  bool lists_standby = false;  // The sender chooses between two ModelServers.
+  bool skips_gaps = false;     // As `at_a_gap = "reseed"`.
 };
 
 template <typename T>

@@ -22,6 +22,7 @@ Result<> SenderHost::Boot() {
   // No memory is resumed here, and a key for each burst would slow every run.
   running_->link = std::make_unique<Link>(plan.Budget(), [this] { return now().time_since_epoch() / 100ms; });
   running_->link->Attach(sender.transmitter());
+  if (servers) running_->finder = std::make_unique<PrimaryFinder>(servers);
   tasks_.emplace(world().scheduler, process());
   if (plan.spare) {
     running_->duty = std::make_unique<Duty>(sender, *running_->link, now());
@@ -45,7 +46,10 @@ Result<> SenderHost::Boot() {
 }
 
 void SenderHost::Announce() {
-  if (const auto obtainable = Obtainable()) ever_missing_ += Intervals(Interval(0, UINT64_MAX)) - *obtainable;
+  if (const auto obtainable = Obtainable()) {
+    ever_missing_ += Intervals(Interval(0, UINT64_MAX)) - *obtainable;
+    last_held_[sender()->yard().board.Get().log_run] = sender()->yard().spool.Runs();
+  }
   const BootInfo boot{.id = 1 + slot_};
   running_->duty ? running_->duty->Announce(now(), wall(), boot) : sender()->Announce(now(), wall(), boot);
 }
@@ -95,6 +99,13 @@ std::optional<Intervals> SenderHost::Obtainable() const {
   return HeldLog(yard.spool.Runs(), world().plan.layout.system_id) + Interval(uncut, UINT64_MAX);
 }
 
+bool SenderHost::Lacked(RunId live, RunId run, Lsn lsn) const {
+  return run != live && last_held_.contains(live) &&
+         std::ranges::none_of(last_held_.at(live), [&](const RunSummary& each) {
+           return each.run == run && Holds(each.held, lsn);
+         });
+}
+
 void SenderHost::Export(Lsn from, std::vector<Frame>& media) const {
   Spool& spool = sender()->yard().spool;
   Spool::Cursor cursor;
@@ -107,6 +118,28 @@ void SenderHost::Export(Lsn from, std::vector<Frame>& media) const {
       }
     }
   }
+}
+
+FakePlant& SenderHost::Server() const {
+  return running_->server.began == 0 ? plant_ : servers->At(running_->server.address);
+}
+
+Result<> SenderHost::FindServer() {
+  if (!servers) return {};
+  running_->server = TRY(running_->finder->Find(sender()->ledger().shipped(), {}));
+  running_->review_at = now();
+  return {};
+}
+
+Result<> SenderHost::ReviewServer() {
+  if (!servers || now() < running_->review_at) return {};
+  running_->review_at = now() + PrimaryFinder::kReviewInterval;
+  TRY(running_->finder->Review(sender()->ledger().shipped(), {}));
+  sender()->yard().board.With([&](Board& board) {
+    board.doubted_since = board.doubted_since.value_or(now() - PrimaryFinder::kReviewInterval);
+    if (!running_->finder->doubt()) board.doubted_since.reset();
+  });
+  return {};
 }
 
 Instant SenderHost::ShipLog() {
@@ -143,7 +176,8 @@ Result<Instant> SenderHost::Stream() {
   LogShipper& log = sender()->log();
   std::unique_ptr<LogSource>& source = running_->source;
   if (!source) {
-    source = TRY(plant_.Connect(slot_));
+    TRY(FindServer());
+    source = TRY(Server().Connect(slot_));
     static WorkPool busy("none", 0);  // Frames are marked out ahead, but threads would spoil determinism.
     const bool had_slot = plant_.slot(slot_).has_value();
     if (Truth& truth = world().truth; truth.upset && &plant_ == &world().plant) {
@@ -162,6 +196,7 @@ Result<Instant> SenderHost::Stream() {
     if (!had_slot && &plant_ == &world().plant)
       world().truth.slot_made_in = world().plan.layout.SegmentStart(plant_.slot(slot_).value_or(0));
   }
+  TRY(ReviewServer());
   const Lsn slot = plant_.slot(slot_).value_or(0);
   const StreamEvent event = TRY(log.Read(*source, now()));
   CheckSlot(slot);
@@ -201,7 +236,7 @@ Instant SenderHost::ShipCopies() {
 
 // As BASE_BACKUP: a segment switch and a checkpoint, then the files, then a record and another switch.
 Result<> SenderHost::BeginCopy() {
-  FakePlant& plant = plant_;
+  FakePlant& plant = Server();
   if (!plant.writable()) return Fail("the server is down");
   Copy& copy = *(running_->copy = std::make_unique<Copy>());
   if (world().plan.pieces) {
@@ -215,7 +250,7 @@ Result<> SenderHost::BeginCopy() {
   plant.Checkpoint();
   world().PlantChanged();
 
-  const bool clone = &plant != &world().plant;
+  const bool clone = &plant_ != &world().plant;
   auto& backups = clone ? clones_backups_ : world().truth.backups;
   Bytes archive;
   ByteWriter(archive).U64(clone ? UINT64_MAX : backups.size());
@@ -245,11 +280,11 @@ Result<bool> SenderHost::ContinueCopy() {
     const size_t size = std::min(kCopyPiece, backup.archive.size() - copy.read);
     TRY(copy.shipper->Add(ByteView(backup.archive).subspan(std::exchange(copy.read, copy.read + size), size),
                           now()));
-  } else if (plant_.writable()) {
+  } else if (Server().writable()) {
     // The real record is no commit.
-    world().plan.imports ? plant_.Import(1) : plant_.Commit();
-    backup.end = {plant_.histories().size() - 1, plant_.wal().RecordEnd()};
-    plant_.SwitchSegment();
+    world().plan.imports ? Server().Import(1) : Server().Commit();
+    backup.end = {Server().histories().size() - 1, Server().wal().RecordEnd()};
+    Server().SwitchSegment();
     world().PlantChanged();
   }
   return false;

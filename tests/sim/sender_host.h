@@ -3,6 +3,7 @@
 #include "sender/duty.h"
 #include "sender/sender.h"
 #include "tests/sim/fibre.h"
+#include "tests/sim/model_servers.h"
 
 namespace pgdiode::sim {
 
@@ -31,7 +32,12 @@ class SenderHost final : public Host {
   // The WAL that has not been Obtainable() at some time.
   const Intervals& ever_missing() const { return ever_missing_; }
 
+  // Whether it lacked that part of `run` at the last beacon of `live`. An old disk can bring it back.
+  bool Lacked(RunId live, RunId run, Lsn lsn) const;
+
   Duration read_time{};  // Of each message of WAL.
+  const std::shared_ptr<ModelServers> servers =
+      world().plan.lists_standby ? std::make_shared<ModelServers>(world()) : nullptr;
 
  private:
   struct Copy {
@@ -47,12 +53,15 @@ class SenderHost final : public Host {
     std::unique_ptr<Link> link;
     std::unique_ptr<LogSource> source;
     Instant connect_at;
+    Instant review_at;
     std::unique_ptr<Copy> copy;
     Duration copy_retry;
     uint64_t link_work = 0;
     std::unique_ptr<Duty> duty;
     int roster_session = 0;
     uint64_t term = 0;
+    std::unique_ptr<PrimaryFinder> finder;
+    ServerLife server;
   };
 
   Result<> Boot() override;
@@ -61,6 +70,9 @@ class SenderHost final : public Host {
   bool CutOff() const { return running_->duty && now() < isolated_until; }
   Instant StandInLine();
   void Announce();
+  FakePlant& Server() const;
+  Result<> FindServer();
+  Result<> ReviewServer();
   Instant ShipLog();
   Result<Instant> Stream();
   Instant ShipCopies();
@@ -74,6 +86,7 @@ class SenderHost final : public Host {
   const size_t slot_ = 0;
   std::deque<Truth::Backup> clones_backups_;
   Intervals ever_missing_;
+  std::map<RunId, std::vector<RunSummary>> last_held_;  // By the live run.
   std::optional<Running> running_;
   std::optional<Tasks> tasks_;
 };

@@ -33,6 +33,7 @@ struct Batch {
   std::atomic<uint64_t> excused;
   std::atomic<uint64_t> excused_halts;
   std::atomic<uint64_t> excused_takeovers;
+  std::atomic<uint64_t> excused_forgotten;
   std::atomic<uint64_t> virtual_seconds;
   std::atomic<uint64_t> samples_open;
   std::atomic<uint64_t> samples_live;
@@ -85,8 +86,13 @@ void Work(Batch& batch, size_t job, uint64_t last) {
     batch.clones += simulation.world.plan.clone;
     batch.excused += simulation.world.excused;
     batch.excused_halts += simulation.world.excused_halts > 0;
-    batch.excused_takeovers +=
-        simulation.world.like_a_takeover && (simulation.world.excused || simulation.world.excused_halts > 0);
+    if (simulation.world.excused || simulation.world.excused_halts > 0) {
+      batch.excused_takeovers += simulation.world.like_a_takeover;
+      batch.excused_forgotten += simulation.world.clone_was_known;
+      fmt::print("seed {} is excused: {}\n", seed,
+                 simulation.world.excused ? simulation.world.violation : "a halt on the clone's word");
+      std::fflush(stdout);
+    }
     if (simulation.world.violation.empty() || simulation.world.excused) continue;
     ++batch.failures;
     fmt::print("seed {} FAILED: {}\n", seed, simulation.world.violation);
@@ -139,11 +145,15 @@ int RunBatch(uint64_t first, uint64_t last, size_t jobs, const Family& family, b
              share(batch.samples_open), share(batch.samples_live));
   fmt::print("Of {} seeds with a clone, a mirror that could not know took it in {}, and halted in {}.\n",
              batch.clones.load(), batch.excused.load(), batch.excused_halts.load());
-  fmt::print("In {} of those, the clone looked like a takeover.\n", batch.excused_takeovers.load());
+  fmt::print("In {} of those, the clone looked like a takeover. In {}, word of it was lost or cut off.\n",
+             batch.excused_takeovers.load(), batch.excused_forgotten.load());
   fmt::print("{} of {} seeds failed. {:.1f} simulated hours took {:.0f} s.\n", batch.failures.load(),
              last - first + 1, static_cast<double>(batch.virtual_seconds) / 3600, Seconds(Now() - began));
   if (batch.failures > 0) fmt::print("To trace one: pgdiode-sim --seeds SEED\n");
-  return batch.failures == 0 && (covered || !require_rare_paths) ? 0 : 1;
+  const bool too_few = !covered && require_rare_paths;
+  if (too_few)
+    fmt::print("The batch FAILED, since a rare path never ran. For a small range, add --any-coverage.\n");
+  return batch.failures > 0 || too_few ? 1 : 0;
 }
 
 }  // namespace

@@ -81,6 +81,10 @@ void Simulation::RunPlan() {
     RunFor(world.plan.storm);
   }
   workload.bytes_per_second = world.plan.idle_after_storm ? 0 : 200;
+  Heal();
+}
+
+void Simulation::Heal() {
   const Operator on_call(world, site, checkers_);
   if (RunUntil([&] { return CaughtUp(); }, kTimeToHeal)) return;
   for (const auto& mirror : site.mirrors) {

@@ -15,8 +15,10 @@ class Simulation {
   // Each stops early at a violation.
   void RunFor(Duration duration);
   bool RunUntil(const std::function<bool()>& done, Duration limit);
-  // Runs the plan's storm, then mends all, and requires every mirror to become live and equal to the plant.
+  // Runs the plan's storm, then mends all, and heals.
   void RunPlan();
+  // Calls the operator, and requires every mirror to become live and equal to the plant.
+  void Heal();
 
   // Whether every mirror is live, and shows all that the plant has.
   bool CaughtUp() const;

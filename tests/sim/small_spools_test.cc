@@ -1,5 +1,5 @@
 // Spools that hold only a few seconds of the link, under the same checkers as the seeds.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/sim/simulation.h"
 
@@ -32,22 +32,34 @@ class SmallSpoolsScenarioTest : public ::testing::Test {
     return end;
   }
   Lsn Shown() { return simulation->site.mirrors[0]->Visible()->lsn; }
+  void ExpectLagWithin(int seconds, int megabytes_per_second) {
+    constexpr int kTotal = 150;
+    const int most_lag = seconds * megabytes_per_second;
+    std::vector<Lsn> ends;
+    for (int megabyte = 0; megabyte < kTotal + most_lag; ++megabyte) {
+      if (megabyte < kTotal) ends.push_back(Write(kMegabyte));
+      simulation->RunFor(Duration(1s) / megabytes_per_second);
+      if (megabyte < most_lag) continue;
+      if (Shown() < ends[megabyte - most_lag]) {
+        ADD_FAILURE() << "megabyte " << megabyte << " is late";
+        return;
+      }
+    }
+    EXPECT_TRUE(CatchesUp(1s));
+  }
 
   std::optional<Simulation> simulation;
 };
 
-TEST_F(SmallSpoolsScenarioTest, ALogThatTurnsThemOverInTwoSecondsCrossesInTime) {
-  constexpr int kPerSecond = 28;
-  constexpr int kTotal = 150;
-  constexpr int kMostLag = 2 * kPerSecond;
-  std::vector<Lsn> ends;
-  for (int megabyte = 0; megabyte < kTotal + kMostLag; ++megabyte) {
-    if (megabyte < kTotal) ends.push_back(Write(kMegabyte));
-    simulation->RunFor(Duration(1s) / kPerSecond);
-    if (megabyte < kMostLag) continue;
-    ASSERT_GE(Shown(), ends[megabyte - kMostLag]) << megabyte;
-  }
-  EXPECT_TRUE(CatchesUp(1s));
+TEST_F(SmallSpoolsScenarioTest, ALogThatTurnsThemOverInTwoSecondsCrossesInTime) { ExpectLagWithin(2, 28); }
+
+// The README's known issues have these two: the sender stops reading while its spool awaits repair.
+TEST_F(SmallSpoolsScenarioTest, ThatSuchALogNeverWaitsIsExpectedToFail) {
+  EXPECT_NONFATAL_FAILURE(ExpectLagWithin(1, 28), "is late");
+}
+
+TEST_F(SmallSpoolsScenarioTest, ThatASlowerLogNeverWaitsIsExpectedToFail) {
+  EXPECT_NONFATAL_FAILURE(ExpectLagWithin(1, 15), "is late");
 }
 
 TEST_F(SmallSpoolsScenarioTest, AFloodOfThreeTimesTheirSizeCrossesThroughABurst) {

@@ -52,6 +52,7 @@ struct World {
   bool excused = false;
   uint64_t excused_halts = 0;
   bool like_a_takeover = false;  // The original's last beacons came beside the clone's, but late.
+  bool clone_was_known = false;  // To some node, which has lost its disk or could not tell the mirror.
   std::function<bool()> could_not_know = [] { return false; };
 };
 
