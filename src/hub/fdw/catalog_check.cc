@@ -1,6 +1,7 @@
 #include "hub/fdw/catalog_check.h"
 
 #include "hub/fdw/catalog_queries.h"
+#include "hub/fdw/historians.h"
 #include "hub/fdw/options.h"
 #include "hub/fdw/query_tree.h"
 #include "hub/fdw/setting_check.h"
@@ -23,18 +24,6 @@ struct Overload {
   const char* name;
   const oidvector* types;
 };
-
-// The schema's place in the session's search path, or -1. The hub lacks the plants' schemas that have no
-// table.
-int PlaceInSearchPath(const char* schema) {
-  List* path = NIL;
-  SplitIdentifierString(pstrdup(namespace_search_path), ',', &path);
-  if (!IsOneOf("pg_catalog", path)) path = lcons(pstrdup("pg_catalog"), path);
-  for (int i = 0; i < list_length(path); ++i) {
-    if (strcmp(As<char>(list_nth(path, i)), schema) == 0) return i;
-  }
-  return (UnchosenSettings() & kSearchPath) != 0 ? list_length(path) : -1;  // It may be on any plant's.
-}
 
 FuncCandidateList NewCandidate(const Oid* types, int count, FuncCandidateList next) {
   auto* const candidate = As<_FuncCandidateList>(palloc0(sizeof(_FuncCandidateList) + count * sizeof(Oid)));
@@ -64,14 +53,6 @@ bool PrefersBuiltin(const FunctionUse& use, const Overload& overload) {
     return true;
   FuncCandidateList both = NewCandidate(builtin, count, NewCandidate(overload.types->values, count, nullptr));
   return func_select_candidate(count, given, both) == both;
-}
-
-// The name by which the parser has found the function, or null if it has not gone by one.
-const char* NameOfCall(Node* node, const FunctionUse& use) {
-  if (IsA(node, OpExpr)) return get_opname(As<OpExpr>(node)->opno);
-  if (IsA(node, ScalarArrayOpExpr)) return get_opname(As<ScalarArrayOpExpr>(node)->opno);
-  if (IsA(node, FuncExpr) && As<FuncExpr>(node)->funcformat != COERCE_EXPLICIT_CALL) return nullptr;
-  return get_func_name(use.function);
 }
 
 void AddName(List*& names, const char* name) {
@@ -170,7 +151,32 @@ void RequireNoOidOfPlants(Node* node, const QueryScope& scope) {
   });
 }
 
+bool IsSessionsRoleOnAPlant(const char* name) {
+  for (const Historian* historian : Historians()) {
+    if (historian->login.role != nullptr && strcmp(historian->login.role, name) == 0) return true;
+  }
+  return false;
+}
+
 }  // namespace
+
+int PlaceInSearchPath(const char* schema) {
+  List* path = NIL;
+  SplitIdentifierString(pstrdup(namespace_search_path), ',', &path);
+  if (!IsOneOf("pg_catalog", path)) path = lcons(pstrdup("pg_catalog"), path);
+  for (int i = 0; i < list_length(path); ++i) {
+    const char* const item = As<char>(list_nth(path, i));
+    if (strcmp(item, schema) == 0 || (strcmp(item, "$user") == 0 && IsSessionsRoleOnAPlant(schema))) return i;
+  }
+  return (UnchosenSettings() & kSearchPath) != 0 ? list_length(path) : -1;  // It may be on any plant's.
+}
+
+const char* NameOfCall(Node* node, const FunctionUse& use) {
+  if (IsA(node, OpExpr)) return get_opname(As<OpExpr>(node)->opno);
+  if (IsA(node, ScalarArrayOpExpr)) return get_opname(As<ScalarArrayOpExpr>(node)->opno);
+  if (IsA(node, FuncExpr) && As<FuncExpr>(node)->funcformat != COERCE_EXPLICIT_CALL) return nullptr;
+  return get_func_name(use.function);
+}
 
 const char* UsedBuiltins::ObjectionsSql() const {
   SqlList queries(" UNION ALL ");

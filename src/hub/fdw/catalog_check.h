@@ -1,7 +1,7 @@
 // Refuses a query for which the hub would use its own catalogs, where the plants' say something else.
 #pragma once
 
-#include "hub/fdw/server.h"
+#include "hub/fdw/query_tree.h"
 
 namespace pgdiode::hub {
 
@@ -17,5 +17,12 @@ struct UsedBuiltins {
 
 // Checks functions, operators, text search and OIDs. plant_catalogs.sql finds what the plants have.
 void RequirePlantsDefinitions(Query* query, UsedBuiltins& used);
+
+// The schema's place in the session's search path, or -1. The hub lacks the plants' schemas that have no
+// table.
+int PlaceInSearchPath(const char* schema);
+
+// The name by which the parser has found the function, or null if it has not gone by one.
+const char* NameOfCall(Node* node, const FunctionUse& use);
 
 }  // namespace pgdiode::hub

@@ -16,7 +16,7 @@ constexpr const char* kSearchesSql = R"(
        JOIN pg_ts_template t ON t.oid = dicttemplate, int4div(current_setting('server_version_num')::int, 10000) major
   WHERE cfgnamespace = 'pg_catalog'::regnamespace AND %s GROUP BY cfgname)";
 
-// The tests of intarray answer as the built-in ones do. The hub reads a domain as its base type.
+// The tests of intarray answer as the built-in ones do.
 constexpr const char* kOverloadsSql = R"(
   SELECT ARRAY[nspname::text, name::text, array_to_string(types, ' ')]::text
   FROM (SELECT pronamespace, proname,
@@ -28,10 +28,28 @@ constexpr const char* kOverloadsSql = R"(
         UNION ALL
         SELECT oprnamespace, oprname, array_remove(ARRAY[oprleft, oprright], 0::oid) FROM pg_operator o
         WHERE oid >= 16384 AND NOT EXISTS (SELECT FROM pg_proc WHERE oid = o.oprcode AND probin = '$libdir/_int' OFFSET 0)
-       ) added (namespace, name, declared) JOIN pg_namespace n ON n.oid = namespace,
-       LATERAL (SELECT ARRAY(SELECT (SELECT coalesce(nullif(typbasetype, 0), oid) FROM pg_type WHERE oid = type)
-                             FROM unnest(declared) type) OFFSET 0) bases (types)
+       ) added (namespace, name, types) JOIN pg_namespace n ON n.oid = namespace
   WHERE nspname !~ '^pg_temp_' AND 10000 > ALL (types) AND %s)";
+
+// The same without pg_proc and pg_operator. It cannot tell which names are built in, so it gives all.
+constexpr const char* kOverloadsByDependencySql = R"(
+  SELECT ARRAY[schema, name, array_to_string(types, ' ')]::text
+  FROM (SELECT classid, objid FROM pg_depend
+        WHERE classid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND objid >= 16384 GROUP BY 1, 2
+        HAVING classid = 'pg_proc'::regclass OR every(
+          (pg_identify_object_as_address(refclassid, refobjid, 0)).object_names <> '{intarray}')) added,
+       LATERAL (SELECT object_names[1], object_names[2], CASE WHEN type <> 'operator' THEN objid END,
+                       ARRAY(SELECT CASE WHEN spelt ~ '^(pg_catalog[.])?[^.]*$' THEN to_regtype(spelt)::oid END
+                             FROM unnest(object_args) spelt)
+                FROM pg_identify_object_as_address(classid, objid, 0) WHERE type <> 'procedure' OFFSET 0
+               ) described (schema, name, function, declared),
+       cardinality(declared) most, textregexeq(pg_get_function_identity_arguments(function), 'VARIADIC ') is_variadic,
+       generate_series(most - (SELECT count(pg_get_function_arg_default(function, i))::int FROM generate_series(1, most + 8) i),
+                       most + CASE WHEN is_variadic THEN 8 ELSE 0 END) count,
+       LATERAL (SELECT ARRAY(SELECT CASE WHEN is_variadic AND i >= most
+                                    THEN to_regtype(rtrim(declared[most]::regtype::text, '[]'))::oid ELSE declared[i] END
+                             FROM generate_series(1, count) i)) taken (types)
+  WHERE schema !~ '^pg_temp' AND 10000 > ALL (types) AND %s)";
 
 const char* AmongSql(const char* column, const List* names) {
   SqlList literals;
@@ -47,8 +65,9 @@ const char* SearchesSql(const List* names) {
 }
 
 const char* OverloadsSql(const List* names) {
-  return UnlessHiddenSql("{pg_proc, pg_operator, pg_namespace, pg_type}",
-                         psprintf(kOverloadsSql, AmongSql("name", names)));
+  const char* const among = AmongSql("name", names);
+  return UnlessHiddenSql("{pg_proc, pg_operator, pg_namespace, pg_type}", psprintf(kOverloadsSql, among),
+                         UnlessHiddenSql("{pg_depend}", psprintf(kOverloadsByDependencySql, among)));
 }
 
 }  // namespace pgdiode::hub

@@ -118,6 +118,7 @@ CREATE VIEW pgdiode.wanted_columns AS
                                    OR has_short_integer AND typname = 'int8' THEN 'integer' END,
                             CASE WHEN has_integer AND NOT has_short_integer AND typname = 'numeric' THEN 'bigint' END,
                             CASE WHEN has_real AND typname = 'float8' THEN 'real' END], NULL) AS widened_from,
+         has_array AND typname = 'opaque' AND NOT is_composite AS is_opaque_array,
          coalesce(fields_order_fault, (chosen).order_fault, '') AS order_fault,
          coalesce(fields_letters_fault, (chosen).letters_fault, '') AS letters_fault
   FROM (SELECT schema_name, table_name, plant_name, max(place) AS place,
@@ -127,7 +128,7 @@ CREATE VIEW pgdiode.wanted_columns AS
                CASE WHEN count(DISTINCT collated) = 1 THEN min(collated) END AS collated,
                pgdiode.choose_collation(array_agg(pgdiode.rules_of(collated, encoding))
                                           FILTER (WHERE collated NOT LIKE '% nondeterministic')) AS chosen,
-               count(composite) > 0 AS is_composite,
+               count(composite) > 0 AS is_composite, bool_or(type_name LIKE '%[]') AS has_array,
                bool_or(type = ANY ('{int2, int4, int8}'::regtype[])) AS has_integer,
                bool_or(type = ANY ('{int2, int4}'::regtype[])) AS has_short_integer,
                bool_or(type = 'float4'::regtype) AS has_real,
@@ -151,6 +152,12 @@ CREATE VIEW pgdiode.wanted_tables AS
              FROM pgdiode.surveyed OFFSET 0) s USING (historian)
   GROUP BY 1, 2;
 
+-- Those of own_definitions_sql(), from the column's name on. The table's name is empty for those that hold for all.
+CREATE VIEW pgdiode.own_definitions AS
+  SELECT fields[1] COLLATE "C" AS schema_name, fields[2] COLLATE "C" AS table_name, array_agg(DISTINCT fields[3:]) AS own
+  FROM pgdiode.surveyed, jsonb_array_elements_text(database -> 'own_definitions') one, CAST(one AS text[]) fields
+  GROUP BY 1, 2;
+
 -- Each foreign table as it should be, and as it is. Options are written as the catalog has them.
 CREATE TYPE pgdiode.column_definition AS
   (name text COLLATE "C", type oid, typmod int, collation_oid oid, options text[]);
@@ -167,17 +174,18 @@ CREATE VIEW pgdiode.wanted_definitions AS
                'absent_at=' || absent_at::text, 'encodings=' || encodings::text,
                'order_fault=' || (by_default).order_fault, 'letters_fault=' || (by_default).letters_fault,
                'has_widened=' || (has_widened IS TRUE),
+               'own_definitions=' || (own || (SELECT own FROM pgdiode.own_definitions WHERE table_name = '') || '{}')::text,
                'has_text_faults=' || (concat(column_fault, (by_default).order_fault, (by_default).letters_fault) <> '')
               ] AS options,
          coalesce(columns, '{}') AS columns
-  FROM pgdiode.wanted_tables LEFT JOIN (
+  FROM pgdiode.wanted_tables LEFT JOIN pgdiode.own_definitions USING (schema_name, table_name) LEFT JOIN (
     SELECT schema_name, table_name, max(order_fault || letters_fault) AS column_fault,
            bool_or(widened_from <> '{}') AS has_widened,
            array_agg((pgdiode.hidden_name(column_name), type, typmod, collation_oid,
                       ARRAY['column_name=' || plant_name, 'absent_at=' || absent_at::text,
                             'order_fault=' || order_fault, 'letters_fault=' || letters_fault,
                             'common_labels=' || coalesce(common_labels, '{}')::text,
-                            'widened_from=' || widened_from::text]
+                            'widened_from=' || widened_from::text, 'is_opaque_array=' || is_opaque_array]
                      )::pgdiode.column_definition ORDER BY place, plant_name) AS columns
     FROM pgdiode.wanted_columns WHERE type IS NOT NULL AND column_name IS NOT NULL GROUP BY 1, 2
   ) c USING (schema_name, table_name);

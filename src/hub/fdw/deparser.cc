@@ -54,7 +54,8 @@ bool ComparesLabels(Oid op) { return get_opcode(op) == F_ENUM_EQ || get_opcode(o
 // Whether it is a column that a mirror's statement has already cast to text.
 bool CrossesAsText(Node* node) {
   const Oid type = exprType(node);
-  return IsA(node, Var) && !IsPortable(type) && (type_is_enum(type) || type == OpaqueType());
+  return IsA(node, Var) && !IsPortable(type) &&
+         (type_is_enum(type) || type == XMLOID || type == OpaqueType());
 }
 
 Node* Argument(const List* arguments, int place) { return As(list_nth(arguments, place)); }
@@ -182,7 +183,7 @@ const char* Deparser::NodeSql(Node* node) {
       return ours ? ColumnSql(var->varattno) : nullptr;
     }
     case T_RelabelType:
-      return Compose("%s::%s", Sql(As(As<RelabelType>(node)->arg)), TypeSql(exprType(node)));
+      return Compose("%s::%s", EquatedSql(As(As<RelabelType>(node)->arg)), TypeSql(exprType(node)));
     case T_CoerceViaIO: {
       Node* const value = As(As<CoerceViaIO>(node)->arg);
       return exprType(node) == TEXTOID && CrossesAsText(value) ? EquatedSql(value) : nullptr;

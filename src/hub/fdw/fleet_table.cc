@@ -68,7 +68,7 @@ FleetTable::Column FleetTable::ColumnOf(Oid table, AttrNumber number) {
     return column;
   }
   column.described_sql = column.value_sql;
-  if (!IsPortable(type)) column.value_sql = OutputSql(column.value_sql);
+  if (!IsPortable(type) && type != XMLOID) column.value_sql = OutputSql(column.value_sql);
   // The plant's collation may be nondeterministic, which a database's own never is.
   const char* const collate = IsPortable(type) ? "" : R"( COLLATE pg_catalog."default")";
   column.conversion_sql = psprintf("::%s%s AS %s", TypeSql(HubType(type)), collate, Quoted(hub_name));

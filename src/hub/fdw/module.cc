@@ -16,6 +16,7 @@
 #include "hub/fdw/scan.h"
 #include "hub/fdw/settings.h"
 #include "hub/fdw/sql_files.h"
+#include "hub/fdw/type_readers.h"
 #include "pgext/reader_log.h"
 #include "pgext/reader_memory.h"
 
@@ -110,7 +111,7 @@ Oid WidestType(ArrayType* plant_types) {
   const std::span<Datum> types(items, count);
   for (const Datum candidate : types) {
     Oid wide = DatumGetObjectId(candidate);
-    if (!IsPortable(wide)) wide = wide == NAMEOID ? TEXTOID : OpaqueType();
+    if (!IsPortable(wide) && wide != XMLOID) wide = wide == NAMEOID ? TEXTOID : OpaqueType();
     bool holds_all = true;
     for (const Datum other : types) holds_all &= CanHold(wide, DatumGetObjectId(other));
     if (holds_all) return wide;
@@ -178,6 +179,7 @@ void _PG_init() {                                          // NOLINT(bugprone-re
   pgdiode::hub::InstallPlantViews();
   pgdiode::hub::InstallReadings();
   pgdiode::hub::InstallSqlFileHooks();
+  pgdiode::hub::InstallTypeReaders();
   pgdiode::hub::InstallLease();
 }
 

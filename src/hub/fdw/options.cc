@@ -43,10 +43,10 @@ bool IsAllowed(const char* name, Oid catalog) {
       return IsOneOf(name, {"user"});
     case ForeignTableRelationId:
       return IsOneOf(name, {"schema_name", "table_name", "absent_at", "encodings", "order_fault",
-                            "letters_fault", "has_text_faults", "has_widened"});
+                            "letters_fault", "has_text_faults", "has_widened", "own_definitions"});
     case AttributeRelationId:
-      return IsOneOf(name, {"absent_at", "column_name", "common_labels", "widened_from", "order_fault",
-                            "letters_fault"});
+      return IsOneOf(name, {"absent_at", "column_name", "common_labels", "widened_from", "is_opaque_array",
+                            "order_fault", "letters_fault"});
     default:
       return false;
   }
@@ -92,7 +92,8 @@ void ValidateOptions(const List* options, Oid catalog) {
     if (!IsAllowed(name, catalog))
       ereport(ERROR, errcode(ERRCODE_FDW_INVALID_OPTION_NAME), errmsg("invalid option \"%s\"", name));
     if (ListsMirrors(name)) MirrorsOption(options, name);
-    if (IsOneOf(name, {"absent_at", "encodings", "common_labels", "widened_from"})) ListOption(options, name);
+    if (IsOneOf(name, {"absent_at", "encodings", "common_labels", "widened_from", "own_definitions"}))
+      ListOption(options, name);
   }
   const char* const user = TextOption(options, "user");
   if (catalog == UserMappingRelationId && user != nullptr &&

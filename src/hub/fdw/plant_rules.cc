@@ -5,6 +5,8 @@
 #include "hub/fdw/bare_names.h"
 #include "hub/fdw/catalog_check.h"
 #include "hub/fdw/inlined_body.h"
+#include "hub/fdw/opaque_check.h"
+#include "hub/fdw/own_definitions.h"
 #include "hub/fdw/setting_check.h"
 #include "hub/fdw/text_check.h"
 #include "hub/fdw/version_check.h"
@@ -85,7 +87,9 @@ Findings CheckRules(Query* query, const char* text) {
   });
   if (tables == NIL && !(has_code && IsReadersSession())) return {};
   RequirePlantsTextRules(query, tables);
-  RequireSameMeaningOfWidened(query, text, tables);
+  RequireSameMeaningOfWidened(query, tables);
+  RequireNoOwnDefinition(query, text, tables);
+  if (tables != NIL) RequireOpaqueUnopened(query);
   Findings found;
   if (tables != NIL) {
     found.named_bare = TablesWithBareNames(query, text, tables);

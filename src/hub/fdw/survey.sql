@@ -111,6 +111,7 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
     'searches', ARRAY($$ || pgdiode.searches_sql() || $$),
     'libraries', ARRAY($$ || pgdiode.libraries_sql() || $$),
     'overloads', ARRAY($$ || pgdiode.overloads_sql() || $$),
+    'own_definitions', ARRAY($$ || pgdiode.own_definitions_sql() || $$),
     -- The settings below are those of a session that may have begun before these changed.
     'login_settings', coalesce(($$ || pgdiode.unless_hidden_sql('{pg_db_role_setting}', $$
       SELECT encode(sha256(convert_to(concat(string_agg(s::text, '' ORDER BY setdatabase, setrole)), 'SQL_ASCII')), 'hex')

@@ -128,6 +128,7 @@ Oid CompositeIn(Oid type) {
 TupleDesc FieldsOf(Oid composite) { return lookup_rowtype_tupdesc_copy(composite, -1); }
 
 bool CanHold(Oid hub_type, Oid plant_type) {
+  if (hub_type == XMLOID) return plant_type == XMLOID;
   if (!IsPortable(hub_type)) return !type_is_enum(hub_type) || plant_type >= FirstNormalObjectId;
   using Widening = std::initializer_list<Oid>;
   for (const Widening& types :
@@ -181,7 +182,8 @@ void Decoder::Prepare(Oid type) {
   composite_ = OidIsValid(CompositeIn(type));
   sent_type_ = HubType(type);  // The binary form of an enum is that of its label.
   Oid receive = InvalidOid;
-  getTypeBinaryInputInfo(type, &receive, &io_parameter_);
+  // XML is stored as its text, which the plant has checked.
+  getTypeBinaryInputInfo(type == XMLOID ? TEXTOID : type, &receive, &io_parameter_);
   fmgr_info(receive, &receive_);
 }
 

@@ -198,7 +198,7 @@ class NarrowPlant {
 
 }  // namespace
 
-void RequireSameMeaningOfWidened(Query* query, const char* /*text*/, const List* tables) {
+void RequireSameMeaningOfWidened(Query* query, const List* tables) {
   for (int i = 0; i < list_length(tables); ++i) {
     if (!HasWidenedColumn(list_nth_oid(tables, i))) continue;
     for (NarrowPlant plant : {NarrowPlant(true, false), NarrowPlant(false, true), NarrowPlant(true, true)})

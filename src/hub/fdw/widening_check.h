@@ -7,7 +7,7 @@
 namespace pgdiode::hub {
 
 // Raises an error unless all of `query` is known to mean the same on a plant with the narrower type. `tables`
-// has the OIDs of its foreign tables. `text` is what it was parsed from, or null.
-void RequireSameMeaningOfWidened(Query* query, const char* text, const List* tables);
+// has the OIDs of its foreign tables.
+void RequireSameMeaningOfWidened(Query* query, const List* tables);
 
 }  // namespace pgdiode::hub

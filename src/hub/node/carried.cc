@@ -4,6 +4,7 @@
 
 EMBED(kInstallSql, HUB_SOURCE "/fdw/install.sql")
 EMBED(kPlantCatalogsSql, HUB_SOURCE "/fdw/plant_catalogs.sql")
+EMBED(kOwnDefinitionsSql, HUB_SOURCE "/fdw/own_definitions.sql")
 EMBED(kSurveySql, HUB_SOURCE "/fdw/survey.sql")
 EMBED(kCollationsSql, HUB_SOURCE "/fdw/collations.sql")
 EMBED(kPlantDefaultsSql, HUB_SOURCE "/fdw/plant_defaults.sql")
@@ -31,10 +32,10 @@ std::map<int, std::string_view> WrapperLibraries() {
 }
 
 std::vector<std::string_view> HubScripts() {
-  return {BYTES_OF(kInstallSql),     BYTES_OF(kPlantCatalogsSql), BYTES_OF(kSurveySql),
-          BYTES_OF(kCollationsSql),  BYTES_OF(kPlantDefaultsSql), BYTES_OF(kRoleSettingsSql),
-          BYTES_OF(kDefinitionsSql), BYTES_OF(kSyncSql),          BYTES_OF(kConfigureSql),
-          BYTES_OF(kSqlFilesSql)};
+  return {BYTES_OF(kInstallSql),      BYTES_OF(kPlantCatalogsSql), BYTES_OF(kOwnDefinitionsSql),
+          BYTES_OF(kSurveySql),       BYTES_OF(kCollationsSql),    BYTES_OF(kPlantDefaultsSql),
+          BYTES_OF(kRoleSettingsSql), BYTES_OF(kDefinitionsSql),   BYTES_OF(kSyncSql),
+          BYTES_OF(kConfigureSql),    BYTES_OF(kSqlFilesSql)};
 }
 
 }  // namespace pgdiode

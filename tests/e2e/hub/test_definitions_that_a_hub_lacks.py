@@ -1,7 +1,7 @@
 """A hub does not work a query out by its own catalogs where the plant's would give another answer."""
 
 import pytest
-from hub_tools import HUB_SERVERS, change, fails, hub_over, is_refusal, needs_hub, outcome
+from hub_tools import HUB_SERVERS, change, fails, hub_over, is_refusal, last_query, needs_hub, outcome, rows
 from verdict import open_bug, promise
 
 from lab import wait_for
@@ -23,12 +23,14 @@ CREATE TABLE logged_actions (relid oid, userid oid);
 INSERT INTO logged_actions VALUES ('setpoints'::regclass, 'postgres'::regrole);
 
 CREATE TYPE phase AS ENUM ('a', 'b');
-CREATE TABLE relays AS SELECT '<on/>'::xml AS config, '{a,b}'::phase[] AS phases;
+CREATE TABLE relays AS
+  SELECT '<?xml version="1.0"?><on>é</on>'::xml AS config, '{a,b}'::phase[] AS phases, 'a'::tsquery AS tag;
 
 CREATE FUNCTION halve(real, int) RETURNS real LANGUAGE sql RETURN 0;
 CREATE OPERATOR / (LEFTARG = real, RIGHTARG = int, FUNCTION = halve);
 CREATE FUNCTION sign(real, zero int DEFAULT 0) RETURNS int LANGUAGE sql RETURN zero;
 CREATE FUNCTION abs(real) RETURNS int LANGUAGE sql RETURN 0;
+CREATE FUNCTION power(VARIADIC real[]) RETURNS int LANGUAGE sql RETURN 0;
 CREATE SCHEMA unused;
 CREATE FUNCTION unused.ceil(real) RETURNS int LANGUAGE sql RETURN 0;
 CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE EXTENSION intarray; CREATE EXTENSION pg_trgm;
@@ -116,22 +118,45 @@ def promise_right_or_refused(lab, hub, query):
     promise(is_refusal(got) or got == right, f"the hub gives {got} for the plant's {right}")
 
 
-@open_bug("functions that take any type see an opaque value as one piece of text")
+def test_xml_keeps_its_meaning(lab, hub):
+    for query in (
+        "SELECT config, config::text, xmlelement(name a, config), xpath('/on', config)::text FROM relays",
+        "SELECT query_to_xml('SELECT config, tag FROM relays', false, true, '')",
+        "SELECT xmlagg(config), array_agg(tag)::text, array_agg(phases::text) FROM relays",
+    ):
+        assert hub.sql(query) == lab.historian.primary.sql(query), query
+    with hub.session() as alice:
+        assert rows(alice, "SELECT tag FROM relays WHERE config IS NULL OR config::text LIKE '%off%'") == []
+        assert last_query(alice, "rows") == {"north": 0}
+
+
 @pytest.mark.parametrize(
-    "query",
+    "value",
     [
-        "SELECT xmlelement(name a, config)::text FROM relays",
-        "SELECT query_to_xml('SELECT config FROM relays', false, true, '')::text",
-        "SELECT array_ndims(array_agg(phases)) FROM relays",
+        "array_ndims(array_agg(phases))",
+        "ARRAY[phases]::text",
+        "ARRAY(SELECT phases)::text",
+        "xmlforest(phases)",
+        "coalesce('b', tag)::text",
+        "query_to_xml('SELECT phases FROM relays', false, true, '')",
     ],
 )
-def test_opaque_xml_and_arrays_keep_their_meaning(lab, hub, query):
-    promise_right_or_refused(lab, hub, query)
+def test_an_opaque_value_does_not_pass_for_text(lab, hub, value):
+    promise_right_or_refused(lab, hub, f"SELECT {value} FROM relays")
 
 
-@open_bug("a plant that hides pg_proc is taken to have no overloads")
-def test_an_overload_counts_though_the_plant_hides_it(create_plant):
+@pytest.mark.parametrize(
+    "catalogs",
+    [
+        "pg_proc, pg_operator",
+        pytest.param("pg_proc, pg_depend", marks=open_bug("no other catalog lists a plant's functions")),
+    ],
+)
+def test_an_overload_counts_though_the_plant_hides_it(create_plant, catalogs):
     lab = create_plant(pg_bin=HUB_SERVERS[0])
-    lab.historian.primary.sql(f"{_PLANT}; REVOKE SELECT ON pg_proc FROM PUBLIC")
+    lab.historian.primary.sql(f"{_PLANT}; REVOKE SELECT ON {catalogs} FROM PUBLIC")
     with hub_over({"north": lab}, HUB_SERVERS[0], allow_stale=True) as hub:
-        promise_right_or_refused(lab, hub, "SELECT round(value) FROM setpoints")
+        for value in "round(value)", "sign(value)", "value / 2", "power(value, value)":
+            promise_right_or_refused(lab, hub, f"SELECT {value} FROM setpoints")
+        query = "SELECT ceil(value), abs(value), value * 2, ARRAY[value::int] @> '{2}' FROM setpoints"
+        assert hub.sql(query) == lab.historian.primary.sql(query)

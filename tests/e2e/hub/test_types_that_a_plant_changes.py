@@ -1,5 +1,8 @@
 """A hub's own copy of a type gives the answers of the plant's type, or fails."""
 
+import contextlib
+
+import psycopg
 import pytest
 from hub_tools import BY_AGE, change, fails, hub_over, is_refusal, outcome, rows, waiting_query
 from verdict import promise
@@ -75,6 +78,20 @@ def test_a_new_label_waits_for_no_report_and_a_file_can_use_it_at_once(labs, hub
         hub.reload()
         assert rows(session, "TABLE fires") == [("north", "fire")]
         assert rows(session, "SELECT max(level) FROM alarms WHERE level < 'trip'") == [("fire",)]
+
+
+def test_no_list_of_labels_lacks_a_new_one(labs, hub, session):
+    query = "SELECT {}(level)::text FROM alarms WHERE historian = {} LIMIT 1"
+    with waiting_query(hub, REPORT):
+        change(labs["north"], f"{ADD}; ALTER TABLE alarms ADD more int")
+        for function in "enum_range", "enum_last":
+            for historian, parameters in ("'north'", []), ("%s", ["north"]):
+                with contextlib.suppress(psycopg.errors.FdwInconsistentDescriptorInformation):
+                    ((got,),) = rows(session, query.format(function, historian), *parameters)
+                    promise("fire" in got, got)
+        assert rows(session, "SELECT count(*) FROM alarms WHERE level = 'trip'") == [(2,)]
+    hub.reload()
+    assert rows(session, query.format("enum_last", "'north'")) == [("fire",)]
 
 
 def test_an_enum_may_have_another_name_on_each_plant_and_stand_behind_a_domain(labs, hub, session):
