@@ -14,6 +14,10 @@ its timeline are the same too. Two other proofs were weighed, and neither was bu
 
 To accept such WAL would turn a reseed into a wrong answer.
 
-**Test.** `test_wal_with_no_commit_left_to_compare_is_no_gap`.
+**Fixed for a new standby.** The restart soak halted in 3 of 5 runs, when it failed over to a standby that had just been made. A backup has segments of its own, and a quick one holds no commit. After a failover, a backup's checkpoint now counts as a shutdown's does, in either segment of the digest. The sender also tries those two segments alone before it falls back to one.
 
-Open.
+**Cost.** A fork goes unseen if both histories began a backup at the same position in the same second, with the same WAL and no commit since.
+
+**Tests.** `test_a_failover_to_a_standby_whose_backup_holds_no_commit` passes. `test_wal_with_no_commit_left_to_compare_is_no_gap` is expected to fail.
+
+The rest is open. So is a standby without `wal_keep_size` that recycles all shipped WAL before the sender connects.

@@ -54,7 +54,7 @@ tl::unexpected<Error> LogShipper::Break(const std::string& reason, WallTime wall
   checks_.clear();
   reach_ = Reach::kAnchor;
   proves_by_slot_ = false;
-  readable_from_ = backfill_from_ = overflow_from_ = 0;
+  readable_from_ = backfill_from_ = overflow_from_ = dated_ = 0;
   yard_.board.With([&](Board& board) {
     Ledger& ledger = board.ledger;
     if (forked_by && ledger.log) ledger.left = {ledger.log->furthest_run, *forked_by};
@@ -152,6 +152,8 @@ Result<LogShipper::Plan> LogShipper::MakePlan(LogSource& source, const std::opti
     checks_.back().anchor = {};
     return Plan{layout_.SegmentStart(furthest.lsn - 1), furthest.digest.previous, furthest.lsn};
   }
+  // What may not have left is left to repair.
+  if (reach_ == Reach::kLastDigest) return Plan{DigestStart(layout_, furthest.lsn), {}, furthest.lsn};
   // With the spool's frames, only the digest need be read again, provided that it holds a commit.
   if (!last_cut_ && !std::exchange(reissue_failed_, false) && reach_ == Reach::kAnchor && !proves_by_slot_) {
     leftovers_ = Leftovers::Find(yard_, log->furthest_run, Interval(log->sent, furthest.lsn));
@@ -182,7 +184,7 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   if (std::exchange(life_, source.life()) != source.life()) {
     reach_ = Reach::kAnchor;
     proves_by_slot_ = false;
-    readable_from_ = backfill_from_ = 0;
+    readable_from_ = backfill_from_ = dated_ = 0;
   }
   // A primary that was deposed may boot again. While it can commit nothing, it is not the plant.
   const auto fork = [&](const std::string& reason, Lsn forked_by) -> Result<> {
@@ -254,10 +256,8 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   checker_.emplace(layout_, plan.from, plan.previous);
   cutter_->Learn(plan.earlier);
   checker_->Learn(plan.earlier);
-  const bool on_trust = log && reach_ == Reach::kLastSegment;
-  if (on_trust) cutter_->Learn(log->furthest.anchor.earlier);
+  if (log && reach_ == Reach::kLastSegment) cutter_->Learn(log->furthest.anchor.earlier);
   timeline_ = SpanHolding(timelines_.spans, plan.from).timeline;
-  heir_ = on_trust && timeline_ < source.timeline();
 
   yard_.board.With([&](Board& b) {
     b.timeline = source.timeline();
@@ -336,9 +336,15 @@ Result<> LogShipper::Check(ByteView wal, WallTime wall) {
     if (kinship == Kinship::kUnproven && life_ != 0 && yard_.board.Get().ledger.life == life_ &&
         !std::exchange(proves_by_slot_, true))
       return Fail(Error{"the WAL must be read again from the slot to prove the log", {}, kRetry});
-    // A primary that archives shuts down in a segment of its own, and that may be all that its heir has kept.
-    // No two histories are shut down at the same position in the same second.
-    if (kinship == Kinship::kUnproven && !(heir_ && checker_->shut_down())) {
+    if (kinship == Kinship::kUnproven && check.lsn != dated_) {
+      // A backup has segments of its own, as has the shutdown of a primary that archives, and those may be
+      // all that a promoted standby has. No two histories do either at the same position in the same second.
+      if (checker_->dated() && timelines_.spans.back().begin > plan_.from) {
+        dated_ = check.lsn;
+        if (reach_ == Reach::kLastSegment) return checks_.pop_front(), Result<>();
+        reach_ = Reach::kLastSegment;  // So that the frames go on with the anchor that was shipped.
+        return Fail(Error{"the last WAL must be read again to continue the log", {}, kRetry});
+      }
       return Break(fmt::format("the log has a gap: no commit is left before {} to prove it the same WAL",
                                FormatLsn(check.lsn)),
                    wall);
@@ -565,6 +571,8 @@ Error LogShipper::Detach(Error error, Instant now, WallTime wall) {
   if (checks_.empty()) return error;
   if (reach_ != Reach::kLastSegment) {
     reach_ = static_cast<Reach>(static_cast<int>(reach_) + 1);
+    if (reach_ == Reach::kLastDigest && plan_.from >= DigestStart(layout_, log->furthest.lsn))
+      reach_ = Reach::kLastSegment;
     return {error.message, {}, kRetry};
   }
   if (error.code == kWalDamaged) {

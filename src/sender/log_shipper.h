@@ -87,8 +87,8 @@ class LogShipper {
   std::optional<LogPoint> last_cut_;
   std::optional<Leftovers> leftovers_;  // To begin it with, once the primary is known to continue them.
   bool reissue_failed_ = false;
-  std::string noted_inventory_;
   uint32_t noted_crc_ = 0;
+  std::string noted_inventory_;
   Instant noted_at_;
   Duration note_interval_{};
   Lsn overlap_end_ = 0;  // No earlier run can have shipped more.
@@ -106,9 +106,10 @@ class LogShipper {
 
   // How much of the WAL that we would like to read again the primary has turned out to have, in this life.
   uint64_t life_ = 0;
-  enum class Reach { kAnchor, kSlot, kDigest, kLastSegment } reach_ = Reach::kAnchor;
+  enum class Reach { kAnchor, kSlot, kDigest, kLastDigest, kLastSegment } reach_ = Reach::kAnchor;
   Lsn readable_from_ = 0;        // The same, if there is no log.
   bool proves_by_slot_ = false;  // That WAL holds no commit.
+  Lsn dated_ = 0;                // Nor does that before this, but a checkpoint there has proven it.
   Lsn overflow_from_ = 0;        // The disk has failed to hold a long record before this.
 
   // The connection.
@@ -121,7 +122,6 @@ class LogShipper {
   std::optional<LogCutter> cutter_;
   std::optional<LogHasher> checker_;
   std::deque<LogPoint> checks_;  // Shipped points that the stream has yet to pass.
-  bool heir_ = false;            // Only the segment in which the primary was promoted is left to compare.
   std::atomic<bool> waiting_ = false;
   bool backfills_turn_ = false;
   std::optional<Backfill> backfill_;

@@ -92,7 +92,6 @@ void LogHasher::Add(ByteView wal) {
     if (position_ == segment_end_) {
       if (anchor_.here) anchor_segment_ = position_ - layout_.segment_bytes;
       anchor_ = NextAnchor();
-      shut_down_ = false;
       previous_ = LogDigest::HashOf(current_);
       current_ = Sha256();
       scanner_ = RecordScanner(layout_, position_);
@@ -104,7 +103,8 @@ void LogHasher::Add(ByteView wal) {
       // Bytes that are not WAL hold no commit.
       std::ignore = scanner_.Feed(part, [&](const WalRecord& record) {
         const RecordHeader header{.info = record.info, .rmid = record.rmid};
-        shut_down_ |= header.ShutsDown() && !anchor_.here;
+        if (header.IsCheckpoint()) checkpoint_ = record.start;
+        if (header.ShutsDown() || header.IsXlog(pg::kXlogBackupEnd)) ordered_checkpoint_ = checkpoint_;
         anchor_.here |= header.EndsTransaction();
       });
     }
@@ -115,6 +115,10 @@ void LogHasher::Add(ByteView wal) {
 
 void LogHasher::Learn(const std::optional<LogDigest::Hash>& earlier) {
   if (!anchor_.earlier) anchor_.earlier = earlier;
+}
+
+bool LogHasher::dated() const {
+  return ordered_checkpoint_ != 0 && ordered_checkpoint_ + 2 * Lsn{layout_.segment_bytes} >= segment_end_;
 }
 
 LogDigest LogHasher::digest() const { return {previous_, LogDigest::HashOf(current_)}; }

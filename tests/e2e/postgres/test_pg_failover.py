@@ -16,8 +16,10 @@ from plant_tools import (
     write_and_sync,
     write_wal,
 )
+from steps import lsn_number, replayed
 
 from lab import wait_for
+from lab.plant import reload
 
 
 @pytest.fixture
@@ -59,6 +61,31 @@ def test_a_standby_that_was_made_a_moment_ago_is_promoted(plant):
         h.sync(PATIENCE)
         fail_over(h, spare, crash=False)
         writer.goes_on()
+    assert_crossed(h, 2, first_copy)
+
+
+@pytest.mark.parametrize("beyond", [False, True], ids=["to its end", "beyond"])
+@pytest.mark.parametrize("away, back", [("pause", "resume"), ("stop", "start")])
+def test_a_failover_to_a_standby_whose_backup_holds_no_commit(plant, away, back, beyond):
+    h, spare, _ = plant
+    first_copy = copy_run(h)
+    reload(h.primary, autovacuum="off", wal_keep_size="64MB")
+    write_and_sync(h)
+    heartbeat = "EXECUTE ON FUNCTION txid_current()"
+    h.primary.sql(f"REVOKE {heartbeat} FROM PUBLIC")
+    h.sender.wait_until(lambda status: "txid_current" in str(status), "fail to commit", PATIENCE)
+    spare.follow()
+    if beyond:
+        h.primary.sql("CHECKPOINT")
+    end = h.primary.lsn()
+    h.mirrors[0].wait_until(lambda _: replayed(h.mirrors[0]) >= lsn_number(end), "have the backup", PATIENCE)
+    getattr(h.sender, away)()
+    spare.catch_up()
+    h.primary.kill()
+    spare.promote()
+    spare.sql(f"GRANT {heartbeat} TO PUBLIC")
+    getattr(h.sender, back)()
+    assert h.sender.wait_for_state("live", timeout=PATIENCE).get("last_break") is None
     assert_crossed(h, 2, first_copy)
 
 
