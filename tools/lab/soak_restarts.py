@@ -2,11 +2,13 @@
 
 import argparse
 import contextlib
+import itertools
 import random
 import re
 import threading
 import time
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -94,14 +96,20 @@ class _VolatileDisk:
         return max(self._mirror.data_dir.glob("db-*/pgdata/global/pg_control")).read_bytes()[40:48]
 
 
-def _strike_mirror(mirror: Mirror, events: int, seed: int) -> Counter[str]:
+def _strike_mirror(mirror: Mirror, events: int, seed: int, more_cuts: int) -> Counter[str]:
     chance, tearing = random.Random(f"{seed} {mirror.name}"), random.Random(seed)
     counts: Counter[str] = Counter()
     disk = _VolatileDisk(mirror)
     order: list[str] = []
     while len(order) < events:
         order += chance.sample(_MIRROR_EVENTS, len(_MIRROR_EVENTS))
-    for event in order[:events]:
+
+    def until_a_sector_is_lost() -> Iterator[str]:
+        for _ in range(more_cuts):
+            if not counts["lost sectors"]:
+                yield from ("stops", "power cuts")
+
+    for event in itertools.chain(order[:events], until_a_sector_is_lost()):
         # One in six strikes a mirror that is still starting.
         if event == "crashes of PostgreSQL" or chance.random() < 5 / 6:
             mirror.wait_until(lambda _: mirror.answers(), "answer", _PATIENCE)
@@ -163,8 +171,10 @@ def _wrong_commit_times(lab: Lab, reader: Reader) -> list[str]:
     return [row[0] for row in lab.historian.primary.sql(query, xids, times)]
 
 
-def soak(lab: Lab, events_per_mirror: int, seconds_between_plant_events: float) -> Outcome:
-    """The lab must be up, with INITDB_ARGS and PRIMARY_SETTINGS."""
+def soak(
+    lab: Lab, events_per_mirror: int, seconds_between_plant_events: float, more_cuts: int = 0
+) -> Outcome:
+    """The lab must be up, with INITDB_ARGS and PRIMARY_SETTINGS. `more_cuts` end at a lost sector."""
     historian, seed, outcome = lab.historian, lab.options.seed, Outcome()
     spares = [plant.Spare(lab, number) for number in (1, 2)]
     historian.sender.stop()
@@ -185,7 +195,7 @@ def soak(lab: Lab, events_per_mirror: int, seconds_between_plant_events: float) 
             upheavals = pool.submit(_strike_plant, lab, spares, seconds_between_plant_events, done)
             try:
                 for counts in pool.map(
-                    lambda m: _strike_mirror(m, events_per_mirror, seed), historian.mirrors
+                    lambda m: _strike_mirror(m, events_per_mirror, seed, more_cuts), historian.mirrors
                 ):
                     outcome.counts += counts
                 wait_for(
