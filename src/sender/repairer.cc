@@ -129,9 +129,16 @@ std::optional<WaveBlock> Repairer::Encode(Instant now, bool copy_waits, bool sta
   const bool muted = muted_;
   if (muted) muted_at_ = now;
   if (!std::exchange(started_, !muted) && !muted) spare_visits_.schedule.Start(now);
+  const bool spare_due = !muted && spare_visits_.due() <= now;
   lock.unlock();
   if (Awaited(now) && !Expedited()) return std::nullopt;
-  // When the link is short, only blends can keep up with the log, so they go first.
+  // When the link is short, only blends can keep up with the log, so they go first. But they can fill it, and
+  // what is in no blend has only its visits, so those take turns with them.
+  if (spare_due && blends_ahead_ > 0 && !Expedited()) {
+    auto visit = Visit(now, true);
+    blends_ahead_ = visit ? blends_ahead_ - static_cast<int64_t>(visit->bytes()) : 0;
+    return visit;
+  }
   auto blend = !blender_ || Expedited() ? std::nullopt : blender_->Next(now, copy_waits);
   const bool thrifty = starved || (copy_waits && Short(now));
   if (!blend) return Expedited() || (VisitDue() <= now && !thrifty) ? Visit(now) : std::nullopt;
@@ -142,6 +149,7 @@ std::optional<WaveBlock> Repairer::Encode(Instant now, bool copy_waits, bool sta
   WaveBlock block = Fountain(PacketType::kBlend, name, std::move(blend->symbols));
   block.spare_before = now + kGapsOfThreeBursts * block.waves.gap;
   block.recipe = blend->recipe.Encode();
+  if (spare_due) blends_ahead_ += static_cast<int64_t>(block.bytes());
   block.recipes_left = block.recipe_copies = planner_.Cheapest(1).size;
   return block;
 }
@@ -154,9 +162,9 @@ void Repairer::NoteBlended(const SegmentId& id, Instant at) {
     spool_.Stamp(id, {{}, repaired});
 }
 
-std::optional<WaveBlock> Repairer::Visit(Instant now) {
+std::optional<WaveBlock> Repairer::Visit(Instant now, bool spare_first) {
   std::unique_lock lock(mutex_);
-  Visits& visits = spare_visits_.due() < visits_.due() ? spare_visits_ : visits_;
+  Visits& visits = spare_first || spare_visits_.due() < visits_.due() ? spare_visits_ : visits_;
   const bool expedited = visits.due() == RepairSchedule::kExpedited;
   const auto range = visits.schedule.Begin(now);
   lock.unlock();

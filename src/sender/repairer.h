@@ -84,7 +84,7 @@ class Repairer {
   Instant Resume(const SegmentId& id, const SegmentIndex& index, Instant now);
   Instant VisitDue() const;
   bool Expedited() const { return VisitDue() == RepairSchedule::kExpedited; }
-  std::optional<WaveBlock> Visit(Instant now);
+  std::optional<WaveBlock> Visit(Instant now, bool spare_first = false);
   WaveBlock Fountain(PacketType type, const SymbolRange& range, Bytes symbols);
 
   Spool& spool_;
@@ -96,6 +96,8 @@ class Repairer {
   SymbolRange unreadable_;  // That of the last visit, if it was.
   std::atomic<Instant> awaited_until_;
   bool started_ = false;  // Whether visits have begun since it was last muted.
+  // While a spare's runs or a backfill are due, by how many bytes blends are ahead of their visits.
+  int64_t blends_ahead_ = 0;
 
   mutable std::mutex mutex_;
   Visits visits_;
