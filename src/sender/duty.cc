@@ -37,6 +37,34 @@ KeyMatch MatchKey(const SenderNotice& other, const Signer& signer) {
   return std::ranges::any_of(ids, is_its) ? KeyMatch::kEarlier : KeyMatch::kUnknown;
 }
 
+// The unbroken WAL that a spool holds before what has been sent.
+struct Depth {
+  Lsn from = 0;
+  uint64_t bytes = 0;  // Of its runs.
+};
+
+Depth DepthOf(const Spool& spool, const std::optional<Ledger::Log>& log) {
+  if (!log) return {};
+  const std::vector<RunSummary> runs = spool.Runs();
+  const Intervals held = HeldLog(runs, log->system_id);
+  const auto last = held.find(log->sent - 1);
+  Depth depth{last == held.end() ? log->sent : last->lower()};
+  for (const RunSummary& run : runs) {
+    if (!run.facts.is_copy && !run.held.empty() && run.held.rbegin()->upper() > depth.from)
+      depth.bytes += spool.RunBytes(run.run);
+  }
+  return depth;
+}
+
+// Only the sender that works repairs, and a mirror may lack any WAL. But spools that are full differ only by
+// chance, and a copy would have to begin again.
+bool RepairsLess(const Shipyard& yard, const SenderNotice& spare) {
+  const auto log = yard.board.With(
+      [](const Board& board) { return board.copy.run == 0 ? board.ledger.log : std::nullopt; });
+  const Depth own = DepthOf(yard.spool, log);
+  return spare.holds_from() < own.from && own.from <= spare.sent && own.bytes < yard.quota / 2;
+}
+
 }  // namespace
 
 Duty::Duty(Sender& sender, Link& link, Instant now) : sender_(sender), link_(link), lease_until_(now) {
@@ -48,6 +76,8 @@ Bytes Duty::Notice(Instant now) {
   const Ledger& ledger = board.ledger;
   const bool ready =
       board.plant && now - board.plant_heard < kReadySilence && !sender_.transmitter().Broken(board.log_run);
+  const Lsn sent = ledger.log ? ledger.log->sent : 0;
+  const uint64_t depth = sent - DepthOf(sender_.yard().spool, ledger.log).from;
   const std::lock_guard lock(mutex_);
   // With a failing disk, each new run is ready until its first write.
   rank_ = Rank(ready && std::exchange(ready_run_, board.log_run) == board.log_run, unfitness_.has_value());
@@ -57,10 +87,10 @@ Bytes Duty::Notice(Instant now) {
       .ready = ready,
       .owes_copy = ledger.copy_owed,
       .asks_for_copy = asks_for_copy_,
-      .sent = ledger.log ? ledger.log->sent : 0,
+      .sent = sent,
       .last_copy = ledger.last_copy,
       .last_copy_time = ledger.last_copy_time,
-      .copy_pays_from = ledger.copies.whole_start + ledger.copies.whole_bytes,
+      .copy_pays_from = first_since_ ? ledger.copies.whole_start + ledger.copies.whole_bytes : sent + depth,
       .unfit = unfitness_.has_value(),
       .skipped = ledger.skipped_to != 0,
       .count = ++count_,
@@ -109,6 +139,8 @@ void Duty::Compare(const SenderNotice* other, Instant now) {
     unfitness_ = {state, kUnreadyCause, std::move(why)};
   };
   unfitness_.reset();
+  if (leads_ && other && other->ready && !other->unfit && RepairsLess(sender_.yard(), *other))
+    unfit(State::kCatchingUp, "the other sender can repair older WAL");
   if (behind_) unfit(State::kCatchingUp, "it has yet to read all that the other sender has sent");
   if (skips_ && other->ready) unfit(State::kCatchingUp, "it lacks WAL that the other sender has yet to send");
   if (other && MatchKey(*other, sender_.yard().signer) == KeyMatch::kUnknown) unfit(State::kStale, kOtherKey);
@@ -148,11 +180,14 @@ Instant Duty::Take(const Roster::Reading& reading, Instant asked, Instant now) {
   const Instant next = Lead(asked, now);
   const bool wanted = std::ranges::any_of(line, [](const auto& other) { return other.second.asks_for_copy; });
   asks_for_copy_ = false;
-  if (leads_ && wanted) {
-    sender_.yard().board.With([](Board& board) {
-      if (!board.ledger.copy_owed) board.OweCopy();
-    });
-  }
+  if (!leads_) return next;
+  sender_.yard().board.With([&](Board& board) {
+    Ledger& ledger = board.ledger;
+    if (wanted && !ledger.copy_owed) board.OweCopy();
+    // A spare that has heard of an order owes a whole copy. Until then, its next one might be a patch.
+    if (ledger.ordered_after && other && other->owes_copy && ledger.skipped_to == 0)
+      ledger.ordered_after = ledger.last_copy_time;
+  });
   return next;
 }
 
@@ -277,11 +312,6 @@ void Duty::Announce(Instant now, WallTime wall, const BootInfo& boot) {
   sender_.Announce(std::move(beacon), now, boot);
 }
 
-void Duty::RequestCopy(Lsn since) {
-  std::unique_lock lock(mutex_);
-  const bool works = leads_;
-  lock.unlock();
-  sender_.RequestCopy(since, works);
-}
+void Duty::RequestCopy(Lsn since) { sender_.RequestCopy(since, false); }
 
 }  // namespace pgdiode

@@ -15,7 +15,7 @@ namespace pgdiode {
 // other has run out. No two clocks are compared.
 //
 // The first gives way to one that can better go on from where the log stands. A sender that is ready can
-// ship, and one that is also fit would leave nothing out, repeat nothing, and be heard.
+// ship, and one that is also fit would leave nothing out or unrepaired, repeat nothing, and be heard.
 //
 // The spare does all that the other does, with a slot and a spool of its own, except that its packets go
 // nowhere, and that it counts as sent only what the other says has been. So to take over is to restart warm.

@@ -90,6 +90,9 @@ class DutyTest : public ::testing::Test {
       m.link->Poll(now + into, out);
       for (const ByteView datagram : out.Views()) {
         const Packet packet = opener.Open(datagram).value();
+        if (packet.type == PacketType::kFountain && IsSpareRun(packet.range.segment.run))
+          spare_repair += packet.payload.size();
+        if (packet.type == PacketType::kBlend) blended += packet.payload.size();
         if (packet.type != PacketType::kFragment || packet.id != 0) continue;
         const FrameHeader header = Frame::Peek(packet.payload).value();
         shipped.add(Interval(header.start, header.end));
@@ -127,6 +130,7 @@ class DutyTest : public ::testing::Test {
   int sessions = 0;
   PacketOpener opener{LinkKey()};
   Intervals shipped;
+  uint64_t spare_repair = 0, blended = 0;  // Bytes.
   Machine a, b;
 };
 
@@ -166,8 +170,9 @@ TEST_F(DutyTest, ASenderThatHasSkippedWalGivesWayToOneThatHoldsIt) {
   }
 }
 
-TEST_F(DutyTest, AnEmptyDiskIsNoReasonToGiveWayToASpareThatHasBeenAway) {
+TEST_F(DutyTest, AnEmptyDiskGivesWayToASpareThatHasBeenAwayOnlyOnceThatHasCaughtUp) {
   Stop(b);
+  b.reads_to = plant.flushed();
   WriteBacklog();
   Run(40s);
   Stop(a);
@@ -176,7 +181,14 @@ TEST_F(DutyTest, AnEmptyDiskIsNoReasonToGiveWayToASpareThatHasBeenAway) {
   Run(5s);
   Start(b);
   Run(10s);
-  EXPECT_TRUE(Works(a) && IsFitSpare(b));
+  EXPECT_TRUE(Works(a));
+  const Lsn sent = a.sender->ledger().log->sent;
+  shipped.clear();
+  b.reads_to = UINT64_MAX;
+  Run(10s);
+  EXPECT_TRUE(Works(b) && IsFitSpare(a));
+  EXPECT_TRUE(ShipsAtOnce());
+  EXPECT_GE(shipped.begin()->lower(), sent - kWalSegment) << "it repeats none of the backlog";
 }
 
 TEST_F(DutyTest, ASpareIsNotReadyUntilItHasCaughtUpAndDoesNotNeedTheLinksTimeForThat) {
@@ -288,6 +300,60 @@ TEST_F(DutyTest, AnOrderForACopyOutlivesARestartUntilTheOtherHasSentOne) {
   ASSERT_TRUE(Works(b) && b.sender->ledger().copy_owed);
   send_copy(b, 2);
   EXPECT_FALSE(a.sender->ledger().copy_owed || b.sender->ledger().copy_owed);
+}
+
+TEST_F(DutyTest, TheOthersPatchDoesNotMeetAnOrderThatItNeverHeardOf) {
+  Stop(b);
+  a.duty->RequestCopy();
+  Run(1s);
+  Stop(a);
+  Start(b);
+  Run(5s);
+  b.sender->yard().board.With([&](Board& board) {
+    board.copy.run = 1;
+    board.finished_copy = {.time = kNoon, .requests = board.copy_requests, .patch = true};
+    board.EnterFinishedCopy();
+    board.copy = {};
+  });
+  ASSERT_FALSE(b.sender->ledger().copy_owed);
+  Start(a);
+  Run(5s);
+  EXPECT_TRUE(Works(b) && b.sender->yard().board.Get().OwesWholeCopy());
+}
+
+TEST_F(DutyTest, ANewSenderGivesWayOnceToOneThatCanRepairOlderWal) {
+  Stop(b);
+  for (int backlog = 0; backlog < 3; ++backlog) WriteBacklog();
+  Run(100s);
+  Start(b);
+  Run(20s);  // Its slot moves on.
+  Stop(b);
+  b.disk.Restore(MemoryDisk().Snapshot());
+  Start(b);
+  Run(10s);
+  ASSERT_TRUE(Works(a) && IsFitSpare(b));
+  Stop(a);
+  Run(3s);
+  ASSERT_TRUE(Works(b));
+  Start(a);
+  Run(5s);
+  for (int step = 0; step < 200; ++step) {
+    Run(100ms);
+    ASSERT_TRUE(Works(a) && !a.duty->unfitness() && IsFitSpare(b)) << step;
+  }
+}
+
+TEST_F(DutyTest, WhatTheSpareHeldIsRepairedThoughBlendsFillTheLink) {
+  const auto load = [&](Duration time) {
+    for (const Instant end = now + time; now < end; Run(100ms)) plant.Fill(4000, 4000, 1);
+  };
+  load(60s);
+  Stop(a);
+  load(20s);
+  spare_repair = blended = 0;
+  load(40s);
+  EXPECT_GT(spare_repair, blended / 4);
+  EXPECT_GT(blended, spare_repair / 4);
 }
 
 TEST(SenderNoticeTest, SaysRoughlyWhereACopyPays) {

@@ -20,11 +20,16 @@ struct SenderNotice {
   Lsn sent = 0;
   RunId last_copy = 0;
   WallTime last_copy_time;  // Rounded up to a second.
-  Lsn copy_pays_from = 0;   // See CopySchedule. Roughly, and no less than `sent`.
-  bool unfit = false;       // It is ready, but the work is better left to another.
-  bool skipped = false;     // WAL before `sent` may not have been sent. See Ledger::skipped_to.
-  uint8_t count = 0;        // Of its notices, modulo kCounts.
-  uint16_t key = 0;         // The id of its signing key, modulo kKeyTags.
+  // Of the first in line: see CopySchedule. A spare has no use for that, so it gives `sent` plus the length
+  // of the unbroken WAL that it holds before `sent`. Rounded down, and no less than `sent`.
+  Lsn copy_pays_from = 0;
+  bool unfit = false;    // It is ready, but the work is better left to another.
+  bool skipped = false;  // WAL before `sent` may not have been sent. See Ledger::skipped_to.
+  uint8_t count = 0;     // Of its notices, modulo kCounts.
+  uint16_t key = 0;      // The id of its signing key, modulo kKeyTags.
+
+  // Of a spare: it can repair all WAL from here to `sent`.
+  Lsn holds_from() const { return sent - std::min(sent, copy_pays_from - sent); }
 
   Bytes Encode() const;
   static std::optional<SenderNotice> Parse(ByteView bytes);
