@@ -64,11 +64,13 @@ void CopyShipper::NoteRead(uint64_t bytes) {
 }
 
 Result<> CopyShipper::CheckRuns() const {
-  if (yard_.transmitter.Broken(writer_.run()))
-    return Fail("the spool lost part of the base copy", "check the disk");
-  if (yard_.board.With([](const Board& board) { return board.log_run; }) != before_.log_run) {
+  // A change of role breaks both runs, the log's first.
+  const bool broken = yard_.transmitter.Broken(writer_.run());
+  if (yard_.transmitter.Broken(before_.log_run) ||
+      yard_.board.With([](const Board& board) { return board.log_run; }) != before_.log_run) {
     return Fail("the log was interrupted while the base copy was being taken");
   }
+  if (broken) return Fail("the spool lost part of the base copy", "check the disk");
   return {};
 }
 

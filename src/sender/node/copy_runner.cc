@@ -65,8 +65,19 @@ void RunCopies(Sender& sender, const std::string& conninfo, const Guarded<Server
   const auto requests = [&] {
     return sender.yard().board.With([](const Board& board) { return board.copy_requests; });
   };
+  // The copy has been sent, or is now the other sender's task.
+  const auto relieved = [&] {
+    return sender.yard().board.With(
+        [](const Board& board) { return board.spare || !board.ledger.copy_owed; });
+  };
   CopyRetry retry;
+  const auto forget_failures = [&] {
+    sender.troubles().Set("base copy", "");
+    retry = {};
+    options.max_bytes_per_second = full_rate;
+  };
   while (Sleep(Sender::kTick, stop)) {
+    if (relieved()) forget_failures();
     // The process's historians share a link. A copy that is owed goes ahead without the turn.
     static CopyTurns turns;
     options.server = server.Get();  // First, so that the inventory is of no earlier one.
@@ -90,10 +101,8 @@ void RunCopies(Sender& sender, const std::string& conninfo, const Guarded<Server
     pass.reset();
     turns.GiveBack(&sender, Now());
     if (stop.stop_requested()) return;
-    if (sent) {
-      sender.troubles().Set("base copy", "");
-      retry = {};
-      options.max_bytes_per_second = full_rate;
+    if (sent || relieved()) {
+      forget_failures();
       continue;
     }
     attempt.took = Now() - began;
@@ -107,7 +116,7 @@ void RunCopies(Sender& sender, const std::string& conninfo, const Guarded<Server
     }
     sender.NoteError("base copy", error);
     std::optional<Instant> quiet_since;
-    for (const Instant next = Now() + pause; Now() < next && requests() == requests_before;) {
+    for (const Instant next = Now() + pause; Now() < next && requests() == requests_before && !relieved();) {
       if (!Sleep(Sender::kTick, stop)) return;
       const auto latest = sender.yard().board.With(Interruptions);
       if (std::exchange(interruptions, latest) != latest) quiet_since = Now();

@@ -61,6 +61,21 @@ def test_an_ordered_copy_comes_though_its_sender_returns_as_the_spare(new_lab):
     promise(came, f"the old copy is {first}, and the senders say {[base_copy(s) for s in h.senders]}")
 
 
+def test_a_copy_that_the_spare_takes_over_leaves_no_trouble(new_lab):
+    lab = new_lab(FOR_COPIES, senders=2, config={"sender": {"copy.max_mb_per_s": 4}})
+    bring_up(lab)
+    working, spare = lab.historian.wait_for_spare()
+    wait_for(lambda: not base_copy(working)["owed"], "the first copy", PATIENCE)
+    working.run("resend", "--copy")
+    wait_for(lambda: working.log().count("sending base copy") > 1, "the copy to begin", PATIENCE)
+    with working.frozen():
+        spare.wait_for_state("live", timeout=PATIENCE)
+    working.wait_for_state("spare", timeout=PATIENCE)
+    wait_for(lambda: not any(base_copy(s)["owed"] for s in (working, spare)), "the other's copy", PATIENCE)
+    promise(within(20, lambda: "base copy: " not in str(working.status())), brief(working))
+    promise("check the disk" not in working.log(), working.log_tail(9))
+
+
 @pytest.mark.long
 def test_a_lost_copy_is_repeated_while_another_historians_copy_is_stuck(new_lab):
     config = {"sender": {"spool.quota_mb": 32, "copy.max_mb_per_s": 12}}
