@@ -6,7 +6,9 @@
 
 **Fix.** A spare keeps the time at which a copy was needed, so it repeats the other's copy as it would one of its own that had left the spool. The ledger keeps an order, and the spare asks until the other has sent a later copy. A sender that does not know the database's size chooses between patch and whole copy by the backup's own estimate.
 
-**Cost.** A takeover can be followed by repeats of a copy. The ledger has one more field while an order stands. A notice has no room to say whether a copy was a patch, so the other's patch also meets an order.
+**Cost.** A takeover can be followed by repeats of a copy. The ledger has one more field while an order stands.
+
+**Fixed later.** A notice does not say whether a copy was a patch, so the other's patch met an order. Now only a copy that the other sent after it heard of the order counts, which can cost one copy too many. And the repeat of a partner's copy that is over a day old waits for the copy hours. `duty_test.cc` and `copy_schedule_test.cc` show both.
 
 **Still open.** The repeat comes when the copy is ten minutes old or more, and the silent sender does not repair it meanwhile. We first repeated it at the takeover, and took that out: a sound takeover must not begin a copy at once, and the plant cannot tell the two apart.
 

@@ -21,14 +21,15 @@ bool CopySchedule::Due(const Ledger& ledger, Lsn flushed, bool repairable, WallT
   const Duration waited = ledger.last_copy_clock - copies.needed_at;
   const bool in_doubt = copies.needed_at > 0s && !(repairable && copies.patch_since == 0);
   const bool repeat = in_doubt && age >= std::max(kFirstRepeat, (kAgeGrowth - 1) * waited);
-  // The repair of a partner's copy ended with the takeover, so that is repeated whatever the interval.
-  const bool partners = copies.last_passes.empty() && ledger.last_copy != 0;
-  if (repeat && (partners || !interval)) return true;
-  if (interval) return age >= *interval;
-
   const auto hour = static_cast<int>(wall.time_since_epoch() / 1h % 24);
   const bool allowed = from_hour <= until_hour ? from_hour <= hour && hour < until_hour
                                                : from_hour <= hour || hour < until_hour;
+  // The repair of a partner's copy ended with the takeover, so that is repeated whatever the interval. One
+  // that has had a day to arrive can wait for the hours.
+  const bool partners = copies.last_passes.empty() && ledger.last_copy != 0;
+  if (repeat && (partners ? allowed || age < kLeastInterval : !interval)) return true;
+  if (interval) return age >= *interval;
+
   const bool pays = age >= kLeastInterval && flushed >= copies.whole_start + copies.whole_bytes;
   return allowed && (pays || age >= kLongestDefaultInterval);
 }
