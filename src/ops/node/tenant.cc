@@ -59,30 +59,45 @@ void Tenant::Supervise(const std::stop_token& stop) {
   for (Duration retry = kFirstRetry; !stop.stop_requested(); retry = std::min(2 * retry, kLongestRetry)) {
     const uint64_t question = asked_.count();
     if (!setup() || failure()) setup_.Set(NodeSetup::Read(file_, load_));
-    const Result<> outcome = Run(*setup(), stop);
+    std::optional<Claim> claim;
+    const Result<> outcome = Run(*setup(), claim, stop);
     if (outcome) return;
+    if (claim) ObeyAfterFailure(*claim, outcome);
     failure_.Set(outcome.error());
     NoteStart(outcome);
     answer_.Set({question, outcome});
     if (alone_) return;
     spdlog::error("{}. Trying again in {} s", outcome.error().Text(), Seconds(retry));
-    asked_.Wait(question, Now() + retry, stop);
+    for (const Instant due = Now() + retry;
+         Now() < due && asked_.count() == question && !stop.stop_requested();) {
+      asked_.Wait(question, Now() + kTick, stop);
+      if (claim) ObeyAfterFailure(*claim, outcome);
+    }
+  }
+}
+
+// A reload is how its file is mended, so it passes that on.
+void Tenant::ObeyAfterFailure(Claim& claim, const Result<>& failure) const {
+  while (std::optional<GivenCommand> command = claim.control.Next()) {
+    if (!alone_ && (command->text == kReloadCommand || command->text == kConfirmCommand)) {
+      Obey(
+          std::move(*command), [&](const std::string&) { return failure; }, claim.logbook);
+    } else {
+      command->Answer(failure);
+    }
   }
 }
 
 // Returns on a stop request, or with an error.
-Result<> Tenant::Run(NodeSetup& setup, const std::stop_token& stop) {
+Result<> Tenant::Run(NodeSetup& setup, std::optional<Claim>& held, const std::stop_token& stop) {
   if (!setup.launch) return Fail(setup.launch.error());
   const NodeConfig& config = setup.launch->config;
   if (!alone_) thread_owner = config.keys.verifier.historian();
   auto claim = WithHint(ClaimDataDir(config), "data_dir must be a directory in which this user can write");
   const Result<> serving = Serve(config);  // Even so, since that is where a failure shows.
-  const Fd lock = TRY(std::move(claim));
+  ControlSocket& control = held.emplace(TRY(std::move(claim)), config).control;
   TRY(serving);
-  ControlSocket control(config.data_dir);
-  Result<> outcome = RunClaimed(setup, control, stop);
-  if (!outcome) control.Serve([&](const std::string&) { return outcome; });
-  return outcome;
+  return RunClaimed(setup, control, stop);
 }
 
 Result<> Tenant::RunClaimed(NodeSetup& setup, ControlSocket& control, const std::stop_token& stop) {
@@ -105,7 +120,7 @@ Result<> Tenant::RunClaimed(NodeSetup& setup, ControlSocket& control, const std:
   std::optional<Error> fatal;
   while (!(fatal = node->Fatal()) && !stop.stop_requested()) {
     while (std::optional<GivenCommand> command = control.Next())
-      Obey(std::move(*command), *node, config.logbook);
+      Obey(std::move(*command), std::bind_front(&Node::Act, node.get()), config.logbook);
     const uint64_t question = asked_.count();
     if (question != answer_.Get().first) answer_.Set({question, setup.keys->Reload(take_up_keys)});
     setup.keys->Poll(Now(), take_up_keys);
@@ -126,7 +141,8 @@ void Tenant::NoteStart(const Result<>& outcome) {
   if (!first_start()) first_start_.Set(outcome);
 }
 
-void Tenant::Obey(GivenCommand command, Node& node, const std::shared_ptr<Logbook>& logbook) const {
+void Tenant::Obey(GivenCommand command, const ControlSocket::Act& act,
+                  const std::shared_ptr<Logbook>& logbook) const {
   const auto given = std::make_shared<GivenCommand>(std::move(command));
   if (given->text == kConfirmCommand)
     return pass_on_(given->text, [given](const Result<>& outcome) { given->Answer(outcome); });
@@ -139,7 +155,7 @@ void Tenant::Obey(GivenCommand command, Node& node, const std::shared_ptr<Logboo
     given->Answer(outcome);
   };
   // A reload may stop this very thread.
-  given->text == kReloadCommand ? pass_on_(given->text, answer) : answer(node.Act(given->text));
+  given->text == kReloadCommand ? pass_on_(given->text, answer) : answer(act(given->text));
 }
 
 Result<> Tenant::Serve(const NodeConfig& config) {

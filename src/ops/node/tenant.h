@@ -35,8 +35,11 @@ class Tenant {
   std::optional<Result<>> first_start() const { return first_start_.Get(); }
   // Set from a failure until the next start that succeeds.
   std::optional<Error> failure() const { return failure_.Get(); }
-  // A mirror waits for its turn among its siblings, and then ends its process.
+  // A mirror waits for its turn among its siblings, and then retires.
   void RestartInTurn() { outdated_ = true; }
+  bool HasRetired() {
+    return node_.With([](Node* node) { return node && node->HasRetired(); });
+  }
 
   // Asks whether the node runs, with the keys that its key file has now. One that has failed tries again
   // first.
@@ -45,11 +48,23 @@ class Tenant {
   std::optional<Result<>> answer() const;
 
  private:
+  // A data directory, and the commands that come through it.
+  struct Claim {
+    Claim(Fd lock, const NodeConfig& config)
+        : lock(std::move(lock)), control(config.data_dir), logbook(config.logbook) {}
+
+    Fd lock;
+    ControlSocket control;
+    std::shared_ptr<Logbook> logbook;
+  };
+
   void Supervise(const std::stop_token& stop);
-  Result<> Run(NodeSetup& setup, const std::stop_token& stop);
+  Result<> Run(NodeSetup& setup, std::optional<Claim>& held, const std::stop_token& stop);
   Result<> RunClaimed(NodeSetup& setup, ControlSocket& control, const std::stop_token& stop);
   void NoteStart(const Result<>& outcome);
-  void Obey(GivenCommand command, Node& node, const std::shared_ptr<Logbook>& logbook) const;
+  void ObeyAfterFailure(Claim& claim, const Result<>& failure) const;
+  void Obey(GivenCommand command, const ControlSocket::Act& act,
+            const std::shared_ptr<Logbook>& logbook) const;
   Result<> Serve(const NodeConfig& config);
   Json Status();
 

@@ -19,12 +19,22 @@ constexpr Duration kLongestSolve = 1s;
 constexpr Duration kLongestWait = 1s;
 constexpr Duration kExportPatience = 30s;  // For `pgdiode import` to read from its media.
 
+// The last trusted beacon that told a new quota. It outlives the node, so that a reload is judged by it.
+using SendersQuota = Guarded<std::optional<Beacon>>;
+
+std::optional<Error> RefuseQuota(const SendersQuota& senders, const ReceiverConfig& config) {
+  const std::optional<Beacon> beacon = senders.Get();
+  if (!beacon || config.settings.quota >= LeastQuota(*beacon)) return std::nullopt;
+  return QuotaTrouble(*beacon, config.settings.quota);
+}
+
 class ReceiverNode final : public Node {
  public:
   ReceiverNode(ReceiverConfig config, std::vector<Fibres::Inlet> inlets, Turnstile& solving,
-               std::unique_ptr<Receiver> receiver)
+               SendersQuota& senders_quota, std::unique_ptr<Receiver> receiver)
       : config_(std::move(config)),
         solving_(solving),
+        senders_quota_(senders_quota),
         receiver_(std::move(receiver)),
         fibres_(*receiver_, std::move(inlets)) {}
 
@@ -73,11 +83,11 @@ class ReceiverNode final : public Node {
   // Only the first trusted one counts, or a spare with a larger quota would stop all receivers at once.
   std::optional<Error> Fatal() override {
     const auto heard = receiver_->beacon();
-    if (quota_accepted_ || !heard) return std::nullopt;
+    if (!heard || judged_by_ == heard->beacon.limits.spool_quota_bytes) return std::nullopt;
     if (!heard->timely || !receiver_->roll().Vouched(heard->beacon.run)) return std::nullopt;
-    quota_accepted_ = config_.settings.quota >= LeastQuota(heard->beacon);
-    if (quota_accepted_) return std::nullopt;
-    return QuotaTrouble(heard->beacon, config_.settings.quota);
+    senders_quota_.Set(heard->beacon);
+    if (std::exchange(judged_by_, heard->beacon.limits.spool_quota_bytes)) return std::nullopt;
+    return RefuseQuota(senders_quota_, config_);
   }
 
   void TakeUpKeys() override { fibres_.Want(config_.keys.link->tags()); }
@@ -274,6 +284,7 @@ class ReceiverNode final : public Node {
   const ReceiverConfig config_;
   const Instant started_ = Now();
   Turnstile& solving_;
+  SendersQuota& senders_quota_;
   const std::unique_ptr<Receiver> receiver_;
   Fibres fibres_;      // It calls the receiver, so ends first.
   std::mutex noting_;  // For the next two.
@@ -282,7 +293,7 @@ class ReceiverNode final : public Node {
   Guarded<HoleWatch> holes_;
   std::atomic<uint64_t> gathered_bytes_ = 0;
   std::atomic<uint64_t> other_keys_when_heard_ = 0;
-  bool quota_accepted_ = false;
+  std::optional<uint64_t> judged_by_;  // The sender's quota.
   DiskWatch disk_watch_;
   HealthLog health_log_;
   std::unique_ptr<ChannelServer> server_;
@@ -308,12 +319,24 @@ class ReceiverHost {
     }
     auto receiver =
         TRY(Receiver::Open(RealDisk(), config.settings, *config.keys.link, config.keys.verifier, Now()));
-    auto node = std::make_unique<ReceiverNode>(config, std::move(inlets), solving_, std::move(receiver));
+    auto node = std::make_unique<ReceiverNode>(config, std::move(inlets), solving_, SendersQuotaOf(config),
+                                               std::move(receiver));
     TRY(node->Start());
     return node;
   }
 
+  Result<> Try(const ReceiverConfig& config) {
+    if (const std::optional<Error> refusal = RefuseQuota(SendersQuotaOf(config), config))
+      return Fail(*refusal);
+    return {};
+  }
+
  private:
+  SendersQuota& SendersQuotaOf(const ReceiverConfig& config) {
+    const std::lock_guard lock(mutex_);
+    return senders_quotas_[config.keys.verifier.historian()];
+  }
+
   Result<std::shared_ptr<Intake>> IntakeAt(const Endpoint& listen, bool may_be_absent) {
     const std::lock_guard lock(mutex_);
     if (std::shared_ptr<Intake> open = intakes_[listen.Text()].lock()) return open;
@@ -327,6 +350,7 @@ class ReceiverHost {
 
   std::mutex mutex_;
   std::map<std::string, std::weak_ptr<Intake>> intakes_;
+  std::map<std::string, SendersQuota> senders_quotas_;
   Turnstile solving_{kSolvers, kLongestSolve};
 };
 
@@ -336,7 +360,9 @@ Result<> RunReceivers(const std::vector<Path>& files) {
   ReceiverHost host;
   return RunNodes(files, [&](const Path& file) -> Result<Launch> {
     const ReceiverConfig config = TRY(LoadReceiverConfig(file));
-    return Launch{config, [&host, config] { return host.Start(config); }};
+    Launch launch{config, [&host, config] { return host.Start(config); }};
+    launch.try_rest = [&host, config] { return host.Try(config); };
+    return launch;
   });
 }
 

@@ -4,16 +4,13 @@ import pytest
 from small_labs import FOR_PLANT, bring_up
 from steps import follows, within
 from test_carried_wal import said
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
-UNTRIED = open_bug("the quota is judged only after the reload has succeeded", race=True)
-UNHEARD = open_bug("a historian that has failed answers every command with its old error", race=True)
-
 
 @pytest.mark.long
-@pytest.mark.parametrize("quota", [pytest.param(64, marks=UNTRIED), 8, 128])
+@pytest.mark.parametrize("quota", [64, 8, 128])
 def test_a_reload_with_a_quota_that_is_refused_changes_nothing(new_lab, quota):
     lab = new_lab(FOR_PLANT)
     h, (receiver,) = lab.historian, lab.historian.receivers
@@ -22,17 +19,20 @@ def test_a_reload_with_a_quota_that_is_refused_changes_nothing(new_lab, quota):
     done = receiver.run("reload", check=False)
     stopped = within(5, lambda: not receiver.running)
     promise(not stopped and follows(h), f"{said(done)}\n{receiver.log_tail(2)}")
+    assert (done.returncode == 0) == (quota == 128)
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("through", [pytest.param(1, marks=UNHEARD), 0], ids=["its_file", "anothers_file"])
+@pytest.mark.parametrize("through", [1, 0], ids=["its_file", "anothers_file"])
 def test_a_reload_takes_up_a_mended_quota_in_a_shared_process(new_lab, through):
     lab = new_lab(FOR_PLANT, historians=2, shared_link=True)
     bring_up(lab)
     first, second = (h.receivers[0] for h in lab.historians)
     second.configure({"spool.quota_mb": 64})
-    first.run("reload", check=False)
+    first.stop()  # A reload would refuse it.
+    first.start()
     wait_for(lambda: "Trying again in 8" in first.log(), "the receiver to refuse its quota", 60)
     second.configure({"spool.quota_mb": 256})
     done = (first, second)[through].run("reload", check=False)
     promise(done.returncode == 0, said(done))
+    second.wait_until(lambda status: status["state"] == "live", "be live", 120)
