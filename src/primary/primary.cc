@@ -198,9 +198,7 @@ Result<> Primary::StreamBehindSlot(Timeline timeline, Lsn start) {
 // The kernel has no timeout for a Unix-domain socket.
 Result<> Primary::ArmWatchdog() {
   if (const std::optional<int> socket = replication_.LocalSocket()) {
-    watchdog_ = TRY(Watchdog::Start({.deadline = Now() + kBreakUnreadAfter,
-                                     .on_silence = [](int kept) { shutdown(kept, SHUT_RDWR); },
-                                     .keep = *socket}));
+    watchdog_ = TRY(Watchdog::Break(*socket, Now() + kBreakUnreadAfter));
   }
   return {};
 }

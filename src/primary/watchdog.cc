@@ -1,5 +1,6 @@
 #include "primary/watchdog.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -14,6 +15,34 @@ namespace {
 
 // The descriptors of the watchdog's process.
 constexpr int kFood = 0, kKept = 1;
+constexpr Duration kFrozenIfLateBy = 750ms;
+
+// Has the kernel kill this process, though it be stopped or its cgroup frozen.
+class Fuse {
+ public:
+  explicit Fuse(bool wanted) {
+    sigevent event{};
+    event.sigev_notify = SIGEV_SIGNAL;
+    event.sigev_signo = SIGKILL;
+    exists_ = wanted && timer_create(CLOCK_MONOTONIC, &event, &timer_) == 0;
+  }
+
+  // Zero puts it out.
+  void Set(Duration left) const {
+    const itimerspec setting{.it_value = {left / 1s, left % 1s / 1ns}};
+    if (exists_) timer_settime(timer_, 0, &setting, nullptr);
+  }
+
+ private:
+  timer_t timer_{};
+  bool exists_ = false;
+};
+
+// Has the kernel kill this process when the other end closes, which must never write.
+bool DieWithPeer(int socket) {
+  return fcntl(socket, F_SETOWN, getpid()) == 0 && fcntl(socket, F_SETSIG, SIGKILL) == 0 &&
+         fcntl(socket, F_SETFL, O_ASYNC) == 0;
+}
 
 // Takes the latest deadline that has come, if any does within `wait`. Exits once the other end is closed.
 void Eat(const Watchdog::Orders& orders, Instant& deadline, Duration wait) {
@@ -30,12 +59,15 @@ void Eat(const Watchdog::Orders& orders, Instant& deadline, Duration wait) {
 }
 
 [[noreturn]] void Run(const Watchdog::Orders& orders) {
+  const Fuse fuse(orders.fatal);
   for (Instant deadline = orders.deadline;;) {
     orders.on_life();
     do {
+      if (orders.fatal) fuse.Set(std::max<Duration>(deadline - Now(), 0s) + kFrozenIfLateBy);
       Eat(orders, deadline, deadline - Now());
     } while (Now() < deadline);
     orders.on_silence(kKept);
+    fuse.Set(0s);
     while (Now() >= deadline) Eat(orders, deadline, Duration::max());
   }
 }
@@ -60,7 +92,11 @@ Result<std::unique_ptr<Watchdog>> Watchdog::Start(const Orders& orders) {
   const Fd theirs(ends[1]);
   const pid_t pid = ForkWithSignalsBlocked();
   if (pid < 0) return FailErrno("cannot start the watchdog");
-  if (pid > 0) return std::make_unique<Watchdog>(pid, std::move(ours));
+  if (pid > 0) {
+    auto watchdog = std::make_unique<Watchdog>(pid, std::move(ours));
+    if (orders.fatal && !DieWithPeer(watchdog->socket_.get())) return FailErrno("cannot arm the watchdog");
+    return watchdog;
+  }
 
   setsid();  // Ctrl-Z is one way to freeze us.
   prctl(PR_SET_NAME, "pgdiode-watch");
@@ -69,7 +105,15 @@ Result<std::unique_ptr<Watchdog>> Watchdog::Start(const Orders& orders) {
   Run(orders);
 }
 
+Result<std::unique_ptr<Watchdog>> Watchdog::Break(int connection, Instant deadline) {
+  return Start({.deadline = deadline,
+                .on_silence = [](int kept) { shutdown(kept, SHUT_RDWR); },
+                .keep = connection,
+                .fatal = true});
+}
+
 Watchdog::~Watchdog() {
+  fcntl(socket_.get(), F_SETFL, 0);  // Undoes DieWithPeer().
   kill(pid_, SIGKILL);
   while (waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) continue;
 }

@@ -24,9 +24,12 @@ class Watchdog {
     std::function<void()> on_life = [] {};      // At its start, and when it is given more time after that.
     int keep = -1;                              // The one descriptor that `on_silence` needs, if any.
     std::function<void()> on_orphaned = [] {};  // If this process dies first.
+    bool fatal = false;  // If it is frozen too, or is killed, the kernel kills both processes.
   };
 
   static Result<std::unique_ptr<Watchdog>> Start(const Orders& orders);
+  // Breaks the connection at the deadline. If neither process can run, only their end does that.
+  static Result<std::unique_ptr<Watchdog>> Break(int connection, Instant deadline);
   Watchdog(pid_t pid, Fd socket) : pid_(pid), socket_(std::move(socket)) {}
   ~Watchdog();
 

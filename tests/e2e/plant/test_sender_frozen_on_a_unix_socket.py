@@ -1,13 +1,12 @@
-"""A sender that freezes together with its watchdog holds up the plant's checkpoints."""
+"""A sender that freezes together with its watchdog is killed, and so holds up no checkpoint."""
 
 import psycopg
 from small_labs import FOR_PLANT
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import copies
 
 
-@open_bug("the WAL sender waits to write why it ends, and the checkpoint waits for it", race=True)
 def test_a_sender_on_a_unix_socket_that_freezes_with_its_watchdog_holds_up_no_checkpoint(new_lab, cleanup):
     """The slot passes its limit before the server has given the stream up."""
     lab = new_lab(FOR_PLANT, mirrors=0)
