@@ -6,7 +6,10 @@
 
 **Fix.** While a backup neither reaches its limit nor ends a file, the sender asks every 1.6 s whether a command may be waiting. After two such answers it ends the pass, and goes on with a limit below the rate that it saw.
 
-**Cost.** The next pass reads the plant from the start, more slowly. A long `CREATE DATABASE` holds the same lock, and can cost that pass too. If the link holds the copy back too, it takes four answers, or about 7 s, lest a sound copy be ended on a busy machine. A disk that delivers nothing at all still holds the command up.
+**Cost.** The next pass reads the plant from the start, more slowly. A long `CREATE DATABASE` holds the same lock, and can cost that pass too. If the link holds the copy back too, it takes four answers, lest a sound copy be ended on a busy machine. A disk that delivers nothing at all still holds the command up.
 At first the limit only doubled with each finished copy, and a model-run trial of the fixes saw the next copy take four times as long. Now a finished copy restores the full limit.
 
-**Tests.** `test_slow_copy_holds_up_a_drop.py`, `test_rate_after_a_slow_copy.py`, `backup_watch_test.cc`.
+**What that missed.** Only the bytes of files that are sent reached the watch, so a large log file held the command up. Now all do. The next limit goes by the bytes that were sent, so it can then be lower than it need be.
+And four answers took 7 s. After the first they now come every 600 ms, each with a gulp.
+
+**Tests.** `test_slow_copy_in_a_log_file.py`, `test_slow_copy_holds_up_a_drop.py`, `test_rate_after_a_slow_copy.py`, `backup_watch_test.cc`.

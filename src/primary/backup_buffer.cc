@@ -35,6 +35,7 @@ Result<> BackupBuffer::Put(Chunk chunk) {
       case BackupPace::Step::kWait:
         if (!Sleep(kLookInterval, stop_)) return Fail(Error{"stopped during a base copy", "", kStopped});
         watch_.NotePause(Now());
+        if (watch_.ShouldAsk(Now())) pace_.Answer(TRY(Ask()), read_);
         break;
       case BackupPace::Step::kAsk:
         pace_.Answer(TRY(Ask()), read_);
@@ -44,6 +45,12 @@ Result<> BackupBuffer::Put(Chunk chunk) {
                     "it is tried again; if this recurs, lower copy.max_mb_per_s or raise link.rate_mbit");
     }
   }
+}
+
+Result<> BackupBuffer::PassOver(uint64_t bytes, bool begins_file) {
+  watch_.NoteRead(bytes, begins_file, Now());
+  if (watch_.ShouldAsk(Now())) TRY(Ask());
+  return {};
 }
 
 void BackupBuffer::End(Result<> outcome) {

@@ -31,6 +31,8 @@ class BackupBuffer {
 
   // For the reader. It returns when the next chunk should be read.
   Result<> Put(Chunk chunk);
+  // The same for bytes of a file that is not sent, which take the server just as long.
+  Result<> PassOver(uint64_t bytes, bool begins_file);
   void End(Result<> outcome);
 
   // The next chunk, or nothing at the end. The reader's failure comes at once.

@@ -1,12 +1,11 @@
 #include "primary/backup_watch.h"
 
-#include <utility>
-
 namespace pgdiode {
 namespace {
 
 constexpr uint64_t kPeriodsPerSecond = 8;  // The server's THROTTLING_FREQUENCY.
 constexpr double kNearly = 0.97;
+constexpr Duration kBetweenGulps = 600ms;  // Twice what one takes at the rate limit.
 
 }  // namespace
 
@@ -35,10 +34,11 @@ void BackupWatch::BeginSample(Instant now) {
 
 bool BackupWatch::Answer(bool command_may_wait, Instant now) {
   BeginSample(now);
-  ask_at_ = now + kInterval;
   waits_ = command_may_wait ? waits_ + 1 : 0;
-  // A server that we have held back gets more gulps in which to reach its limit.
-  return waits_ >= (std::exchange(paused_, false) ? 4 : 2);
+  paused_ &= command_may_wait;
+  // A server that we have held back gets more gulps in which to reach its limit, but hardly more time.
+  ask_at_ = now + (paused_ ? kBetweenGulps : kInterval);
+  return waits_ >= (paused_ ? 4 : 2);
 }
 
 }  // namespace pgdiode

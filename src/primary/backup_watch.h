@@ -35,7 +35,7 @@ class BackupWatch {
   Instant sample_began_;
   Instant ask_at_;
   int waits_ = 0;        // Answers in a row that said so.
-  bool paused_ = false;  // Since the last answer.
+  bool paused_ = false;  // Since the last answer that no command waits.
 };
 
 }  // namespace pgdiode

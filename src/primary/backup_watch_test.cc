@@ -10,11 +10,12 @@ namespace {
 constexpr uint64_t kLimit = 64'000'000;
 
 // When a backup of a minute is given up, if a command waits from its tenth second on.
-std::optional<Duration> GivenUpAt(uint64_t bytes_per_second, Duration each_file) {
+std::optional<Duration> GivenUpAt(uint64_t bytes_per_second, Duration each_file, bool held_back = false) {
   BackupWatch watch(kLimit, Instant());
   for (Duration time = 1ms; time < 1min; time += 1ms) {
     const Instant now(time);
     watch.NoteRead(bytes_per_second / 1000, time % each_file == 0s, now);
+    if (held_back) watch.NotePause(now);
     if (watch.ShouldAsk(now) && watch.Answer(time >= 10s, now)) return time;
   }
   return std::nullopt;
@@ -23,6 +24,10 @@ std::optional<Duration> GivenUpAt(uint64_t bytes_per_second, Duration each_file)
 TEST(BackupWatch, ASlowBackupOfALargeFileEndsSoonAfterACommandBeginsToWait) {
   EXPECT_GE(GivenUpAt(kLimit * 9 / 10, 1h), 10s + BackupWatch::kInterval);
   EXPECT_LT(GivenUpAt(kLimit * 9 / 10, 1h), 14s);
+}
+
+TEST(BackupWatch, SoDoesOneThatIsHeldBack) {
+  EXPECT_LT(GivenUpAt(kLimit / 10, 1h, /*held_back=*/true).value(), 14s);
 }
 
 TEST(BackupWatch, ABackupThatSleepsOrEndsFilesGoesOn) {

@@ -1,7 +1,6 @@
 #include "primary/base_backup.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
 
 #include "primary/backup_auditor.h"
 #include "primary/backup_buffer.h"
@@ -166,10 +165,11 @@ Result<> CopyAllowedFiles(Archives& archives, const std::string& directory, Back
     if (!directory.empty()) entry->path = directory + "/" + entry->path;
     TRY(auditor.CheckEntry(*entry));
     if (entry->kind == TarEntry::Kind::kDirectory && IsBackupDirectory(entry->path)) TRY(out.Put({entry}));
-    if (entry->kind != TarEntry::Kind::kFile || !IsBackupFile(entry->path)) continue;
-    TRY(out.Put({entry}));
+    if (entry->kind != TarEntry::Kind::kFile) continue;
+    const bool sent = IsBackupFile(entry->path);
+    TRY(sent ? out.Put({entry}) : out.PassOver(0, /*begins_file=*/true));
     for (ByteView bytes; !(bytes = TRY(explained(in.Read()))).empty();)
-      TRY(out.Put({.bytes = {bytes.begin(), bytes.end()}}));
+      TRY(sent ? out.Put({.bytes = {bytes.begin(), bytes.end()}}) : out.PassOver(bytes.size(), false));
   }
   return {};
 }
@@ -220,10 +220,7 @@ Result<> CutIntoPieces(BackupBuffer& buffer, const std::function<Result<>(Backup
 Result<std::jthread> BreakIfFrozen(const Connection& replication) {
   const std::optional<int> socket = replication.LocalSocket();
   if (!socket) return std::jthread();
-  const std::shared_ptr<Watchdog> watchdog =
-      TRY(Watchdog::Start({.deadline = Now() + kBreakUnreadAfter,
-                           .on_silence = [](int kept) { shutdown(kept, SHUT_RDWR); },
-                           .keep = *socket}));
+  const std::shared_ptr<Watchdog> watchdog = TRY(Watchdog::Break(*socket, Now() + kBreakUnreadAfter));
   return StartThread("backup-watch", [watchdog](const std::stop_token& stop) {
     while (Sleep(200ms, stop)) watchdog->Feed(Now() + kBreakUnreadAfter);
   });
