@@ -10,6 +10,8 @@
 
 **Cost.** Each copy is fetched and written once more while it arrives. One that no receiver holds whole needs twice its size for a while. Collecting ends when it has taken half of the vault's room.
 
-**Limits and rejected ideas.** Writing straight into a period fails for the first copy, which arrives before any period. A copy that the sender resumed, or during which the mirror restarted, is still stored only if the receivers hold it whole.
+**Limits and rejected ideas.** Writing straight into a period fails for the first copy, which arrives before any period. A copy that the sender resumed is still stored only if the receivers hold it whole.
 
-**Test.** `tests/e2e/past/test_copy_larger_than_the_spool.py`.
+**Fixed later.** A mirror emptied the inbox as it started. Now it goes on from the last finished file. The test of that had stopped working, because it gave the receiver a quota that is now refused.
+
+**Test.** `test_copy_larger_than_the_spool.py` and `test_restart_during_a_large_copy.py` in `tests/e2e/past`.

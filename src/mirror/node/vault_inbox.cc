@@ -64,6 +64,7 @@ Result<bool> VaultInbox::Step(const Outlook& outlook, const std::stop_token& sto
     }
     return false;
   }
+  if (!clear_ && Resume().value_or(false)) return true;
   if (!clear_) TRY(Clear());
   if (copy == nullptr || copy->run == released_ || space_.room() / 2 < kFileBytes) return false;
   clear_ = false;
@@ -91,9 +92,38 @@ Result<> VaultInbox::Collect(const Outlook& outlook, const RunSummary& copy, con
   arriving_->starts.insert(start);
   arriving_->stored_bytes += file.size();
   arriving_->copy.held.add(Interval(start, end));
+  PublishIfWhole();
+  return {};
+}
+
+// Each file was durable before the next was begun, so the last tells how far they reach.
+Result<bool> VaultInbox::Resume() {
+  const std::vector<vault::Period> periods = TRY(vault::Period::List(store_));
+  if (periods.size() != 1) return false;
+  Collection found{periods.front()};
+  const std::vector<vault::DataId> starts = TRY(found.files.DataFiles());
+  if (starts.empty() || starts.front() != 0) return false;
+  TRY(found.files.RemoveUnfinishedSnapshots());
+  const auto last = TRY(vault::SealedReader::Open(found.files, vault::DataName(starts.back())));
+  TRY(last.ForEachBlock([&](const vault::SealedReader::Block& block) -> Result<> {
+    const std::optional<Frame> frame = Frame::Parse(block.content);
+    if (!frame || !frame->SignedBy(store_.keys.verifier)) return last.Malformed();
+    found.copy.run = frame->header().place.segment.run;
+    found.copy.facts.Merge(RunFacts::Of(frame->header()));
+    found.copy.held.add(Interval(0, frame->header().end));
+    return {};
+  }));
+  found.starts = {starts.begin(), starts.end()};
+  for (const uint64_t start : starts)
+    found.stored_bytes += TRY(vault::SealedReader::Open(found.files, vault::DataName(start))).size();
+  arriving_ = std::move(found);
+  PublishIfWhole();
+  return true;
+}
+
+void VaultInbox::PublishIfWhole() {
   if (arriving_->copy.CompleteCopy())
     whole_.Set(std::make_shared<const Collection>(*std::exchange(arriving_, std::nullopt)));
-  return {};
 }
 
 Outlook VaultInbox::AddTo(Outlook outlook) const {

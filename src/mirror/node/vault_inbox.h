@@ -34,6 +34,9 @@ class VaultInbox {
   };
 
   Result<> Collect(const Outlook& outlook, const RunSummary& copy, const std::stop_token& stop);
+  // Takes up what an earlier start has collected. False if that is nothing.
+  Result<bool> Resume();
+  void PublishIfWhole();
   Result<> Clear();
 
   const MirrorConfig& config_;
