@@ -39,10 +39,10 @@ Result<> FromSpool(PlantLog log, const Interval& range, const Emit& emit) {
               "on the plant side, add --wal-dir with the plant's WAL archive or the primary's pg_wal");
 }
 
-// Only one server writes to the pg_wal in its data directory. That may be a link, so none is followed.
+// A running server's pg_wal has only its own files, unlike a backup's. It may be a link, so none is followed.
 bool IsServersOwn(const Path& wal_dir) {
   const Path given = (absolute(wal_dir) / "").lexically_normal().parent_path();
-  return given.filename() == "pg_wal" && RealDisk().Exists(given.parent_path() / "PG_VERSION");
+  return given.filename() == "pg_wal" && RealDisk().Exists(given.parent_path() / "postmaster.pid");
 }
 
 Result<> FromFiles(const NodeConfig& sender, const Path& wal_dir, bool trust_archive, const Interval& range,

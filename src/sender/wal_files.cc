@@ -202,7 +202,7 @@ Result<> ProveShipped(WalDirectory& wal, Lsn from, const Interval& range, const 
         fmt::format(
             "the sender has no digest of {}, so it cannot tell whether another server has overwritten it",
             wal.PathOf(wal.layout.SegmentStart(unchecked.begin()->lower())).string()),
-        "give the primary's pg_wal. Or, if the archive_command refuses to overwrite a file, add "
+        "give the running primary's pg_wal. Or, if the archive_command refuses to overwrite a file, add "
         "--trust-archive");
   }
   return Fail(

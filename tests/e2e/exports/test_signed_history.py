@@ -212,12 +212,12 @@ def test_verify_does_not_call_two_histories_one_log(new_lab):
         wait_until_sent(h)
         h.sender.stop()
         h.primary.stop()
-        lab.site.run(["cp", "-r", h.primary.home / "data", name])
+        lab.site.run(["cp", "-r", h.primary.home / "data/pg_wal", name])
         return start, end, names
 
     start, end, names = history("first", "open")
     middle = (lsn_number(start) + lsn_number(end)) // 2 // SEGMENT * SEGMENT
-    files = ["--wal-dir", "first/pg_wal", "--out", "all.pgdiode"]
+    files = ["--wal-dir", "first", "--trust-archive", "--out", "all.pgdiode"]
     h.sender.run("export", "--from", start, "--to", text(middle + 100), *files)
     h.sender.wipe()
     snapshot.restore()
@@ -233,7 +233,7 @@ def test_verify_does_not_call_two_histories_one_log(new_lab):
     for at, name in names.items():
         if at < middle - SEGMENT:
             (lab.site.home / "second" / name).unlink(missing_ok=True)
-    files = ["--wal-dir", "second/pg_wal", "--out", "2.pgdiode"]
+    files = ["--wal-dir", "second", "--trust-archive", "--out", "2.pgdiode"]
     h.sender.run("export", "--from", text(middle), "--to", end, *files)
 
     keys = ["--keys", h.key_file("auditor")]

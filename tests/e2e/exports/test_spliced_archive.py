@@ -102,6 +102,10 @@ def test_export_signs_no_segment_that_a_drill_has_overwritten(new_lab, in_the_dr
     export = ["export", *missing, "--wal-dir", archive, "--out", "gap.pgdiode"]
     if not shipped and not in_the_drill:
         assert "--trust-archive" in h.sender.run(*export, check=False).stderr
+        backup = drill.home / "data/pg_wal"
+        lab.site.run(["cp", "-r", f"{archive}/.", backup])
+        from_backup = [backup if word == archive else word for word in export]
+        assert "--trust-archive" in h.sender.run(*from_backup, check=False).stderr
         lab.site.run(["mkdir", archive / "archive_status"])  # As if pg_wal had been copied into it.
         assert "--trust-archive" in h.sender.run(*export, check=False).stderr
     if shipped or in_the_drill != "valve is open":  # What can be told is refused even so.
