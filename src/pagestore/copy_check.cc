@@ -20,6 +20,7 @@ bool Matches(const Manifest& manifest, const std::string& path, const std::vecto
   const Expectation* file = manifest.Find(path);
   if (file == nullptr || file->written_at > redo || tags.empty() || file->tags.size() != tags.size())
     return false;
+  if (!file->image.empty()) return false;  // It has seals, which only Compare() checks.
   const FileName name = FileName::Of(path);
   if (tags.size() < kPagesPerSegment && manifest.Find(SegmentOfFork(name.fork, name.segment + 1)) != nullptr)
     return false;
