@@ -8,6 +8,7 @@ from forged_pages import forge_first_page
 from steps import ask, serving, within
 from story import wait_for_copy
 from test_proof import SCRUB_OFTEN
+from test_wrong_index_pages import BY_INDEX, forge
 from verdict import open_bug, promise
 
 from lab import wait_for
@@ -30,3 +31,20 @@ def test_a_sequence_that_was_damaged_before_its_first_check_is_found(start_lab):
     wait_for(lambda: serving(harmed), "the mirror to open")
     found = within(30, lambda: ask(harmed, "SELECT last_value FROM batch")[0] == 70001)
     promise(found, "17 for 70001, after several passes")
+
+
+@pytest.mark.long
+@open_bug("a GiST page that is unchanged since its build is not compared")
+def test_a_gist_index_misses_no_row(start_lab):
+    harmed, sound = forge(
+        start_lab,
+        "CREATE TABLE t AS SELECT point(7, 7) p; CREATE INDEX spots ON t USING gist (p)",
+        [("spots", 0, struct.pack("=d", 7), struct.pack("=d", 17))],
+    )
+
+    def is_wrong():
+        return ask(harmed, "SELECT count(*) FROM t WHERE p <@ box '0,0,10,10'", options=BY_INDEX)[0] == 0
+
+    assert is_wrong()
+    sound.start()
+    promise(within(30, lambda: not is_wrong()), "no row for 1, after several passes")
