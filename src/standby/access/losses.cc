@@ -9,6 +9,7 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kPatience = 10s;
+constexpr Oid kReadAllData = 6181;
 
 // Those of a set of rights that one role can use, whoever holds them.
 using Usable = std::set<std::pair<Right::Kind, uint32_t>>;
@@ -138,6 +139,20 @@ bool LosesAsOwner(Usable before, Usable after) {
   return Loses(before, after);
 }
 
+Remainder RemainderOf(const Usable& before, Usable after) {
+  Remainder left;
+  for (const auto& [kind, part] : after) {
+    if (kind == Right::kUse) left.columns.insert(part);
+  }
+  bool loses_column = false;
+  for (const auto& right : before) {
+    if (right.first == Right::kUse) loses_column |= after.insert(right).second;
+  }
+  if (!loses_column) left.columns.insert(0);
+  left.all_rows = !LosesAsOwner(before, std::move(after));
+  return left;
+}
+
 std::optional<uint32_t> ViewName(const Holders& holders) {
   const auto name = holders.rights.lower_bound({Right::kViewName});
   if (name == holders.rights.end() || name->kind != Right::kViewName) return std::nullopt;
@@ -163,7 +178,8 @@ std::map<Securable, Securable> FindRemade(const std::vector<Securable>& securabl
 
 }  // namespace
 
-RolesByCause FindDoubts(const Roles& roles, const RightsReport& standby, const RightsReport& plant) {
+RolesByCause FindDoubts(const Roles& roles, const RightsReport& standby, const RightsReport& plant,
+                        Remainders& remainders) {
   RolesByCause doubts;
   std::vector<Securable> redefined;
   std::vector<Securable> detached;
@@ -190,11 +206,20 @@ RolesByCause FindDoubts(const Roles& roles, const RightsReport& standby, const R
     if (role.superuser || regranted.empty()) continue;
     std::set<Oid> before = Reach(inherited.before, oid);
     std::set<Oid> after = Reach(inherited.after, oid);
+    const bool reads_all = after.contains(kReadAllData) && std::ranges::none_of(after, [&](Oid member) {
+                             const Securable own{0, Securable::kMemberships, member};
+                             return plant.contains(own) && standby.contains(own) &&
+                                    plant.at(own).rights != standby.at(own).rights;
+                           });
     for (const Change& change : regranted) {
       EnterDatabase(roles, change.securable.database, before);
       EnterDatabase(roles, change.securable.database, after);
-      if (LosesAsOwner(UsableBy(before, change.before), UsableBy(after, change.after)))
-        doubts[change.securable].insert(oid);
+      const Usable had = UsableBy(before, change.before);
+      Usable has = UsableBy(after, change.after);
+      if (reads_all) has.emplace(Right::kUse, 0);
+      if (!LosesAsOwner(had, has)) continue;
+      doubts[change.securable].insert(oid);
+      remainders[change.securable][oid] = RemainderOf(had, std::move(has));
     }
   }
   for (const auto& [oid, role] : roles.by_oid) {
@@ -256,22 +281,24 @@ Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsR
 }
 
 Losses LossFinder::Settle(const Connect& connect, const Roles& roles, const RolesByCause& doubts,
-                          Lsn catalogs) {
+                          Remainders remainders, Lsn catalogs) {
   std::erase_if(reliant_, [&](const auto& entry) { return !doubts.contains(entry.first); });
   std::map<Oid, RolesByCause> wanted;
   for (const auto& [cause, doubted] : doubts) {
     const Reliant& known = reliant_[cause];
-    if ((known.asked != catalogs || known.doubted != doubted) && roles.databases.contains(cause.database))
+    if ((known.asked != catalogs || known.doubted != doubted || known.remainders != remainders[cause]) &&
+        roles.databases.contains(cause.database))
       wanted[cause.database][cause] = doubted;
   }
   std::erase_if(unsettled_, [&](const auto& entry) { return !wanted.contains(entry.first); });
   for (const auto& [database, causes] : wanted) {
     Result<Connection> inside = connect(roles.databases.at(database));
-    const Result<RolesByCause> read = inside ? ReadReliance(*inside, causes) : Fail(inside.error());
+    const Result<RolesByCause> read =
+        inside ? ReadReliance(*inside, causes, remainders) : Fail(inside.error());
     if (!read) spdlog::debug("cannot read what the standby's readers rely on: {}", read.error().Text());
     unsettled_[database].Set(!read && SetbackIn(read.error()) != Setback::kInTheWay);
     for (const auto& [cause, doubted] : causes) {
-      if (read) reliant_[cause] = {catalogs, doubted, read->at(cause)};
+      if (read) reliant_[cause] = {catalogs, doubted, remainders[cause], read->at(cause)};
       if (!unsettled_[database].Over(kPatience)) continue;
       for (const auto& role : roles.by_oid) reliant_[cause].roles.insert(role.first);
     }
@@ -340,12 +367,13 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
   });
   Losses losses = FindLosses(roles, standby_, plant);
   RolesByCause doubts;
-  for (auto& [cause, doubted] : FindDoubts(roles, standby_, plant)) {
+  Remainders remainders;
+  for (auto& [cause, doubted] : FindDoubts(roles, standby_, plant, remainders)) {
     const auto old = remade_.find({cause.database, Securable::kRelation, cause.oid});
     const bool is_remade = old != remade_.end() && cause.kind != Securable::kFunction;
     doubts[{cause.database, cause.kind, is_remade ? old->second.oid : cause.oid}].merge(doubted);
   }
-  losses.merge(Settle(connect, roles, doubts, catalogs));
+  losses.merge(Settle(connect, roles, doubts, std::move(remainders), catalogs));
   // If it cannot be known who has lost what, all may have.
   for (const auto& [database, unread] : unread_) {
     if (!unread.Over(kPatience)) continue;

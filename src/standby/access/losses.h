@@ -11,8 +11,10 @@ namespace pgdiode {
 Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsReport& plant);
 
 // The changes that take something only from those who rely on what has changed, each with the roles that no
-// grant of the plant's clears. A cause of the kind kLent has the roles that lose the relation. No I/O.
-RolesByCause FindDoubts(const Roles& roles, const RightsReport& standby, const RightsReport& plant);
+// grant of the plant's clears. A cause of the kind kLent has the roles that lose some of the relation, and
+// `remainders` gets what they keep. No I/O.
+RolesByCause FindDoubts(const Roles& roles, const RightsReport& standby, const RightsReport& plant,
+                        Remainders& remainders);
 
 // Compares a standby's catalogs with what the sender has reported from further on in the log.
 class LossFinder {
@@ -25,10 +27,12 @@ class LossFinder {
   struct Reliant {
     std::optional<Lsn> asked;  // As in `asked_`.
     std::set<Oid> doubted;
+    std::map<Oid, Remainder> remainders;
     std::set<Oid> roles;
   };
 
-  Losses Settle(const Connect& connect, const Roles& roles, const RolesByCause& doubts, Lsn catalogs);
+  Losses Settle(const Connect& connect, const Roles& roles, const RolesByCause& doubts, Remainders remainders,
+                Lsn catalogs);
 
   RightsReport standby_;                   // A view that the plant has made again is under its new OID.
   std::map<Securable, Securable> remade_;  // And this has its old one.

@@ -7,8 +7,8 @@
 namespace pgdiode {
 namespace {
 
-// $1 to $3 are the kinds and OIDs of the causes, and who has lost each. Only catalogs are read, so no table's
-// lock holds it up.
+// $1 to $3 are the kinds and OIDs of the causes, and who has lost each. $4 and $5 are that role's
+// Remainder. Only catalogs are read, so no table's lock holds it up.
 //
 // pg_depend lists no built-in object, so those are looked for in the stored forms. Nor does it list what the
 // body of a function uses, so that goes by its words.
@@ -17,7 +17,12 @@ namespace {
 // nothing from one who may read and call all that it does, and a function nothing unless it runs as its
 // owner. A closed schema keeps a reader from a function, unless a stored object, such as a view, calls it.
 constexpr const char* kReliance = R"(
-  WITH RECURSIVE causes AS (SELECT * FROM unnest($1::text[], $2::oid[], $3::oid[]) c (cause, id, loser)),
+  WITH RECURSIVE causes AS (
+    SELECT cause, id, loser
+    FROM unnest($1::text[], $2::oid[], $3::oid[], $4::bool[], $5::text[]) c (cause, id, loser, all_rows, kept)
+    WHERE cause <> 'b' OR NOT (all_rows OR loser IN (SELECT oid FROM pg_authid WHERE rolbypassrls)) OR EXISTS (
+      SELECT FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND NOT attisdropped
+        AND 0 <> ALL (kept::int[]) AND attnum <> ALL (kept::int[]))),
   sources (cause, id, class, oid) AS (
     SELECT cause, id, CASE cause WHEN 'r' THEN 'pg_class'::regclass ELSE 'pg_proc' END::oid, id FROM causes
     WHERE id <> 0 AND cause <> 'b'
@@ -26,7 +31,8 @@ constexpr const char* kReliance = R"(
     WHERE relowner = loser AND ev_type = '1' AND relkind = 'v' AND v.oid <> id AND NOT EXISTS (
       SELECT FROM pg_options_to_table(reloptions) WHERE CASE WHEN option_name = 'security_invoker' THEN option_value::bool END)
     UNION ALL SELECT cause, id, p.tableoid, p.oid FROM causes JOIN pg_class c ON c.oid = id JOIN pg_proc p ON proowner = loser
-    WHERE prosecdef AND (strpos(lower(prosrc), lower(relname)) > 0 OR EXISTS (
+    WHERE prosecdef AND (CASE WHEN strpos(lower(prosrc), lower(relname)) > 0
+      THEN relname ~ '\W' OR lower(relname) = ANY (regexp_split_to_array(lower(prosrc), '\W+')) END OR EXISTS (
       SELECT FROM pg_depend WHERE (classid, objid, refclassid, refobjid) = (p.tableoid, p.oid, c.tableoid, id)))
     UNION ALL SELECT cause, id, p.tableoid, oid FROM causes, pg_proc p WHERE id = 0 AND oid < 16384 AND proname ~
       CASE cause WHEN 'S' THEN '^current_setting$' ELSE '^(pg_has_role|has_\w+_privilege)$' END
@@ -82,21 +88,27 @@ constexpr const char* kReliance = R"(
 
 }  // namespace
 
-Result<RolesByCause> ReadReliance(Connection& session, const RolesByCause& causes) {
+Result<RolesByCause> ReadReliance(Connection& session, const RolesByCause& causes, Remainders remainders) {
   RolesByCause reliant;
   std::vector<char> kinds;
   std::vector<Oid> oids;
   std::vector<Oid> losers;
+  std::vector<char> all_rows;
+  std::vector<std::string> kept;
+  const auto array = [](const auto& items) { return fmt::format("{{{}}}", fmt::join(items, ",")); };
   for (const auto& [cause, roles] : causes) {
     reliant[cause];
     for (const Oid loser : cause.kind == Securable::kLent ? roles : std::set<Oid>{0}) {
       kinds.push_back(cause.kind);
       oids.push_back(cause.oid);
       losers.push_back(loser);
+      const Remainder& left = remainders[cause][loser];
+      all_rows.push_back(left.all_rows ? 't' : 'f');
+      kept.push_back('"' + array(left.columns) + '"');
     }
   }
-  const auto array = [](const auto& items) { return fmt::format("{{{}}}", fmt::join(items, ",")); };
-  for (const Row& row : TRY(session.Query(kReliance, {array(kinds), array(oids), array(losers)}))) {
+  for (const Row& row : TRY(session.Query(
+           kReliance, {array(kinds), array(oids), array(losers), array(all_rows), array(kept)}))) {
     std::set<Oid>& roles =
         reliant[{causes.begin()->first.database, static_cast<Securable::Kind>(row.at(0).at(0)),
                  static_cast<Oid>(TRY(ParseInteger(row.at(1))))}];

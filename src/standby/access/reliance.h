@@ -11,8 +11,17 @@ namespace pgdiode {
 // which stand for the role's own. Each key names a database.
 using RolesByCause = std::map<Securable, std::set<Oid>>;
 
+// What the plant's grants and policies leave a role of a relation.
+struct Remainder {
+  bool all_rows = false;
+  std::set<uint32_t> columns;  // 0 if it loses none.
+
+  bool operator==(const Remainder&) const = default;
+};
+using Remainders = std::map<Securable, std::map<Oid, Remainder>>;
+
 // For each of `causes`, all in the session's database, those from whom a change of it may hide something.
-// Only a cause of the kind kLent needs roles: those that have lost the relation.
-Result<RolesByCause> ReadReliance(Connection& session, const RolesByCause& causes);
+// Only a cause of the kind kLent needs roles: those that have lost all but their `remainders`.
+Result<RolesByCause> ReadReliance(Connection& session, const RolesByCause& causes, Remainders remainders);
 
 }  // namespace pgdiode

@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 from steps import ended, within
-from test_rights_lost_behind_an_audit import DETACH, HIDE, ONLY_VIEW, held, reads, run
+from test_rights_lost_behind_an_audit import DETACH, HIDE, ONLY_VIEW, VIEW, held, reads, run
 from verdict import open_bug, promise
 
 from lab import wait_for
@@ -22,6 +22,11 @@ GRANT = "GRANT SELECT ON secret_memos TO @"
 LIST = """CREATE OR REPLACE FUNCTION closed.listed() RETURNS TABLE (level int, note text)
     SECURITY DEFINER BEGIN ATOMIC SELECT * FROM all_memos WHERE {}; END"""
 LISTED = "CREATE OR REPLACE VIEW memos AS SELECT * FROM closed.listed()"
+WITH_VIEW = f"{HIDE}; {VIEW}; {ONLY_VIEW}"
+OWNED = f"{WITH_VIEW}; GRANT SELECT ON all_memos TO @_group; ALTER VIEW memos OWNER TO @_group"
+OWNER_LOSES = "REVOKE ALL ON all_memos FROM @_group"
+READS_ALL = f"{OWNED}; GRANT pg_read_all_data TO @_group"
+SECURE = "ALTER TABLE all_memos ENABLE ROW LEVEL SECURITY"
 
 
 def case(name, setup, change, bug=None, race=False):
@@ -63,6 +68,18 @@ def change_and_wait(h, mirror, change):
             ALTER TABLE levels OWNER TO @_group; ALTER VIEW memos OWNER TO @_group""",
             "ALTER TABLE levels ENABLE ROW LEVEL SECURITY",
         ),
+        case(
+            "owner_keeps_columns", OWNED, f"{OWNER_LOSES}; GRANT SELECT (level, note) ON all_memos TO @_group"
+        ),
+        case("owner_bypasses_policies", f"{OWNED}; ALTER ROLE @_group BYPASSRLS", SECURE),
+        case("owner_reads_all_data", READS_ALL, OWNER_LOSES),
+        case(
+            "owner_loses_part_of_a_word",
+            """CREATE TABLE log (n int); GRANT SELECT ON log TO @_group;
+            CREATE FUNCTION tally() RETURNS bigint SECURITY DEFINER LANGUAGE sql
+            AS 'SELECT count(*) FROM pg_catalog.pg_class'; ALTER FUNCTION tally OWNER TO @_group""",
+            "REVOKE ALL ON log FROM @_group",
+        ),
     ],
 )
 def test_a_reader_who_loses_nothing_goes_on(held, setup, change):
@@ -97,6 +114,15 @@ def test_a_reader_who_loses_nothing_goes_on(held, setup, change):
             f"""{HIDE}; {CLOSED}; CREATE FUNCTION closed.listed() RETURNS TABLE (level int, note text)
             SECURITY DEFINER BEGIN ATOMIC TABLE all_memos; END; {LISTED}; {ONLY_VIEW}""",
             f"{LISTED} WHERE level = 1",
+        ),
+        case("owner_loses_a_column", OWNED, f"{OWNER_LOSES}; GRANT SELECT (level) ON all_memos TO @_group"),
+        case("owner_is_bound_by_policies", READS_ALL, SECURE),
+        case("owner_loses_both", READS_ALL, f"{OWNER_LOSES}; REVOKE pg_read_all_data FROM @_group"),
+        case(
+            "swapped_for_an_older_view",
+            f"{WITH_VIEW}; CREATE VIEW narrow AS SELECT * FROM all_memos WHERE level = 1",
+            "DROP VIEW memos; ALTER VIEW narrow RENAME TO memos",
+            "a view that the standby has is compared only with itself",
         ),
     ],
 )
