@@ -59,6 +59,27 @@ std::map<std::string, Person> AllPeople(const People& people, const DirectoryMem
   return all;
 }
 
+// Where the configuration in force gives a person a role that `next` would not give them as they are `after`.
+PeopleAtServers LostMappings(const HubConfig& config, const DirectoryMembers& directory, const People& next,
+                             std::map<std::string, Person> after) {
+  People accepted = config.people;
+  accepted.taken_out.clear();
+  PeopleAtServers lost;
+  std::vector<std::string> warnings;
+  for (const auto& [name, person] : AllPeople(accepted, directory, warnings)) {
+    if (person.login == LoginMethod::kNone) continue;
+    std::vector<std::string> servers;
+    for (const HubHistorian& historian : config.historians) {
+      const std::string_view role = accepted.RoleOf(person, historian.name);
+      if (!role.empty() && role != next.RoleOf(after[name], historian.name))
+        servers.push_back(historian.name);
+    }
+    if (servers.size() == config.historians.size()) servers = {kAllHistorians};
+    for (const std::string& server : servers) lost.emplace(name, server);
+  }
+  return lost;
+}
+
 bool RoleDependsOn(const std::set<std::string>& groups, const People& people, Person person,
                    const std::string& historian) {
   const std::string_view role = people.RoleOf(person, historian);
@@ -132,8 +153,11 @@ Declarations Declare(const HubConfig& config, const DirectoryMembers& directory,
       grant(group, reader);
     for (const std::string& server : servers) map(group, server, mapping.role);
   }
-  for (const auto& [person, server] :
-       config.people.unmapped) {  // A person's own mapping precedes their groups'.
+  PeopleAtServers unmapped = config.people.unmapped;
+  // One who was taken out of a group must not fall through to a later mapping.
+  if (!config.people.taken_out.empty())
+    unmapped.merge(LostMappings(config, directory, config.people, everybody));
+  for (const auto& [person, server] : unmapped) {  // A person's own mapping precedes their groups'.
     if (everybody.contains(person)) map(person, server, "");
   }
 
@@ -163,17 +187,7 @@ void WithdrawRights(HubConfig& config, const DirectoryMembers& directory, const 
       if (std::ranges::count(after[name].groups, group) == 0) config.people.taken_out.emplace(name, group);
     }
   }
-  for (const auto& [name, person] : AllPeople(config.people, directory, warnings)) {
-    if (person.login == LoginMethod::kNone) continue;
-    std::vector<std::string> servers;
-    for (const HubHistorian& historian : config.historians) {
-      const std::string_view role = config.people.RoleOf(person, historian.name);
-      if (!role.empty() && role != next.RoleOf(after[name], historian.name))
-        servers.push_back(historian.name);
-    }
-    if (servers.size() == config.historians.size()) servers = {kAllHistorians};
-    for (const std::string& server : servers) config.people.unmapped.emplace(name, server);
-  }
+  config.people.unmapped.merge(LostMappings(config, directory, next, std::move(after)));
 }
 
 void LeaveOutDoubtful(const HubConfig& config, const DirectoryMembers& before, const DirectoryFilters& stale,

@@ -282,6 +282,10 @@ class RunningHub final : public HubNode {
 
   // This counts even if the rest of the reload is refused. Should it fail, Follow() does it.
   void ShutOut(const People& next) {
+    // Once people have left their groups, nothing shows which mappings they had.
+    HubConfig refused = setup_.config;
+    WithdrawRights(refused, setup_.directory, next, {});
+    setup_.config.people.unmapped = std::move(refused.people.unmapped);
     setup_.config.people.ShutOutAs(next);
     if (catalog_ && catalog_->UpdateRoles(DeclarationsOf(setup_)))
       std::ignore = catalog_->EndRevokedSessions();
@@ -315,8 +319,8 @@ class RunningHub final : public HubNode {
     lock.lock();
     if (next != refused_ || answer.members.empty()) return;
     WithdrawRights(setup_.config, setup_.directory, *next, std::move(answer.members));
+    if (catalog_) std::ignore = UpdateCatalog();  // It changes groups and mappings in one commit.
     ShutOut(*next);
-    if (catalog_) std::ignore = UpdateCatalog();
   }
 
   Result<> Adopt(const HubConfig& config) {

@@ -208,3 +208,39 @@ def test_a_new_member_of_a_group_that_is_too_large_gets_no_later_mapping(own_hub
         query = "SELECT pg_has_role('office', 'MEMBER')::text"
         got = wait_for(lambda: ask(own_hub, query, user="nina", password="ninanina")[0], "nina to get in")
         assert got == "true"
+
+
+def test_a_refused_reload_gives_nobody_a_later_mapping(create_plant):
+    lab = create_plant()
+    lab.historian.primary.sql(
+        """CREATE USER guest PASSWORD 'guest' IN ROLE pgdiode_readers;
+        CREATE VIEW who AS SELECT current_user::text AS u; GRANT SELECT ON who TO PUBLIC"""
+    )
+    for mirror in lab.historian.mirrors:
+        mirror.configure({"hub.roles": ["reader", "guest"]})
+    office, grid = ({"name": name, "ldap_filter": f"(ou=*{name}*)"} for name in ("office", "grid"))
+    sound = {"group": [office, grid], "mapping": [{"for": ["office"], "role": "guest"}, {"role": "reader"}]}
+    with (
+        hub_over({"north": lab}, Options.pg_bin, allow_stale=True) as hub,
+        Directory.running_in(hub.site, issue(lab.site, "authority"), {"carl": "grid office"}) as directory,
+    ):
+
+        def who():
+            return ask(hub, "SELECT u FROM who", user="carl", password="carlcarl", connect_timeout=30)[0]
+
+        hub.reload({"ldap": {**directory.settings, "refresh_s": 1}})
+        for change in (
+            {"group": [{**office, "ldap_filter": "(ou=*ofice*)"}, grid]},
+            {"group": [grid], "mapping": [{"role": "reader"}]},
+        ):
+            hub.reload(sound)
+            assert wait_for(who, "carl to read", 60) == "guest"
+            (hub.sql_dir / "a.sql").write_text("CREATE nothing")
+            with pytest.raises(LabError):
+                hub.reload({})
+            assert wait_for(who, "carl to read on", 60) == "guest"
+            with pytest.raises(LabError):
+                hub.reload(change)
+            role = who()
+            promise(role is None, f"carl reads as {role}")
+            (hub.sql_dir / "a.sql").unlink()
