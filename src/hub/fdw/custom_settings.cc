@@ -23,24 +23,59 @@ constexpr const char* kCodeMayReadSql = R"sql(
       SELECT refclassid, refobjid FROM pg_depend WHERE (classid, objid) = (class, id) AND class <> 'pg_class'::regclass
       UNION ALL
       SELECT other.tableoid, other.oid
-      FROM pg_proc p, (SELECT tableoid, oid, proname FROM pg_proc UNION ALL SELECT tableoid, oid, oprname FROM pg_operator
-                       UNION ALL SELECT tableoid, oid, relname FROM pg_class WHERE relkind = 'v' OR relrowsecurity) other
-      WHERE (p.tableoid, p.oid) = (class, id) AND probin IS NULL AND other.oid >= 16384
-        AND (strpos(lower(prosrc), lower(other.proname)) > 0 OR prosrc ~* '[[:<:]]execute[[:>:]]')) next),
-  code (source, library) AS (
-    SELECT pg_get_ruledef(id) COLLATE "C", NULL FROM used WHERE class = 'pg_rewrite'::regclass
+      FROM (SELECT lower(prosrc) FROM pg_proc WHERE (tableoid, oid) = (class, id) AND probin IS NULL OFFSET 0) p (body),
+           (SELECT tableoid, oid, proname FROM pg_proc UNION ALL SELECT tableoid, oid, oprname FROM pg_operator
+            UNION ALL SELECT tableoid, oid, relname FROM pg_class WHERE relkind = 'v' OR relrowsecurity) other
+      WHERE class = 'pg_proc'::regclass AND other.oid >= 16384 AND strpos(body, lower(other.proname)) > 0) next),
+  reached (class, id) AS (
+    TABLE used
+    UNION
+    SELECT * FROM (
+      SELECT tableoid, oid FROM pg_proc
+      UNION ALL SELECT r.tableoid, r.oid FROM pg_class c JOIN pg_rewrite r ON ev_class = c.oid WHERE relkind = 'v'
+      UNION ALL SELECT tableoid, oid FROM pg_policy WHERE polcmd IN ('r', '*') AND row_security_active(polrelid)) anything
+    WHERE oid >= 16384 AND EXISTS (SELECT FROM used WHERE (
+      SELECT probin IS NULL AND prosrc ~* '[[:<:]]execute[[:>:]]' FROM pg_proc WHERE (tableoid, oid) = (class, id)))),
+  code (source, library) AS MATERIALIZED (
+    SELECT pg_get_ruledef(id) COLLATE "C", NULL FROM reached WHERE class = 'pg_rewrite'::regclass
     UNION ALL
-    SELECT pg_get_expr(polqual, polrelid), NULL FROM used JOIN pg_policy p ON (p.tableoid, oid) = (class, id)
+    SELECT pg_get_expr(polqual, polrelid), NULL FROM reached JOIN pg_policy p ON (p.tableoid, oid) = (class, id)
     UNION ALL
     SELECT concat(prosrc, pg_get_function_sqlbody(oid), ' ', pg_get_function_arguments(oid)), probin
-    FROM used JOIN pg_proc p ON (p.tableoid, oid) = (class, id))
-  SELECT FROM code
-  WHERE source ~* ('(?<![a-z0-9_.])' || replace(replace(name, '.', '"?[.]"?'), '$', '[$]') || '(?![a-z0-9_.])')
-     OR source ~* 'current_setting"?[[:space:]]*[(](?![[:space:]]*''[^'']*''(::"?text"?)?[[:space:]]*[,)])'
-     OR strpos(library, split_part(lower(name), '.', 1)) > 0)sql";
+    FROM reached JOIN pg_proc p ON (p.tableoid, oid) = (class, id))
+  SELECT FROM code WHERE %s OR strpos(library, split_part(lower(name), '.', 1)) > 0)sql";
 
-constexpr const char* kTableHasCodeSql =
-    "SELECT FROM pg_class WHERE oid = scanned AND (relkind = 'v' OR row_security_active(oid))";
+// The same from pg_rewrite alone. Any policy may read the setting. So may a view whose tree has an OID of the
+// plant's own, unless that is of a table, a collation or a column's type.
+constexpr const char* kViewsMayReadSql = R"sql(
+  WITH RECURSIVE views AS NOT MATERIALIZED (
+    SELECT ev_class, ev_action::text FROM pg_rewrite JOIN pg_class c ON ev_class = c.oid WHERE relkind = 'v'),
+  used (id) AS (
+    SELECT scanned::oid
+    UNION
+    SELECT found[1]::oid FROM used JOIN views ON ev_class = id, regexp_matches(ev_action, ':relid ([0-9]+)', 'g') found)
+  SELECT FROM used WHERE row_security_active(id) OR EXISTS (
+    SELECT FROM views, LATERAL (SELECT pg_get_viewdef(id) COLLATE "C" OFFSET 0) code (source)
+    WHERE ev_class = id AND (%s OR EXISTS (
+      SELECT FROM regexp_matches(ev_action, ':([A-Za-z_]+) (?:[(]o[ 0-9]* )?[0-9]{5}', 'g') field
+      WHERE field[1] !~* '^(relid|resorigtbl|vartype|stmt_len)$|typmod|location|collid|collation'))))sql";
+
+// strpos() spares most texts the slow patterns.
+constexpr const char* kSourceMayReadSql = R"sql(
+  strpos(lower(source), split_part(lower(name COLLATE "C"), '.', 1)) > 0
+    AND source ~* ('(?<![a-z0-9_.])' || replace(replace(name, '.', '"?[.]"?'), '$', '[$]') || '(?![a-z0-9_.])')
+  OR strpos(lower(source), 'current_setting') > 0
+    AND lower(source) ~ 'current_setting"?[[:space:]]*[(](?![[:space:]]*''[^'']*''(::"?text"?)?[[:space:]]*[,)])')sql";
+
+// The objections of `query` if the reader may use all of these catalogs and functions, or else of
+// `otherwise`.
+const char* IfOpenSql(const char* catalogs, const char* functions, const char* query, const char* otherwise) {
+  return psprintf(R"(
+    SELECT unnest(CASE WHEN (SELECT every(has_function_privilege(f, 'EXECUTE')) FROM unnest('%s'::text[]) f)
+                        AND (SELECT every(has_table_privilege(c, 'SELECT')) FROM unnest('%s'::text[]) c)
+                  THEN ARRAY(%s) ELSE ARRAY(%s) END))",
+                  functions, catalogs, UnlessHiddenSql("{}", query), UnlessHiddenSql("{}", otherwise));
+}
 
 }  // namespace
 
@@ -62,8 +97,18 @@ const char* CustomSettingObjectionsSql(const char* schema, const char* table) {
       WHERE convert_to(coalesce(current_setting(name, true), ''), 'UTF8') <> value AND EXISTS (%s))",
                     TableOidSql(schema, table), own.sql(), readers);
   };
-  return UnlessHiddenSql("{pg_depend, pg_operator, pg_policy, pg_proc, pg_rewrite}",
-                         objections(kCodeMayReadSql), objections(kTableHasCodeSql));
+  const char* const by_views =
+      IfOpenSql("{pg_rewrite}", "{pg_get_viewdef(oid)}",
+                objections(psprintf(kViewsMayReadSql, kSourceMayReadSql)), objections("SELECT"));
+  const char* const by_code = IfOpenSql(
+      "{pg_depend, pg_operator, pg_policy, pg_proc, pg_rewrite}",
+      R"x({pg_get_ruledef(oid), "pg_get_expr(pg_node_tree, oid)", pg_get_function_sqlbody(oid), pg_get_function_arguments(oid)})x",
+      objections(psprintf(kCodeMayReadSql, kSourceMayReadSql)), by_views);
+  // For a table with no code, none of that is even parsed.
+  return psprintf(R"(
+    SELECT unnest(ARRAY(%s)) FROM pg_class WHERE oid = (SELECT scanned FROM %s t (scanned))
+      AND (relkind = 'v' OR row_security_active(oid)))",
+                  by_code, TableOidSql(schema, table));
 }
 
 }  // namespace pgdiode::hub

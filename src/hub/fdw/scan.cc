@@ -1,5 +1,6 @@
 #include "hub/fdw/scan.h"
 
+#include "hub/fdw/custom_settings.h"
 #include "hub/fdw/fleet_table.h"
 #include "hub/fdw/join_keys.h"
 #include "hub/fdw/plant_rules.h"
@@ -127,8 +128,25 @@ class FleetScan {
         table_.name(), objections);
   }
 
+  // A custom setting may change between rescans, and then all historians are checked again.
+  const List* CurrentObjections() {
+    const char* const custom = CustomSettingObjectionsSql(table_.schema(), table_.name());
+    if (custom == nullptr) {
+      if (custom_objections_ != nullptr) pfree(custom_objections_);
+      custom_objections_ = nullptr;
+      return objections_;
+    }
+    if (custom_objections_ == nullptr || strcmp(custom, custom_objections_) != 0) {
+      if (custom_objections_ != nullptr) pfree(custom_objections_);
+      custom_objections_ = MemoryContextStrdup(MemoryContextGetParent(memory_), custom);
+      list_free(checked_);
+      checked_ = NIL;
+    }
+    return lappend(list_copy(objections_), custom_objections_);
+  }
+
   // Conditions, parameters and keys may run other scans, so all are evaluated before any mirror is asked.
-  std::span<Question> WriteQuestions() const {
+  std::span<Question> WriteQuestions() {
     std::span<Historian*> historians = Historians();
     size_t chosen = 0;
     for (Historian* historian : historians) {
@@ -142,7 +160,7 @@ class FleetScan {
         statement_.keys == NIL
             ? nullptr
             : New<JoinKeys>(outerPlanState(node_), statement_.keys, historians, table_.encodings());
-    const MirrorSettings at_first = OnMirrors(objections_);
+    const MirrorSettings at_first = OnMirrors(CurrentObjections());
     const MirrorSettings later = OnMirrors(NIL);
     const auto questions = NewArray<Question>(historians.size());
     size_t count = 0;
@@ -201,6 +219,7 @@ class FleetScan {
   RowStore* rows_ = nullptr;
   List* objections_ = NIL;  // Queries, which a rescan does not repeat.
   List* checked_ = NIL;     // The historians that have run them.
+  char* custom_objections_ = nullptr;
 };
 
 FleetScan& ScanOf(ForeignScanState* node) { return *As<FleetScan>(node->fdw_state); }

@@ -3,7 +3,6 @@
 #include <bit>
 #include <utility>
 
-#include "hub/fdw/custom_settings.h"
 #include "hub/fdw/hidden_catalogs.h"
 #include "hub/fdw/setting_check.h"
 #include "hub/fdw/settings.h"
@@ -153,7 +152,6 @@ MirrorSettings MirrorSettings::For(SettingSet used, const char* schema, const ch
   SqlList calls;
   SqlList queries(" UNION ALL ");
   for (const char* query : Each<char>(objections)) queries.Add(psprintf("(%s)", query));
-  if (const char* query = CustomSettingObjectionsSql(schema, table)) queries.Add(psprintf("(%s)", query));
   if (!queries.empty()) {
     AddObjections(calls, queries.sql());
     ever_passed |= kSearchPath;

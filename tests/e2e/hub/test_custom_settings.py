@@ -2,7 +2,8 @@
 
 import psycopg
 import pytest
-from hub_tools import HUB_SERVERS, change, fails, hub_over, needs_hub, rows
+from hub_tools import HUB_SERVERS, change, fails, hub_over, needs_hub, outcome, rows
+from verdict import open_bug, promise
 
 pytestmark = needs_hub
 
@@ -25,6 +26,12 @@ CREATE VIEW dynamic AS SELECT run() AS tenant;
 CREATE FUNCTION tidy(t text) RETURNS text STABLE LANGUAGE plpgsql
   AS 'BEGIN RETURN (SELECT btrim(t) FROM plain); END';
 CREATE VIEW tidied AS SELECT tidy(tenant) AS tenant FROM plain WHERE current_setting('app.units') = 'metric';
+CREATE VIEW searches AS SELECT 1 AS id,
+  pg_stat_get_xact_numscans('pg_policy'::regclass)
+    + pg_stat_get_xact_numscans('pg_policy_polrelid_polname_index'::regclass) AS policies,
+  pg_stat_get_xact_numscans('pg_operator'::regclass)
+    + pg_stat_get_xact_numscans('pg_operator_oid_index'::regclass)
+    + pg_stat_get_xact_numscans('pg_operator_oprname_l_r_n_index'::regclass) AS operators;
 SET app.tenant = ours;
 CREATE MATERIALIZED VIEW kept AS TABLE direct"""
 _OURS = [("ours",)]
@@ -91,3 +98,61 @@ def test_where_a_plant_hides_its_views_any_may_read_a_setting(hub, lab):
                     alice.execute(f"TABLE {table}")
     finally:
         change(lab, "GRANT SELECT ON pg_rewrite TO PUBLIC")
+
+
+@pytest.mark.parametrize(
+    "right", ["SELECT ON pg_proc", "SELECT ON pg_depend", "EXECUTE ON FUNCTION pg_get_ruledef(oid)"]
+)
+def test_views_are_judged_without_the_other_catalogs(hub, lab, right):
+    change(lab, f"REVOKE {right} FROM PUBLIC")
+    try:
+        with hub.session() as alice:
+            alice.execute("SET app.user_name = alice")
+            for table in ("plain", "nested"):
+                assert rows(alice, f"SELECT tenant FROM {table}") == _OURS
+            alice.execute("SET app.tenant = theirs")
+            for table in ("bills", "nested", "composed", "called", "dynamic"):
+                with fails("HV000", "may read app.tenant"):
+                    alice.execute(f"TABLE {table}")
+    finally:
+        change(lab, f"GRANT {right} TO PUBLIC")
+
+
+def test_a_setting_that_changes_between_rescans_is_checked(hub):
+    with hub.session() as alice, fails("40001", "may read app.tenant"):
+        alice.execute(
+            """SELECT set_config('app.tenant', t, true), (SELECT tenant FROM bills WHERE tenant = t)
+               FROM unnest('{ours, ours, theirs}'::text[]) t"""
+        )
+
+
+def test_a_rescan_does_not_search_the_catalogs_again(hub):
+    with hub.session() as alice:
+        alice.execute("SET app.user_name = alice")
+        counts = rows(
+            alice, "SELECT (SELECT policies FROM searches WHERE id <= i) FROM generate_series(1, 60) i"
+        )
+    assert len(set(counts)) < 20, counts
+
+
+@open_bug("each call of a function looks for the plant's overloads again")
+def test_a_function_does_not_search_the_catalogs_with_each_call(hub):
+    with hub.session() as alice:
+        alice.execute(
+            """CREATE FUNCTION pg_temp.look(i int) RETURNS bigint STABLE LANGUAGE plpgsql
+               AS 'BEGIN RETURN (SELECT operators FROM searches WHERE id <= i); END'"""
+        )
+        counts = rows(alice, "SELECT pg_temp.look(i) FROM generate_series(1, 60) i")
+    promise(len(set(counts)) < 20, counts)
+
+
+@open_bug("code that the plant hides is taken to read any setting")
+def test_a_hidden_function_that_reads_no_setting_is_no_obstacle(hub, lab):
+    change(lab, "REVOKE SELECT ON pg_proc FROM PUBLIC")
+    try:
+        with hub.session() as alice:
+            alice.execute("SET app.user_name = alice")
+            got = outcome(alice, "SELECT tenant FROM tidied")
+    finally:
+        change(lab, "GRANT SELECT ON pg_proc TO PUBLIC")
+    promise(got == _OURS, got)

@@ -152,3 +152,10 @@ def test_a_long_list_of_limits_costs_about_as_much_as_its_parts(sessions):
 
     parts, whole = sum(ticks_for(count) for count in range(150, 250)), ticks_for(20000)
     promise(whole < 10 * parts + 200, f"{whole} ticks of the processor for the parts' {parts}")
+
+
+@open_bug("a cast in the select list also counts for the same expression without it")
+def test_a_cast_does_not_cover_its_uncast_twin(sessions):
+    query = """SELECT DISTINCT ON ((n + i) / 100) (n::numeric + i) / 100
+               FROM readings, generate_series(1, 3) i"""
+    require_answer(sessions, f"SELECT count(*) FROM ({query}) t", may_fail=True)
