@@ -483,7 +483,7 @@ Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
 }
 
 Result<std::vector<Frame>> Receiver::Fetch(const FetchRequest& request, Spool::Cursor& cursor) {
-  retention_.NoteFetch(request.run, request.from, maintained_at_);
+  if (!request.scouting) retention_.NoteFetch(request.run, request.from, maintained_at_);
   std::vector<Frame> frames = TRY(revoked_.ReadSound(request.run, request.from, request.until, cursor));
   if (frames.empty()) frames = upstreams_.Forward(request);
   if (!request.statement) return frames;

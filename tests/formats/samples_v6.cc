@@ -43,6 +43,8 @@ Result<> OfSender(const Path& directory, const Signer& signer) {
 Result<> OfMirror(const Path& directory) {
   TRY(RealDisk().ReplaceFile(directory / "history.request", AsText(EncodeRequest(HistoryRequest{}))));
   TRY(RealDisk().ReplaceFile(directory / "history.reply", AsText(EncodeRunIds({211, 212}))));
+  const FetchRequest scouting{.run = 132, .scouting = true};
+  TRY(RealDisk().ReplaceFile(directory / "scouting.request", AsText(EncodeRequest(scouting))));
   TRY(RealDisk().MakeDirectories(directory / "forked"));
   TRY((MirrorNotes{.descent = {215, true, kNoon}}.Save(RealDisk(), directory / "forked")));
   const MirrorNotes notes{.order = ReseedOrder{ReseedOrder::kOnlyForGap, 213, true}, .descent = {214, true}};

@@ -64,6 +64,11 @@ TEST_P(SinceV6, AReceiversHistory) {
   EXPECT_THAT(ParseRunIds(AsBytes(Read("history.reply"))).value(), ElementsAre(211, 212));
 }
 
+TEST_P(SinceV6, AFetchThatOnlyLooks) {
+  const auto fetch = std::get<FetchRequest>(ParseRequest(AsBytes(Read("scouting.request"))).value());
+  EXPECT_EQ(std::tie(fetch.run, fetch.forwarded, fetch.scouting), std::tuple(132U, false, true));
+}
+
 TEST_P(SinceV6, NotesOfAFork) {
   const MirrorNotes notes = MirrorNotes::Load(RealDisk(), samples).value();
   EXPECT_EQ(notes.order, (ReseedOrder{ReseedOrder::kOnlyForGap, 213, true}));

@@ -105,7 +105,8 @@ Bytes EncodeRequest(const Request& request) {
       fetch->statement->shown.Write(out);
       out.U32(fetch->statement->receivers);
     }
-    if (fetch->forwarded) out.U8(1);
+    if (fetch->forwarded || fetch->scouting) out.U8(fetch->forwarded);
+    if (fetch->scouting) out.U8(1);
   } else if (const auto* offer = std::get_if<ImportRequest>(&request)) {
     out.U8(kImport);
     out.U64(offer->bytes);
@@ -149,6 +150,7 @@ Result<Request> ParseRequest(ByteView bytes) {
       FetchRequest fetch{in.U64(), in.U64(), in.U64(), in.Span()};
       if (in.U8() != 0) fetch.statement = {in.Text(), Shown::Read(in), in.U32()};
       fetch.forwarded = !in.rest().empty() && in.U8() != 0;
+      fetch.scouting = !in.rest().empty() && in.U8() != 0;
       if (!fetch.statement || fetch.statement->mirror.size() <= kMaxNameSize) request = fetch;
       break;
     }

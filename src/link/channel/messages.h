@@ -64,7 +64,7 @@ struct FetchRequest {
   uint64_t until = UINT64_MAX;
   Duration wait{};  // For the first of them.
   std::optional<Statement> statement;
-  bool scouting = false;   // Not on the wire. The asker will only look at them.
+  bool scouting = false;   // The asker will only look at them, so no room is kept for them.
   bool forwarded = false;  // A receiver asks for one of its mirrors, so no other peer is asked in turn.
 };
 

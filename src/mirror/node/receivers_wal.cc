@@ -4,12 +4,28 @@
 #include "link/plants/health.h"
 
 namespace pgdiode {
+namespace {
+
+// A mirror that is halted at a gap reads on beyond it. That WAL must not displace the copy that it needs.
+struct ScoutingClient {
+  ReceiverClient client;
+
+  ScoutingClient(const Endpoint& receiver, const MirrorConfig& config, const std::stop_token& stop)
+      : client(receiver, *config.keys.channel, stop) {}
+  Result<Catalog> Describe(const DescribeRequest& request) { return client.Describe(request); }
+  Result<std::vector<Frame>> Fetch(FetchRequest request) {
+    request.scouting = true;
+    return client.Fetch(request);
+  }
+};
+
+}  // namespace
 
 ReceiversWal::ReceiversWal(const MirrorConfig& config, const Sources& sources, uint64_t system_id, Path notes,
                            const std::stop_token& stop)
     : sources_(sources), system_id_(system_id), reader_(config.keys.verifier), notes_(std::move(notes)) {
   for (const Endpoint& receiver : config.receivers)
-    reader_.AddReceiver(std::make_shared<ReceiverClient>(receiver, *config.keys.channel, stop));
+    reader_.AddReceiver(std::make_shared<ScoutingClient>(receiver, config, stop));
   // What a missing or damaged file held is found again, if a receiver has it.
   const std::string text = RealDisk().ReadFile(notes_).value_or("");
   for (ByteReader in(AsBytes(text)); in.ok() && !in.rest().empty();) {
