@@ -1,6 +1,7 @@
 #include "pgext/builtin_calls.h"
 
 #include <string_view>
+#include <utility>
 
 #include "pgext/file_events.h"
 #include "pgext/refusals.h"
@@ -8,6 +9,11 @@
 #include "pgext/stand_in.h"
 
 extern "C" {
+#include <access/amapi.h>
+#include <access/genam.h>
+#include <access/table.h>
+#include <catalog/pg_amproc.h>
+#include <catalog/pg_opfamily.h>
 #include <catalog/pg_proc.h>
 }
 
@@ -22,6 +28,26 @@ bool IsListed(std::string_view list, std::string_view name) {
 }
 
 const char* StringOf(Datum value) { return TextDatumGetCString(value); }  // NOLINT(performance-no-int-to-ptr)
+
+// Whether it only lists the options of an operator class. The planner calls that for each of a table's
+// indexes.
+bool ListsIndexOptions(Oid function) {
+  bool lists = false;
+  Relation table = table_open(AccessMethodProcedureRelationId, AccessShareLock);
+  SysScanDesc scan = systable_beginscan(table, InvalidOid, false, nullptr, 0, nullptr);
+  while (HeapTuple row = systable_getnext(scan)) {
+    const auto& support = *reinterpret_cast<Form_pg_amproc>(GETSTRUCT(row));
+    if (support.amproc != function) continue;
+    HeapTuple family = SearchSysCache1(OPFAMILYOID, ObjectIdGetDatum(support.amprocfamily));
+    if (family == nullptr) continue;
+    const Oid method = reinterpret_cast<Form_pg_opfamily>(GETSTRUCT(family))->opfmethod;
+    ReleaseSysCache(family);
+    lists |= std::cmp_equal(GetIndexAmRoutineByAmId(method, false)->amoptsprocnum, support.amprocnum);
+  }
+  systable_endscan(scan);
+  table_close(table, AccessShareLock);
+  return lists;
+}
 
 // Calls `stock` while the active snapshot is a copy that `change` has changed.
 Datum WithChangedSnapshot(FunctionCallInfo call, PGFunction stock, auto change) {
@@ -101,6 +127,9 @@ void RefuseOtherLibrary(Oid function) {
   const char* const slash = strrchr(path, '/');
   const char* const library = slash == nullptr ? path : slash + 1;
   if (!IsListed(ReadList("libraries"), library)) return;
+  // A worker cannot see its leader's socket, but no reader logs in as a superuser.
+  if (IsParallelWorker() && superuser_arg(GetAuthenticatedUserId())) return;
+  if (ListsIndexOptions(function)) return;
   ereport(ERROR, errcode(ERRCODE_SYSTEM_ERROR),
           errmsg_internal("library \"%s\" has another version than on the plant", library),
           errhint("Give this mirror's machine and the plant's the same package of that extension."));

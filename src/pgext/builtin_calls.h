@@ -20,8 +20,8 @@ Datum ExportSnapshot(FunctionCallInfo call, PGFunction stock);
 // Call after each SET. If that was SET TRANSACTION SNAPSHOT, this undoes ExportSnapshot()'s changes.
 void RestoreImportedSnapshot();
 
-// Call before a function is prepared. It fails a reader's statement if the function is in a library whose
-// version is not the plant's.
+// Call before a function is prepared or run. It fails a reader's statement if the function is in a library
+// whose version is not the plant's.
 void RefuseOtherLibrary(Oid function);
 
 // A JIT-compiled expression bypasses the table of built-in functions. Returns whether it must call `function`

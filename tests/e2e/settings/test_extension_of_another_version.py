@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from handlers import HANDLER, handled, outcome_in
+from restore_tools import KEEPS_PAST, restore, wait_until_kept
 from small_labs import bring_up
 from test_zone_files import fact, own_copy
 
@@ -13,6 +14,14 @@ from lab import wait_for
 from lab.plant import PATIENCE
 
 UNIT = "SELECT unit FROM units"
+# Only a parallel worker calls the library. PostgreSQL 16 renamed the setting.
+IN_WORKER = """CREATE FUNCTION unit() RETURNS text PARALLEL SAFE LANGUAGE plpgsql
+      AS $$BEGIN RETURN hstore('unit', 'bar')->'unit'; END$$;
+    CREATE FUNCTION in_worker() RETURNS SETOF text LANGUAGE plpgsql AS $$BEGIN
+      PERFORM set_config(name, 'on', true) FROM pg_settings
+        WHERE name IN ('force_parallel_mode', 'debug_parallel_query');
+      RETURN QUERY SELECT unit();
+    END$$"""
 
 
 def update(extensions):
@@ -36,6 +45,9 @@ def test_only_calls_of_its_library_fail_until_the_plant_has_it_too(create_lab, m
     primary.sql(
         f"""CREATE EXTENSION hstore VERSION '1.4'; CREATE EXTENSION intagg; CREATE EXTENSION citext;
         CREATE TABLE tags AS SELECT 1 AS id, 'unit=>bar'::hstore AS notes;
+        CREATE INDEX ON tags USING gist (notes);
+        ALTER FUNCTION akeys(hstore) SET search_path = public; ALTER FUNCTION avals(hstore) SECURITY DEFINER;
+        {IN_WORKER};
         CREATE VIEW units AS SELECT notes->'unit' AS unit FROM tags; {HANDLER}"""
     )
     bring_up(lab)
@@ -51,7 +63,8 @@ def test_only_calls_of_its_library_fail_until_the_plant_has_it_too(create_lab, m
     update(own)
     wait_for(lambda: outcome(UNIT) == "ERROR 58000", "the library to be refused", PATIENCE)
     wait_for(warns, "a warning", PATIENCE)
-    assert outcome("SELECT notes FROM tags") == "ERROR 58000"
+    for value in "notes", "akeys(notes)", "avals(notes)", "in_worker()":
+        assert outcome(f"SELECT {value} FROM tags") == "ERROR 58000", value
     assert outcome(handled(UNIT)) == "FATAL 58000"
     primary.sql("UPDATE tags SET id = 2")
     h.sync(PATIENCE)
@@ -59,3 +72,20 @@ def test_only_calls_of_its_library_fail_until_the_plant_has_it_too(create_lab, m
 
     update(plants)
     wait_for(lambda: outcome(UNIT) == "bar" and not warns(), "the library to serve again", PATIENCE)
+
+
+@pytest.mark.cold
+def test_the_past_can_be_checked_with_another_package(create_lab, monkeypatch):
+    lab = create_lab(config=KEEPS_PAST, receivers=1)
+    h = lab.historian
+    plants = own_copy(h.primary, Path(fact(h.primary, "SHAREDIR"), "extension"), monkeypatch)
+    h.primary.restart()
+    h.primary.sql(f"CREATE EXTENSION hstore; {IN_WORKER}")
+    update(plants)
+    bring_up(lab)
+    wait_until_kept(h)
+    moment = h.primary.value("SELECT clock_timestamp()")
+    h.primary.sql("CREATE TABLE later ()")
+    wait_until_kept(h)
+    with restore(h, moment) as past, closing(past.operator.connect()) as session:
+        assert outcome_in(session, "SELECT in_worker()") == "bar"
