@@ -126,8 +126,8 @@ void NotePoolersSet(const PlannedStmt& statement, const char* text) {
       continue;
     if (NoteDefaultOfPool(setting.name)) EndPooledSession(setting.name, "The plant has just changed it");
     setting.value = PresentValue(setting.name);
-    // One SET alone may be the client's own first statement, which a RESET should undo.
-    if (all.find("';SET ") != std::string_view::npos)
+    // With no application_name in the login, these may be the client's own SETs, which a RESET should undo.
+    if (all.find("SET application_name='") != std::string_view::npos)
       SetConfigOption(setting.name, GetConfigOption(setting.name, false, false), PGC_USERSET, PGC_S_CLIENT);
   }
 }

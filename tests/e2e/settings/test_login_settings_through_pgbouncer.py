@@ -12,7 +12,7 @@ from psycopg.conninfo import make_conninfo
 from small_labs import FOR_READERS, bring_up
 from steps import ask, repeating, within
 from test_serving import Bouncer
-from verdict import promise
+from verdict import open_bug, promise
 
 from lab import plant, wait_for
 from lab.front import Balancer, Port
@@ -89,6 +89,19 @@ def test_set_and_reset_work_as_on_the_plant(bounced_site, monkeypatch, login):
                 bounced.execute(command)
                 assert count(bounced) == count(on_plant), command
             assert count(bounced) == (15 if login else 24)
+
+
+SAME_BYTES = open_bug("PgBouncer sends the same bytes for a login with these settings")
+
+
+@pytest.mark.parametrize("other", ["DateStyle='ISO'", pytest.param("application_name='x'", marks=SAME_BYTES)])
+def test_first_sets_that_are_spelled_as_pgbouncers_do_not_outlast_a_reset(bounced_site, other):
+    _, _, corporate = bounced_site
+    with corporate.connect() as session:
+        session.execute(f"SET TimeZone='Asia/Dubai';SET {other};")
+        session.execute("RESET ALL")
+        rows = count(session)
+    promise(rows in (24, None), f"{rows} rows for the plant's 24")
 
 
 def test_pgbouncer_outlives_changes_amid_logins_and_then_keeps_unused_sessions(bounced_site):
