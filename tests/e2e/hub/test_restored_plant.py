@@ -64,7 +64,7 @@ def test_an_open_session_does_not_silently_lose_rows(site):
         except psycopg.OperationalError as error:
             answer = error
         promise(answer != [(100,)], f"the session got {answer}")
-    assert "may have lost rows that this session has seen" in hub.log()
+    wait_for(lambda: "may have lost rows that this session has seen" in hub.log(), "the log to say why")
     assert hub.value(_COUNT) == 100
 
 
