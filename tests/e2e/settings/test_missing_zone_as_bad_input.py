@@ -6,8 +6,13 @@ from contextlib import closing
 import pytest
 from handlers import HANDLER, handled, outcome_in
 from small_labs import bring_up
+from steps import ask
 from test_rights_not_seen import postgres_from
 from test_zone_files import own_copy, zone_directory
+from verdict import open_bug, promise
+
+from lab import plant, wait_for
+from lab.plant import PATIENCE
 
 QUERIES = (
     "SELECT pg_input_is_valid('{}', 'timestamptz')",
@@ -47,3 +52,34 @@ def test_rows_that_name_a_missing_zone_are_not_left_out(create_lab, monkeypatch)
         "ABC+3",
     ):
         assert list(outcomes(mirror, zone)) == list(outcomes(primary, zone)), zone
+
+
+@pytest.mark.cold
+def test_nobody_reads_in_another_zone_if_the_plant_moves_to_a_missing_one(create_lab, monkeypatch):
+    lab = create_lab(receivers=1)
+    primary, mirror = lab.historian.primary, lab.historian.mirrors[0]
+    shutil.rmtree(own_copy(mirror, zone_directory(primary), monkeypatch) / "US")
+    primary.sql("CREATE USER easterner PASSWORD 'secret' IN ROLE pgdiode_readers")
+    bring_up(lab)
+
+    plant.reload(primary, timezone="US/Eastern")
+    wait_for(lambda: not mirror.status()["open"], "the mirror to close", PATIENCE)
+    assert ask(mirror, "SHOW timezone")[0] is None
+    plant.reload(primary, timezone="Asia/Tokyo")
+    wait_for(lambda: ask(mirror, "SHOW timezone")[0] == "Asia/Tokyo", "the mirror to open", PATIENCE)
+
+    primary.sql("ALTER USER easterner SET timezone = 'US/Eastern'")
+    wait_for(lambda: "easterner" in str(mirror.status()), "the status to name the role", PATIENCE)
+
+
+@pytest.mark.cold
+@open_bug("a missing zone that a setting names is left for PostgreSQL to reject")
+def test_a_missing_zone_of_another_role_is_not_bad_input(create_lab, monkeypatch):
+    lab = create_lab(receivers=1, pg_bin=postgres_from(17))
+    primary, mirror = lab.historian.primary, lab.historian.mirrors[0]
+    shutil.rmtree(own_copy(mirror, zone_directory(primary), monkeypatch) / "US")
+    primary.sql("CREATE USER easterner; ALTER USER easterner SET timezone = 'US/Eastern'")
+    bring_up(lab)
+    with closing(mirror.connect()) as session:
+        valid = outcome_in(session, QUERIES[0].format("2022-07-01 12:00 US/Eastern"))
+    promise(valid != "f", valid)
