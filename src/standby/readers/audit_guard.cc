@@ -140,7 +140,8 @@ Terminations AuditGuard::BreakDeadlocks(const Observation& seen, bool replay_wai
   for (const Backend& backend : seen.backends) {
     // Every session of a pool may be waiting for a catalog, and one at a time would take too long.
     const bool suspect = IsCatalog(backend.awaited_relation) && backend.has_snapshot;
-    if ((logins && backend.type == Backend::Type::kLogin && suspect) ||
+    // Replay waits for a login's whole transaction, in which snapshots come and go.
+    if ((logins && backend.type == Backend::Type::kLogin && IsCatalog(backend.awaited_relation)) ||
         (sessions && backend.type == Backend::Type::kReader && (suspect || backend.pid == blocked->pid)))
       ended.emplace_back(backend.pid, "it and replay wait for each other");
   }

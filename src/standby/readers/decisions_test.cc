@@ -1,6 +1,7 @@
 // The decisions that are made from an Observation alone.
 #include <gmock/gmock.h>
 
+#include "standby/readers/audit_guard.h"
 #include "standby/readers/lock_room.h"
 #include "standby/readers/replay_wait.h"
 
@@ -31,6 +32,18 @@ TEST(ReplayWaitTest, NoWaitEventIsAWaitOnlyWhileACancelledSessionRemains) {
   seen.backends[1].conflicts = true;
   EXPECT_EQ(ReplayActivity(seen, false), Activity::kWaitingForReader);
   EXPECT_EQ(ReplayActivity(seen, true), Activity::kWaitingForSync);
+}
+
+TEST(ReplayWaitTest, ALoginThatWaitsForACatalogIsEndedThoughItHasGivenUpItsSnapshot) {
+  const auto board = std::make_unique<StandbyBoard>();
+  Signal wake;
+  AuditGuard guard(*board, wake);
+  Observation seen = With({{.pid = 1, .type = Type::kLogin, .wait = Wait::kLock, .awaited_relation = 1259},
+                           {.pid = 2, .type = Type::kLogin, .wait = Wait::kClient}});
+  const AuditGuard::Sight sight{.activity = StallDetector::Activity::kWaitingForReader};
+  for (int look = 0; look < 2; ++look) EXPECT_THAT(Pids(guard.Decide(seen, sight)), ElementsAre());
+  seen.at += 2s;
+  EXPECT_THAT(Pids(guard.Decide(seen, sight)), ElementsAre(1));
 }
 
 TEST(ReplayWaitTest, BlockedClientsAreGuessedAtOnlyIfReplayHasCancelledNone) {
