@@ -74,10 +74,11 @@ std::optional<Halt> Judge::TrackDescent(const Situation& situation, std::optiona
   }
   if (situation.OnBranch()) descent_ = {life};
   // The sender names only its last run before a fork, and that run may have been lost in the gap.
-  // One from before our own tells nothing, since a sender with an old disk finds the same fork again.
+  // One from before our copy tells nothing, since a sender with an old disk finds the same fork again.
   const RunSummary* left = situation.outlook.catalog.Find(beacon.left.run);
   const RunSummary* own = situation.outlook.catalog.Find(situation.log.run);
-  const bool earlier = left && own && !left->held.empty() && left->facts.time < own->facts.time;
+  const bool earlier = left && own && !left->held.empty() && left->facts.time < own->facts.time &&
+                       beacon.left.lsn <= situation.log.legs.front().from;
   if (halt && life != descent_.life && !earlier && beacon.left.run != 0 &&
       beacon.left.lsn <= situation.tip() && cut_at != WallTime() && beacon.forked_at > cut_at)
     note_fork();
