@@ -22,6 +22,7 @@ constexpr Duration kIgnoreAfter = Roster::kGiveUpAfter + 1s;
 static_assert(Roster::kGiveUpAfter < SenderNotice::kCounts * Duty::kInterval);
 // The time to get as far as the other. One that works counts its frames only when their last waves have left.
 constexpr Duration kSparesChase = 2s, kWorkersChase = 4s;
+constexpr Duration kTendsCopyFor = 10min;  // From then on, the other would repeat it. See CopySchedule.
 
 constexpr const char* kOtherKey =
     "the two senders sign with different keys. Hint: copy the newer key file to the other machine";
@@ -56,12 +57,19 @@ Depth DepthOf(const Spool& spool, const std::optional<Ledger::Log>& log) {
   return depth;
 }
 
+// Whether a copy is on its way, or has left so lately that it may need repair. A patch has no date.
+bool TendsACopy(const Spool& spool, const Board& board) {
+  const Ledger& ledger = board.ledger;
+  const bool recent = ledger.copies.patch_since != 0 || ledger.clock - ledger.last_copy_clock < kTendsCopyFor;
+  return board.copy.run != 0 || (recent && Holds(spool.Held(ledger.last_copy), 0));
+}
+
 // Only the sender that works repairs, and a mirror may lack any WAL. But spools that are full differ only by
 // chance, and a copy would have to begin again.
 bool RepairsLess(const Shipyard& yard, const SenderNotice& spare) {
-  const auto log = yard.board.With(
-      [](const Board& board) { return board.copy.run == 0 ? board.ledger.log : std::nullopt; });
-  const Depth own = DepthOf(yard.spool, log);
+  const Board board = yard.board.Get();
+  if (TendsACopy(yard.spool, board)) return false;
+  const Depth own = DepthOf(yard.spool, board.ledger.log);
   return spare.holds_from() < own.from && own.from <= spare.sent && own.bytes < yard.quota / 2;
 }
 
