@@ -6,11 +6,10 @@
 
 **Cause.** A mirror restarts by ending its process, and the next process reads the file as it is by then.
 
-**Fix.** At its turn the mirror tries the file and its ports again, and ends only if they pass. Otherwise it restarts within its process, with what the last successful reload checked.
-If that can no longer start either, it keeps the settings that it had. The status shows the refusal.
+**Fix.** None yet.
 
-**Cost.** A planned restart takes up to 250 ms longer, plus the trial. A restart within the process does not take up a new `pgdiode` program. A crash still reads the file as it is.
+**What failed.** At its turn the mirror tried the file again, and if that failed it restarted within its process with the last good settings. A model-run trial under systemd then added `ReadWritePaths=` and a vault there, as the manual says. The file was tried in the old sandbox, so `pgdiode restart` succeeded and no vault began. That is worse than a mirror that is visibly down, so the change was undone.
 
-**What failed.** Nothing. Storing the accepted file was weighed, but a start would then obey a file that the operator cannot see.
+Storing the accepted file was weighed, but a start would then obey a file that the operator cannot see.
 
-**Test.** `test_refused_file_at_a_mirrors_turn.py`.
+**Test.** `tests/e2e/bugs/test_reloads_that_mislead.py` is expected to fail.

@@ -1,5 +1,9 @@
 #include "mirror/node/mirror_node.h"
 
+#include <unistd.h>
+
+#include <csignal>
+
 #include "base/resident_code.h"
 #include "base/units.h"
 #include "link/channel/client.h"
@@ -94,8 +98,6 @@ class MirrorNode final : public Node {
     return StoreCommand([this] { return lifecycle_->WriteNotes(); });
   }
 
-  bool HasRetired() const override { return retired_; }
-
  private:
   void Watch(size_t index, const std::stop_token& stop) {
     ReceiverClient client(config_.receivers[index], *config_.keys.channel, stop);
@@ -163,7 +165,8 @@ class MirrorNode final : public Node {
     const Prover::Report proof = prover_->Tick(report && report->standby.damage);
     const bool open = report && report->standby.open;
     phase_by_status_ = told.phase();
-    if (retire_.stop_requested() && !(report && report->standby.admitting)) retired_ = true;
+    // The process ends as at any stop, and its service manager starts it again.
+    if (retire_.stop_requested() && !(report && report->standby.admitting)) kill(getpid(), SIGTERM);
 
     Json status = StatusOf(config_.keys, health);
     status["name"] = config_.name;
@@ -216,7 +219,6 @@ class MirrorNode final : public Node {
 
   const MirrorConfig config_;
   std::stop_source retire_;  // Of StandbyConfig::retire.
-  std::atomic<bool> retired_ = false;
   std::atomic<Presence::Phase> phase_by_status_ = Presence::kReturning;
   std::unique_ptr<VaultKeeper> vault_;  // Outlives the databases whose WAL it stores.
   RealMachine machine_;

@@ -70,35 +70,14 @@ Result<> Host::TakeUpFiles() {
     TRY(TryClaims(launch, running));
     if (launch.config.keys.role != Role::kMirror) continue;
     tenants_.at(file).RestartInTurn();  // It is alone in its process.
-    awaiting_turn_ = next[file];
     return {};
   }
-  awaiting_turn_.reset();
 
   Result<> outcome = SwitchTo(next);
   if (outcome || outcome.error().code == kUndecided) return outcome;
   if (const Result<> back = SwitchTo(before); !back)
     outcome.error().message += ". With the settings of before: " + back.error().message;
   return outcome;
-}
-
-bool Host::EndsToRestart() {
-  const Path file = wanted_.begin()->first;  // Only a mirror retires.
-  if (!alone_ || !tenants_.at(file).HasRetired()) return false;
-  const std::shared_ptr<NodeSetup> running = tenants_.at(file).setup();
-  const auto trial = [&](const NodeSetup& setup) -> Result<> {
-    TRY(TryLaunch(TRY(setup.launch)));
-    return TryClaims(*setup.launch, {*running->launch});
-  };
-  const Result<> fresh = trial(*NodeSetup::Read(file, load_));
-  if (fresh) return true;
-  spdlog::error("the node restarts without reading its file: {}", fresh.error().Text());
-  ProcessTroubles().Note("the last reload", fresh);
-  const std::shared_ptr<NodeSetup> accepted = std::exchange(awaiting_turn_, nullptr);
-  wanted_[file] = nullptr;  // So that it is replaced, also by the same.
-  if (!accepted || !trial(*accepted) || !SwitchTo({{file, accepted}}))
-    std::ignore = SwitchTo({{file, running}});
-  return false;
 }
 
 // All that it replaces stop before any starts, since they may trade ports, directories or a fibre.

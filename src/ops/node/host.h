@@ -20,9 +20,6 @@ class Host {
   Result<> Tend();
   // Returns once the nodes run with their files, or else as they did before.
   Result<> Reload();
-  // Whether a node has retired, and the service manager is to start the process again. If that start would
-  // refuse the file, the node starts again in this process instead.
-  bool EndsToRestart();
 
  private:
   using Setups = std::map<Path, std::shared_ptr<NodeSetup>>;
@@ -40,7 +37,6 @@ class Host {
   const HostOptions& options_;
   const bool alone_;  // No reload can add a second.
   Setups wanted_;
-  std::shared_ptr<NodeSetup> awaiting_turn_;  // What the last reload that succeeded gave a mirror.
   Guarded<std::vector<std::function<void()>>> commands_;
   std::map<Path, Tenant> tenants_;  // Also those that are stopping.
 };

@@ -82,7 +82,6 @@ Result<> RunNodes(const std::vector<Path>& paths, const Loader& load, const Host
   for (int signal = 0; signal != SIGINT && signal != SIGTERM; signal = WaitForSignal(signals, kTick)) {
     if (signal == SIGHUP) std::ignore = host.Reload();
     TRY(host.Tend());
-    if (host.EndsToRestart()) break;
     const auto verdict = spare_memory.Look(Now(), CpuTime(), ResidentBytes());
     if (verdict == SpareMemorySchedule::Verdict::kKeep) KeepLargeBlocks();
     if (verdict == SpareMemorySchedule::Verdict::kReturn) ReturnSpareMemory();
