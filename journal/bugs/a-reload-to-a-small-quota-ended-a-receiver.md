@@ -13,3 +13,5 @@
 **What failed.** The second fault was first put down to an old error given as the answer. That happened too, but only in the moment of the failure.
 
 **Test.** `test_refused_quota.py`.
+
+**Still open.** A model-run trial found two smaller faults that these fixes brought. `tests/e2e/bugs/test_receivers_that_misjudge.py` shows them.

@@ -13,3 +13,5 @@ At first the limit only doubled with each finished copy, and a model-run trial o
 And four answers took 7 s. After the first they now come every 600 ms, each with a gulp.
 
 **Tests.** `test_slow_copy_in_a_log_file.py`, `test_slow_copy_holds_up_a_drop.py`, `test_rate_after_a_slow_copy.py`, `backup_watch_test.cc`.
+
+**Still open.** A model-run trial held `DROP DATABASE` up for 40 s, with a disk of 10 MB/s behind a link of 20 Mbit/s. The first test of that case had a relay above the rate limit, and passed without the fix. It is now slower, and expected to fail.

@@ -7,7 +7,7 @@ from psycopg.conninfo import make_conninfo
 from small_labs import FOR_COPIES
 from steps import missed, within
 from test_slow_copy_holds_up_a_drop import Network
-from verdict import promise
+from verdict import open_bug, promise
 
 from lab import wait_for
 
@@ -41,6 +41,7 @@ def test_a_slow_copy_of_a_large_file_does_not_hold_up_drop_database(new_lab, aft
 
 @pytest.mark.long
 @pytest.mark.timed
+@open_bug("a copy that the link holds back does not give way", race=True)
 def test_nor_does_a_slow_copy_that_a_slower_link_holds_back(new_lab, after_labs):
     lab = new_lab(FOR_COPIES, mirrors=0, link_mbit=20)
     h = lab.historian
@@ -50,7 +51,7 @@ def test_nor_does_a_slow_copy_that_a_slower_link_holds_back(new_lab, after_labs)
     )
     h.primary.sql("CREATE DATABASE scratch ALLOW_CONNECTIONS false")
     h.primary.sql("CHECKPOINT")
-    relay = after_labs.enter_context(Network(h.primary, 25e6))
+    relay = after_labs.enter_context(Network(h.primary, 10e6))
     h.sender.configure({"primary.conninfo": make_conninfo(h.primary.sender_dsn, port=relay.port)})
     lab.start()
     h.sender.wait_until(lambda status: status["plant"]["base_copy"]["bytes"] > 45e6, "wait for the link", 120)

@@ -1,0 +1,35 @@
+"""A receiver's check and reload go by what is no longer so."""
+
+import socket
+
+from small_labs import FOR_PLANT, bring_up
+from verdict import open_bug, promise
+
+from lab import wait_for
+
+
+@open_bug("a failed historian keeps its data directory locked")
+def test_check_does_not_call_a_failed_historian_running(new_lab, cleanup):
+    lab = new_lab(FOR_PLANT, historians=2, shared_link=True, mirrors=0)
+    bring_up(lab)
+    first, second = (h.receivers[0] for h in lab.historians)
+    first.wait_for_state()
+    first.stop()
+    host, port = second.config()["channel.listen"].rsplit(":", 1)
+    cleanup.enter_context(socket.create_server((host, int(port))))
+    first.start()
+    wait_for(lambda: "Trying again in 4" in first.log(), "the historian to fail", 120)
+    done = second.run("check", check=False)
+    promise("the node is running" not in done.stdout, done.stdout)
+
+
+@open_bug("a reload is judged by the quota that the sender last had")
+def test_both_quotas_can_be_lowered_while_the_sender_is_stopped(new_lab):
+    lab = new_lab(FOR_PLANT)
+    h, (receiver,) = lab.historian, lab.historian.receivers
+    bring_up(lab)
+    h.sender.stop()
+    for node in (h.sender, receiver):
+        node.configure({"spool.quota_mb": 100})
+    done = receiver.run("reload", check=False)
+    promise(done.returncode == 0, done.stderr)
