@@ -32,4 +32,16 @@ The host was busier this time, for both builds.
 | A restore's first answer, from the base copy, s | 1.72, 1.77, 1.50 | 1.62, 1.30, 1.51 |
 | The same from a snapshot, s | 1.24, 1.08, 1.13 | 1.04, 0.99, 1.15 |
 
+They were repeated again for d12edc72, whose hub checks the plant's functions in each scan. That doubles a point look-up.
+
+| Case | 0.5.0 | d12edc72 |
+|---|---|---|
+| p99 lag at peak, ms | 282, 274, 272 | 275, 273, 274 |
+| The top 20 of 14 historians, ms | 53.3, 53.0, 53.1 | 53.9, 53.2, 53.2 |
+| An aggregate of 14, ms | 53.7, 53.5, 53.5 | 57.8, 57.8, 57.0 |
+| A point look-up on a hub, ms | 1.4, 1.4, 1.1 | 2.9, 3.2, 3.0 |
+| A hub session's first query, ms | 48, 48, 43 | 55, 64, 68 |
+| A restore's first answer, from the base copy, s | 1.56, 1.47, 1.50 | 1.41, 1.28, 1.36 |
+| The same from a snapshot, s | 1.11, 1.09, 1.31 | 1.03, 1.06, 0.97 |
+
 A drill now makes two restores and compares them. That was not timed.
