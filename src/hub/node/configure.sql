@@ -109,15 +109,15 @@ BEGIN ATOMIC
   SELECT pid FROM revoked WHERE pg_terminate_backend(pid);
 END;
 
--- Ends sessions whose locks keep `waiter` from changing the catalogs: any that holds a catalog's row, one that sits
--- in a transaction of over 5 s, and with `running_too` every other.
+-- Ends sessions whose locks keep `waiter` from changing the catalogs: any that holds a catalog's row, one that has
+-- been idle for over 5 s, and with `running_too` every other.
 CREATE FUNCTION pgdiode_supervisor.end_blockers(waiter int, running_too boolean) RETURNS SETOF name
 BEGIN ATOMIC
   WITH blockers AS MATERIALIZED (
     SELECT b.pid, b.usename FROM pg_stat_activity w, pg_stat_activity b
     WHERE w.pid = waiter AND b.pid IN (SELECT unnest(pg_blocking_pids(waiter)))
       AND (running_too OR w.wait_event = 'transactionid' OR b.backend_type = 'autovacuum worker'
-           OR b.state LIKE 'idle%' AND coalesce(b.xact_start, b.state_change) < now() - interval '5 s')
+           OR b.state LIKE 'idle%' AND b.state_change < now() - interval '5 s')
   )
   SELECT usename FROM blockers WHERE pg_terminate_backend(pid);
 END;

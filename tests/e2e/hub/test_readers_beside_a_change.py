@@ -1,4 +1,4 @@
-"""Open bugs: readers hold up a plant's change that they should not, or are ended for it too soon."""
+"""Which readers may hold up a plant's change, and when they are ended for it."""
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -54,7 +54,7 @@ def test_queries_that_begin_after_a_change_do_not_hold_it_up(lab, hub):
         promise(within(15, lambda: hub.sql(query), 0.5), ask(hub, query))
 
 
-@open_bug("a hub goes by the age of a transaction, and not by how long it has been idle")
+@pytest.mark.long
 def test_a_cursor_that_is_being_fetched_is_not_taken_for_idle(lab, hub):
     is_old = "SELECT 1 FROM pg_stat_activity WHERE pid = %s AND xact_start < now() - interval '6 s'"
     with hub.session() as session:
