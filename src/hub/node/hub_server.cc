@@ -142,7 +142,8 @@ Result<Connection> HubServer::Connect(const std::string& database) const {
                    {"default_transaction_isolation", "read committed"},
                    {"default_transaction_read_only", "off"},
                    {"statement_timeout", "2min"},
-                   {"lock_timeout", "500ms"},  // New queries of a table wait behind a change that waits.
+                   {"lock_timeout", "500ms"},    // New queries of a table wait behind a change that waits.
+                   {"pgdiode.max_pull", "1TB"},  // The readers' limit is not for the plants' catalogs.
                    {"idle_session_timeout", "0"},
                    {"idle_in_transaction_session_timeout", "0"},
                    {"log_statement", "none"},

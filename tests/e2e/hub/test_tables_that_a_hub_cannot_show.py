@@ -62,7 +62,6 @@ def test_a_common_column_of_wide_tables_can_be_read(labs, hub):
     promise(got == [(2,)], got)
 
 
-@open_bug("one statement surveys all historians, under the readers' limits")
 def test_a_large_catalog_on_one_plant_does_not_keep_the_hub_from_starting(create_plant):
     north, south = create_plant(), create_plant()
     north.historian.primary.sql("CREATE TABLE notes AS SELECT 1 AS id")
