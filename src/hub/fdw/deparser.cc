@@ -173,6 +173,7 @@ const char* Deparser::Sql(Node* node) {
 
 const char* Deparser::NodeSql(Node* node) {
   check_stack_depth();
+  CHECK_FOR_INTERRUPTS();
   if (!IsPortable(exprType(node))) return nullptr;
   if (IsScanConstant(node)) return ParameterSql(node);
   switch (nodeTag(node)) {
