@@ -118,7 +118,13 @@ class Inquiry {
     }
   }
 
+  void Ask(const Question& question, uint64 stale_from) {
+    attempt_.Start(question, *asked_->mirror, stale_from, *store_);
+    batch_ = store_->newest_batch();
+  }
+
   void NoteEndOfAttempt() {
+    store_->EndBatch(batch_);
     const Answer& answer = attempt_.answer();
     if (question_->EarlierAnswer() != nullptr) return NoteEndOfLaterScan(answer);
     if (answer.HasRows() || answer.outcome >= Outcome::kChanged) return End(answer);
@@ -154,7 +160,7 @@ class Inquiry {
   void StartLaterScan() {
     const Question* const repeated = question_->reading->scans.Unconfirmed();
     if (repeated != nullptr && repeated->begins_anew) question_->reading->EndTransaction();
-    attempt_.Start(repeated != nullptr ? *repeated : *question_, *asked_->mirror, /*stale_from=*/0, *store_);
+    Ask(repeated != nullptr ? *repeated : *question_, /*stale_from=*/0);
   }
 
   // Whether the same mirror should be asked again.
@@ -196,7 +202,7 @@ class Inquiry {
     asked_ = next;
     ++next->attempts;
     if (question_->EarlierAnswer() != nullptr) return StartLaterScan();
-    attempt_.Start(*question_, *next->mirror, stale_from, *store_);
+    Ask(*question_, stale_from);
   }
 
   void End(const Answer& answer) {
@@ -217,6 +223,7 @@ class Inquiry {
   std::span<Candidate> candidates_;
   Candidate* asked_ = nullptr;
   Attempt attempt_;
+  int batch_ = 0;
   int64 behind_since_ms_ = 0;
   int64 resume_at_ms_ = 0;
   int pause_ms_ = kFirstPauseMs;

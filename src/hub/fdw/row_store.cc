@@ -36,7 +36,7 @@ RowStore::RowStore(const List* types)
 
 int RowStore::BeginBatch() {
   MemoryContext caller = MemoryContextSwitchTo(memory_);
-  batches_ = lappend(batches_, nullptr);
+  batches_ = lappend(batches_, New<Batch>());
   MemoryContextSwitchTo(caller);
   return list_length(batches_) - 1;
 }
@@ -54,6 +54,7 @@ void RowStore::Add(int batch, const PGresult* rows) {
       if (!nulls_[i]) values_[i] = decoders_[i].Decode(PQgetvalue(rows, row, i), length);
       bytes += length;
     }
+    BatchAt(batch).bytes += bytes;
     Count(bytes);
     tuplestore_putvalues(rows_, slot_->tts_tupleDescriptor, values_.data(), nulls_.data());
     MemoryContextReset(row_memory_);
@@ -72,8 +73,14 @@ void RowStore::Count(int64 bytes) {
           errhint("Ask for fewer rows or columns. EXPLAIN shows which conditions the mirrors apply."));
 }
 
-void RowStore::CompleteBatch(int batch, Historian* historian) {
-  lfirst(list_nth_cell(batches_, batch)) = historian;
+void RowStore::CompleteBatch(int batch, Historian* historian) { BatchAt(batch).historian = historian; }
+
+void RowStore::EndBatch(int batch) {
+  Batch& ended = BatchAt(batch);
+  if (ended.historian != nullptr) return;
+  bytes_ -= ended.bytes;
+  session_bytes -= ended.bytes;
+  ended.bytes = 0;
 }
 
 const Historian* RowStore::Next() {
@@ -82,7 +89,7 @@ const Historian* RowStore::Next() {
   while (historian == nullptr && tuplestore_gettupleslot(rows_, true, false, slot_)) {
     CHECK_FOR_INTERRUPTS();
     slot_getallattrs(slot_);
-    historian = As<Historian>(list_nth(batches_, DatumGetInt32(slot_->tts_values[decoders_.size()])));
+    historian = BatchAt(DatumGetInt32(slot_->tts_values[decoders_.size()])).historian;
   }
   MemoryContextSwitchTo(caller);
   return historian;

@@ -22,9 +22,12 @@ class RowStore {
   explicit RowStore(const List* types);
 
   int BeginBatch();
+  int newest_batch() const { return list_length(batches_) - 1; }
   // Raises an error if the session would hold too much.
   void Add(int batch, const PGresult* rows);
   void CompleteBatch(int batch, Historian* historian);
+  // Unless the batch was completed, its rows no longer count towards pgdiode.max_pull.
+  void EndBatch(int batch);
 
   // Moves to the next row and returns its historian, or null at the end.
   const Historian* Next();
@@ -36,6 +39,12 @@ class RowStore {
   void End();
 
  private:
+  struct Batch {
+    Historian* historian = nullptr;  // Null unless it is complete.
+    int64 bytes = 0;
+  };
+
+  Batch& BatchAt(int number) const { return *As<Batch>(list_nth(batches_, number)); }
   void Count(int64 bytes);
 
   MemoryContext memory_;
@@ -47,7 +56,7 @@ class RowStore {
   std::span<bool> nulls_;
   TupleTableSlot* slot_ = nullptr;
   Tuplestorestate* rows_ = nullptr;
-  List* batches_ = NIL;  // The historian of each, or null if it is not complete.
+  List* batches_ = NIL;  // Of Batch.
   int64 bytes_ = 0;
 };
 

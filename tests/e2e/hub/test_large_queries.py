@@ -1,4 +1,4 @@
-"""Open bugs: a large query or answer passes a limit, meets a false one, or cannot be cancelled."""
+"""The limits that a large query or answer meets, and whether it can be cancelled."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -19,7 +19,6 @@ def hub_with_10_mb(lab):
     return hub_over({"north": lab}, Options.pg_bin, allow_stale=True, postgres={"max_pull_mb": 10})
 
 
-@open_bug("the rows of a failed attempt still count towards max_pull_mb")
 def test_a_query_within_the_limit_survives_the_loss_of_a_mirror(create_plant):
     lab = create_plant(mirrors=2)
     with ThreadPoolExecutor(1) as pool, hub_with_10_mb(lab) as hub, hub.session() as session:
@@ -50,7 +49,6 @@ def test_cursors_with_hold_count_towards_the_limit(create_plant):
         promise(False, "the session holds 14 MB")
 
 
-@open_bug("the deparser compares each constant with all earlier ones, and checks for no interrupt")
 def test_a_query_with_many_constants_can_be_cancelled(create_plant):
     """Its times are the backend's own processor time, so other work on the machine does not count."""
     pairs = " OR ".join(f"(id = {n} AND note = 'p{n}')" for n in range(32000))
