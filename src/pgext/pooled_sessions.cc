@@ -13,6 +13,7 @@
 
 extern "C" {
 #include <common/hashfn.h>
+#include <libpq/pqformat.h>
 }
 
 namespace pgdiode {
@@ -22,6 +23,7 @@ namespace {
 constexpr int64_t kPoolRemembersNs = 10'000'000'000;
 // That program must get in with the old values, and see the new ones after a RESET.
 constexpr std::string_view kRefreshersSet = "SET application_name='pgbouncer-refresh';";
+constexpr const char* kLabel = "pgdiode-pool-";
 
 // The values that pooled sessions have begun with. Each session writes its own before it reads, which mends
 // what a race has left.
@@ -45,6 +47,7 @@ struct LoginSetting {
 struct {
   TimestampTz marked_in = 0;  // As each of these: the start of a message from the client.
   TimestampTz next_message = 0;
+  uint32 defaults = 0;  // A digest of the values that the session began with.
   std::array<LoginSetting, 5> settings{
       {{"TimeZone"}, {"DateStyle"}, {"IntervalStyle"}, {"standard_conforming_strings"}, {"client_encoding"}}};
 } pooled;
@@ -99,6 +102,23 @@ bool IsWrittenAsByPooler(const PlannedStmt& statement, std::string_view text, co
          text.ends_with("';") && text.substr(statement.stmt_location).starts_with(psprintf("SET %s='", name));
 }
 
+// PgBouncer gives a login with no application_name the one that the pool's first server reported. If each
+// server reports another, it must always SET that. So the next message is its own, and never the client's.
+void ReportLabel() {
+  StringInfoData message;
+  pq_beginmessage(&message, 'S');
+  pq_sendstring(&message, "application_name");
+  pq_sendstring(&message, psprintf("%s%x-%x-%x", kLabel, pooled.defaults, MyProcPid,
+                                   static_cast<uint32>(MyStartTimestamp)));
+  pq_endmessage(&message);
+}
+
+// Whether the label that PgBouncer passes on is from a server with other defaults, which it remembers too.
+bool HasOutdatedLabel(std::string_view sets) {
+  return sets.find(psprintf("='%s", kLabel)) != std::string_view::npos &&
+         sets.find(psprintf("='%s%x-", kLabel, pooled.defaults)) == std::string_view::npos;
+}
+
 }  // namespace
 
 void ShareDefaultsOfPools() {
@@ -115,18 +135,23 @@ void NotePoolersSet(const PlannedStmt& statement, const char* text) {
     for (LoginSetting& setting : pooled.settings) {
       setting = {setting.name, FindSetting(setting.name), PresentValue(setting.name)};
       NoteDefaultOfPool(setting.name);
+      pooled.defaults = hash_combine(pooled.defaults, static_cast<uint32>(setting.value));
     }
+    if (MyProcPort != nullptr && *application_name == '\0') ReportLabel();
     pooled.marked_in = GetCurrentStatementStartTimestamp();
   }
   if (GetCurrentStatementStartTimestamp() != pooled.next_message) return;
   const std::string_view all = text;
   if (all.find(kRefreshersSet) != std::string_view::npos) return;
+  if (std::string_view(application_name).starts_with(kLabel))
+    SetConfigOption("application_name", nullptr, PGC_USERSET, PGC_S_SESSION);
   for (LoginSetting& setting : pooled.settings) {
     if (pg_strcasecmp(name, setting.name) != 0 || !IsWrittenAsByPooler(statement, all, setting.name))
       continue;
-    if (NoteDefaultOfPool(setting.name)) EndPooledSession(setting.name, "The plant has just changed it");
+    if (NoteDefaultOfPool(setting.name) || HasOutdatedLabel(all))
+      EndPooledSession(setting.name, "The plant has just changed it");
     setting.value = PresentValue(setting.name);
-    // With no application_name in the login, these may be the client's own SETs, which a RESET should undo.
+    // On a pool's first server, these may be the client's own SETs, which a RESET should undo.
     if (all.find("SET application_name='") != std::string_view::npos)
       SetConfigOption(setting.name, GetConfigOption(setting.name, false, false), PGC_USERSET, PGC_S_CLIENT);
   }

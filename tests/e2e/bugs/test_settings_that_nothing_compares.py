@@ -4,14 +4,11 @@ import shutil
 
 import pytest
 from small_labs import bring_up
-from steps import ask, restart_cleanly, within
+from steps import ask
 from test_edited_locale import LOCALES
-from test_login_settings_through_pgbouncer import DAY, bounced_site
+from test_login_settings_through_pgbouncer import bounced_site, rows_before_the_refreshers_next_look
 from test_zone_files import own_directory
 from verdict import open_bug, promise
-
-from lab import plant, wait_for
-from lab.plant import PATIENCE
 
 __all__ = ["bounced_site"]
 
@@ -33,9 +30,5 @@ def test_money_has_the_plants_format(create_lab, monkeypatch):
 @open_bug("a mirror that has just started does not know the old zone", race=True)
 def test_a_session_before_the_refreshers_next_look_has_the_new_zone(bounced_site):
     h, _, corporate = bounced_site
-    for refresher in corporate.refreshers:
-        refresher.kill()
-    plant.reload(h.primary, timezone="Asia/Tokyo")
-    restart_cleanly(h.mirrors[0])
-    wait_for(lambda: ask(h.mirrors[0], DAY)[0] == 15, "the mirror to have the new zone", PATIENCE)
-    promise(within(15, lambda: ask(corporate, DAY)[0]) != 24, "24 rows for the plant's 15")
+    rows = rows_before_the_refreshers_next_look(h, corporate, application_name="report")
+    promise(rows != 24, "24 rows for the plant's 15")

@@ -10,9 +10,9 @@ import pytest
 from certificates import issue, present
 from psycopg.conninfo import make_conninfo
 from small_labs import FOR_READERS, bring_up
-from steps import ask, repeating, within
+from steps import ask, repeating, restart_cleanly, within
 from test_serving import Bouncer
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import plant, wait_for
 from lab.front import Balancer, Port
@@ -78,30 +78,47 @@ def test_the_first_session_after_a_change_does_not_get_the_old_time_zone(bounced
 
 
 @pytest.mark.parametrize("login", [{}, {"application_name": "report"}])
-def test_set_and_reset_work_as_on_the_plant(bounced_site, monkeypatch, login):
+@pytest.mark.parametrize("own_zone", [False, True])
+def test_set_and_reset_work_as_on_the_plant(bounced_site, monkeypatch, login, own_zone):
     h, _, corporate = bounced_site
-    if login:
+    if own_zone:
         monkeypatch.setenv("PGTZ", "Asia/Tokyo")
     with h.primary.connect(**login) as on_plant, corporate.connect(**login) as bounced:
+        assert bounced.execute("SHOW application_name").fetchone()[0] == login.get("application_name", "")
         for reset in "RESET timezone", "RESET ALL", "DISCARD ALL", "SET TIME ZONE DEFAULT":
             for command in "SET timezone = 'Asia/Dubai';", "SET TimeZone='Asia/Dubai';", reset:
                 on_plant.execute(command)
                 bounced.execute(command)
                 assert count(bounced) == count(on_plant), command
-            assert count(bounced) == (15 if login else 24)
+            assert count(bounced) == (15 if own_zone else 24)
 
 
-SAME_BYTES = open_bug("PgBouncer sends the same bytes for a login with these settings")
-
-
-@pytest.mark.parametrize("other", ["DateStyle='ISO'", pytest.param("application_name='x'", marks=SAME_BYTES)])
+@pytest.mark.parametrize("other", ["DateStyle='ISO'", "application_name='x'"])
 def test_first_sets_that_are_spelled_as_pgbouncers_do_not_outlast_a_reset(bounced_site, other):
     _, _, corporate = bounced_site
     with corporate.connect() as session:
         session.execute(f"SET TimeZone='Asia/Dubai';SET {other};")
         session.execute("RESET ALL")
-        rows = count(session)
-    promise(rows in (24, None), f"{rows} rows for the plant's 24")
+        assert count(session) == 24
+
+
+def rows_before_the_refreshers_next_look(h, corporate, **login):
+    for refresher in corporate.refreshers:
+        refresher.kill()
+    plant.reload(h.primary, timezone="Asia/Tokyo")
+    restart_cleanly(h.mirrors[0])
+    wait_for(lambda: ask(h.mirrors[0], DAY)[0] == 15, "the mirror to have the new zone", PATIENCE)
+
+    def outcome():
+        rows, error = ask(corporate, DAY, **login)
+        return rows or ("might not be as on the plant" in str(error) and "refused")
+
+    return within(15, outcome)
+
+
+def test_a_mirror_that_has_just_started_refuses_the_pools_old_zone(bounced_site):
+    h, _, corporate = bounced_site
+    assert rows_before_the_refreshers_next_look(h, corporate) != 24
 
 
 def test_pgbouncer_outlives_changes_amid_logins_and_then_keeps_unused_sessions(bounced_site):
