@@ -9,6 +9,9 @@ constexpr Duration kReadySilence = 700ms;
 // One that cannot ship gives way to one that can. It has longer at first, to read again what was shipped.
 constexpr Duration kYieldAfter = 1s;
 constexpr Duration kFirstYieldAfter = 10s;
+// The silence of its stream counts towards that time, once the other has heard the primary alone for this
+// long. After a stall of the plant, either may be the first to hear it again.
+constexpr Duration kHeardAloneFor = 250ms;
 // For this long, no beacon is better than one without a primary, which makes every mirror stale.
 constexpr Duration kHush = 600ms;
 // A spare that has lost the plant for this long cannot count on the other sender, which may have died with
@@ -82,11 +85,12 @@ Duty::Duty(Sender& sender, Link& link, Instant now) : sender_(sender), link_(lin
 Bytes Duty::Notice(Instant now) {
   const Board board = sender_.yard().board.Get();
   const Ledger& ledger = board.ledger;
-  const bool ready =
-      board.plant && now - board.plant_heard < kReadySilence && !sender_.transmitter().Broken(board.log_run);
+  const bool silent = board.plant && now - board.plant_heard >= kReadySilence;
+  const bool ready = board.plant && !silent && !sender_.transmitter().Broken(board.log_run);
   const Lsn sent = ledger.log ? ledger.log->sent : 0;
   const uint64_t depth = sent - DepthOf(sender_.yard().spool, ledger.log).from;
   const std::lock_guard lock(mutex_);
+  silent_ = silent;
   // With a failing disk, each new run is ready until its first write.
   rank_ = Rank(ready && std::exchange(ready_run_, board.log_run) == board.log_run, unfitness_.has_value());
   if (!place_) return {};
@@ -172,7 +176,9 @@ Instant Duty::Take(const Roster::Reading& reading, Instant asked, Instant now) {
     missed += std::string(": ") + kOtherKey;
   sender_.troubles().Set("spare", leads_ && now - backed_at_ > kMissedAfter ? missed : "");
   if (rank_ > 0) yield_at_ = std::min(rank_ < its_rank ? yield_at_ : Instant::max(), now + kYieldAfter);
-  const bool yields = leads_ && rank_ < its_rank && now >= yield_at_;
+  if (!silent_ || its_rank < Rank(true, false)) heard_alike_at_ = now;
+  const Duration waited = now - heard_alike_at_ >= kHeardAloneFor ? kReadySilence - kInterval : 0s;
+  const bool yields = leads_ && rank_ < its_rank && now + waited >= yield_at_;
   if (yields) spdlog::info("this sender gives way: {}", unfitness_ ? unfitness_->reason : "it cannot ship");
   // A place only ever moves back. If the numbers run out, those of the sessions give the order.
   if (!place_ || yields) {

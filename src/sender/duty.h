@@ -80,11 +80,14 @@ class Duty {
   bool spare_ = false;
   bool stood_by_ = false;
   bool asks_for_copy_ = false;
-  Instant read_at_;  // The roster.
+  bool silent_ = false;  // Its stream is open, but brings nothing.
+  Instant read_at_;      // The roster.
   Instant lease_until_;
   Instant began_at_;  // To work.
   Instant yield_at_;
   Instant backed_at_;  // When another sender was last ready.
+  // When the other last had no better stream.
+  Instant heard_alike_at_;
   RunId announced_ = 0;
   RunId ready_run_ = 0;  // The last that was seen ready.
   int rank_ = 0;         // Of its last notice.

@@ -28,6 +28,7 @@ class DutyTest : public ::testing::Test {
     std::unique_ptr<LogSource> source;
     int session = 0;
     Lsn reads_to = UINT64_MAX;  // It gets no WAL beyond this.
+    bool stream_frozen = false;
   };
 
   DutyTest() {
@@ -57,6 +58,7 @@ class DutyTest : public ::testing::Test {
   }
 
   Result<> Stream(Machine& m) {
+    if (m.stream_frozen) return {};
     LogShipper& log = m.sender->log();
     if (!m.source) {
       if (m.duty->role(now) == Role::kCutOff) return {};
@@ -142,6 +144,25 @@ TEST_F(DutyTest, ASoundPairKeepsItsRolesThroughABacklog) {
     ASSERT_EQ(a.sender->troubles().Text(), "");
   }
   EXPECT_TRUE(ShipsAtOnce());
+}
+
+TEST_F(DutyTest, ASenderWhoseStreamFreezesIsReplacedAsSoonAsOneThatLosesPower) {
+  a.stream_frozen = true;
+  for (const Instant end = now + 1700ms; now < end; Run(kStep)) ASSERT_FALSE(Works(a) && Works(b));
+  EXPECT_TRUE(Works(b));
+  EXPECT_TRUE(ShipsAtOnce());
+}
+
+TEST_F(DutyTest, AShortSilenceOrOneThatBothHearChangesNoRoles) {
+  for (const auto& [both, alone] : {std::pair(0ms, 900ms), std::pair(1200ms, 200ms)}) {
+    a.stream_frozen = b.stream_frozen = true;
+    Run(both);
+    b.stream_frozen = false;
+    Run(alone);
+    a.stream_frozen = false;
+    Run(3s);
+    EXPECT_TRUE(Works(a) && IsFitSpare(b)) << both.count();
+  }
 }
 
 TEST_F(DutyTest, ASenderThatHasSkippedWalGivesWayToOneThatHoldsIt) {
