@@ -1,5 +1,6 @@
 #include "hub/fdw/written_types.h"
 
+#include "hub/fdw/merged_keys.h"
 #include "hub/fdw/options.h"
 #include "hub/fdw/untyped_parameters.h"
 
@@ -129,8 +130,8 @@ Node* Marked(Node* value, CoercionForm mark) {
 
 class TypeMarker {
  public:
-  TypeMarker(const ParseState& parser, const Query& statement)
-      : parser_(parser), statement_(statement), start_(Max(statement.stmt_location, 0)) {}
+  TypeMarker(const ParseState& parser, const Query& statement, Query* query)
+      : parser_(parser), statement_(statement), query_(query), start_(Max(statement.stmt_location, 0)) {}
 
   // A query is changed in its place.
   Node* Mark(Node* node) {
@@ -159,6 +160,9 @@ class TypeMarker {
     }
     if (auto* const cast = As<CoerceViaIO>(node); IsA(node, CoerceViaIO) && IsCast(As(cast->arg), place, 0))
       cast->arg = As<Expr>(Marked(As(cast->arg), kOwnType));
+    if (auto* const call = As<FuncExpr>(node);
+        IsA(node, FuncExpr) && MayHoldWidened(node) && !Counts(call->location))
+      call->funcformat = COERCE_IMPLICIT_CAST;
     if (IsCast(node, place, kItself) || IsBareNumeric(node, place)) return Marked(node, kOwnType);
     return IsUntypedParameter(node) ? Marked(node, kUntyped) : node;
   }
@@ -191,6 +195,12 @@ class TypeMarker {
 #endif
   }
 
+  // Whether the cast or literal at that place holds for all uses of its expression.
+  bool Counts(int place) {
+    Parse();
+    return place < 0 || !bms_is_member(place, not_in_all_uses_);
+  }
+
   bool IsCast(Node* value, int place, int operand) {
     if (!MayHoldWidened(value)) return false;
     Parse();
@@ -206,8 +216,7 @@ class TypeMarker {
   }
 
   bool IsBareNumeric(Node* value, int place) {
-    if (!IsA(value, Const) || exprType(value) != NUMERICOID) return false;
-    Parse();
+    if (!IsA(value, Const) || exprType(value) != NUMERICOID || !Counts(place)) return false;
     return place - start_ < length_ && strchr("-.0123456789", parser_.p_sourcetext[place]) != nullptr;
   }
 
@@ -230,7 +239,9 @@ class TypeMarker {
       const List* const statements = ParseOrNil(text, mode);
       for (const RawStmt* statement : Each<RawStmt>(statements)) {
         if (IsA(statement->stmt, PrepareStmt)) prepare_ = As<PrepareStmt>(statement->stmt);
-        FindCasts(RawQueryOf(statement->stmt));
+        Node* const raw = RawQueryOf(statement->stmt);
+        not_in_all_uses_ = bms_join(not_in_all_uses_, CastsThatMergedKeysLack(raw, start_, query_));
+        FindCasts(raw);
       }
       if (statements != NIL) return;
     }
@@ -239,6 +250,7 @@ class TypeMarker {
   void FindCasts(Node* raw) {
     if (raw == nullptr) return;
     const auto add = [&](Node* cast, int location, int operand) {
+      if (!Counts(start_ + PlaceOfCast(*As<TypeCast>(cast)))) return;
       const int place = start_ + location;
       casts_.Add(place, New<Cast>(Cast{place, operand, strVal(llast(As<TypeCast>(cast)->typeName->names))}));
     };
@@ -262,10 +274,12 @@ class TypeMarker {
 
   const ParseState& parser_;
   const Query& statement_;
+  Query* const query_;
   const int start_;  // Of the statement, in the parser's text.
   int length_ = -1;  // Until it is parsed.
   const PrepareStmt* prepare_ = nullptr;
   const UntypedParameters* untyped_ = nullptr;
+  Bitmapset* not_in_all_uses_ = nullptr;
   Buckets casts_;
 };
 
@@ -283,7 +297,7 @@ void MarkWrittenTypes(const ParseState& parser, Query& statement) {
     return;
   // As they run, EXPLAIN and its like bring their query here again, with a parser that has not made it.
   if (statement.rtable != NIL && parser.p_rtable == NIL) return;
-  if (HubHasWidenedColumn()) TypeMarker(parser, statement).Mark(As(query));
+  if (HubHasWidenedColumn()) TypeMarker(parser, statement, query).Mark(As(query));
 }
 
 bool MarksOwnType(Node* node) {

@@ -154,8 +154,29 @@ def test_a_long_list_of_limits_costs_about_as_much_as_its_parts(sessions):
     promise(whole < 10 * parts + 200, f"{whole} ticks of the processor for the parts' {parts}")
 
 
-@open_bug("a cast in the select list also counts for the same expression without it")
 def test_a_cast_does_not_cover_its_uncast_twin(sessions):
     query = """SELECT DISTINCT ON ((n + i) / 100) (n::numeric + i) / 100
                FROM readings, generate_series(1, 3) i"""
     require_answer(sessions, f"SELECT count(*) FROM ({query}) t", may_fail=True)
+
+
+_KEYS = [
+    "SELECT DISTINCT ON ({key}) {output} FROM {rows}",
+    "SELECT {output}, count(*) OVER (PARTITION BY {key}) FROM {rows} ORDER BY i",
+    "SELECT {output}, rank() OVER w FROM {rows} WINDOW w AS (ORDER BY {key}) ORDER BY i",
+    "SELECT {output} FROM {rows} ORDER BY {key}, i DESC",
+    "SELECT array_agg({output} ORDER BY {key}, i DESC) FROM {rows}",
+    "SELECT count(*) OVER (PARTITION BY {key}) FROM {rows} ORDER BY {output}",
+    "SELECT {output} FROM {rows} GROUP BY n, i ORDER BY {key}, i DESC",
+]
+
+
+@pytest.mark.parametrize(
+    "output", ["(r.n::numeric + i) / 100", "(n + i) / 100::numeric", "CAST(n + i AS decimal) / 100"]
+)
+def test_each_key_needs_its_own_cast(sessions, output):
+    source = "readings r, generate_series(1, 3) i"
+    for query in _KEYS:
+        require_answer(sessions, query.format(key="(n + i) / 100", output=output, rows=source), may_fail=True)
+        for key in output, output.replace("r.", ""), "(n + i) / 100.0", "(n + i)::float8 / 100":
+            require_answer(sessions, query.format(key=key, output=output, rows=source))
