@@ -1,6 +1,7 @@
 #include "hub/fdw/catalog_check.h"
 
 #include "hub/fdw/catalog_queries.h"
+#include "hub/fdw/hidden_catalogs.h"
 #include "hub/fdw/historians.h"
 #include "hub/fdw/options.h"
 #include "hub/fdw/query_tree.h"
@@ -179,7 +180,7 @@ const char* NameOfCall(Node* node, const FunctionUse& use) {
 }
 
 const char* UsedBuiltins::ObjectionsSql() const {
-  SqlList queries(" UNION ALL ");
+  SqlList objections;
   if (calls != NIL) {
     const List* const overloads = TextListOf(settings.plant_overloads);
     SqlList known;
@@ -188,19 +189,20 @@ const char* UsedBuiltins::ObjectionsSql() const {
       if (IsOneOf(field(1), calls))
         known.Add(Utf8BytesSql(psprintf("%s %s %s", field(0), field(1), field(2))));
     }
-    queries.Add(psprintf(R"(
+    const char* const query = psprintf(R"(
       SELECT format('the plant has a new "%%s", and the hub has yet to follow', (word::text[])[2]) FROM (%s) o
       WHERE convert_to(array_to_string(word::text[], ' '), 'UTF8') <> ALL (ARRAY[%s]::bytea[]))",
-                         OverloadsSql(calls), known.sql()));
+                                       OverloadsSql(calls), known.sql());
+    objections.Add(AnyTextSql(query, MayHaveOverloadsSql(calls)));
   }
   if (searches != NIL) {
-    queries.Add(psprintf(R"(
+    objections.Add(AnyTextSql(psprintf(R"(
       SELECT 'the plant has changed its text search, and the hub has yet to follow'
       FROM (%s) s WHERE word = ANY (%s) HAVING count(*) < %d)",
-                         SearchesSql(searches), quote_literal_cstr(settings.own_searches),
-                         list_length(searches)));
+                                       SearchesSql(searches), quote_literal_cstr(settings.own_searches),
+                                       list_length(searches))));
   }
-  return queries.sql();
+  return objections.sql();
 }
 
 void RequirePlantsDefinitions(Query* query, UsedBuiltins& used) {

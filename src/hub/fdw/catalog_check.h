@@ -7,8 +7,8 @@ namespace pgdiode::hub {
 
 // The built-in things that a query uses, as lists of their names.
 struct UsedBuiltins {
-  // A query for a mirror. It gives an objection if the plant has changed what one of them means, and the hub
-  // has yet to follow. It is empty if there are none.
+  // Expressions for a mirror. One gives an objection if the plant has changed what one of them means, and the
+  // hub has yet to follow. It is empty if there are none.
   const char* ObjectionsSql() const;
 
   List* calls = NIL;     // Functions and operators.

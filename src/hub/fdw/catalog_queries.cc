@@ -64,6 +64,31 @@ const char* SearchesSql(const List* names) {
                          psprintf(kSearchesSql, AmongSql("cfgname", names)));
 }
 
+const char* MayHaveOverloadsSql(const List* names) {
+  List* functions = NIL;
+  List* operators = NIL;
+  for (char* name : Each<char>(names)) {
+    List*& kind = strchr("+-*/<>=~!@#%^&|`?", *name) == nullptr ? functions : operators;
+    kind = lappend(kind, name);
+  }
+  SqlList tests(" OR ");
+  const auto add = [&](const char* catalog, const char* among, const char* test) {
+    const char* const query =
+        psprintf("SELECT tsvector 'found' FROM %s WHERE oid >= '16384' AND %s AND %s", catalog, among, test);
+    tests.Add(
+        psprintf("NOT pg_catalog.has_table_privilege('pg_catalog.%s', 'SELECT') OR EXISTS (SELECT "
+                 "pg_catalog.ts_stat(%s))",
+                 catalog, quote_literal_cstr(query)));
+  };
+  if (functions != NIL) {
+    add("pg_proc", AmongSql("proname", functions),
+        "(proargtypes[0] < '10000' OR pronargs = pronargdefaults OR provariadic <> '0')");
+  }
+  if (operators != NIL)
+    add("pg_operator", AmongSql("oprname", operators), "greatest(oprleft, oprright) < '10000'");
+  return tests.sql();
+}
+
 const char* OverloadsSql(const List* names) {
   const char* const among = AmongSql("name", names);
   return UnlessHiddenSql("{pg_proc, pg_operator, pg_namespace, pg_type}", psprintf(kOverloadsSql, among),

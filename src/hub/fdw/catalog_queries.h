@@ -13,5 +13,7 @@ const char* SearchesSql(const List* names);
 // of a built-in one. Each is an array of its schema, its name and its arguments' types, for each number of
 // arguments that it takes.
 const char* OverloadsSql(const List* names);
+// A quick condition that holds if that query may give a row. It must run with pg_catalog as the search path.
+const char* MayHaveOverloadsSql(const List* names);
 
 }  // namespace pgdiode::hub

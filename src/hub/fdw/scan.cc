@@ -1,7 +1,10 @@
 #include "hub/fdw/scan.h"
 
+#include <optional>
+
 #include "hub/fdw/custom_settings.h"
 #include "hub/fdw/fleet_table.h"
+#include "hub/fdw/hidden_catalogs.h"
 #include "hub/fdw/join_keys.h"
 #include "hub/fdw/plant_rules.h"
 #include "hub/fdw/readings.h"
@@ -13,6 +16,7 @@ extern "C" {
 #include <access/parallel.h>
 #include <access/xact.h>
 #include <commands/explain.h>
+#include <common/hashfn.h>
 #if PG_VERSION_NUM >= 180000
 #include <commands/explain_format.h>
 #endif
@@ -37,9 +41,7 @@ class FleetScan {
         table_(statement_.table, statement_.columns, statement_.only),
         historian_test_(ExecInitQual(lappend(NIL, linitial(plan().fdw_exprs)), &node->ss.ps)),
         parameters_(ExecInitExprList(list_copy_tail(plan().fdw_exprs, 1), &node->ss.ps)),
-        memory_(NewMemoryContext(CurrentMemoryContext, "pgdiode scan")) {
-    if (*statement_.objections_sql != '\0') objections_ = lappend(NIL, pstrdup(statement_.objections_sql));
-  }
+        memory_(NewMemoryContext(CurrentMemoryContext, "pgdiode scan")) {}
 
   TupleTableSlot* Next() {
     if (rows_ == nullptr) Fetch();
@@ -122,27 +124,30 @@ class FleetScan {
     }
   }
 
-  MirrorSettings OnMirrors(const List* objections) const {
+  MirrorSettings OnMirrors(const char* objections) const {
     return MirrorSettings::For(
         statement_.settings | SettingsOfCodeAround(*node_->ss.ps.state->es_plannedstmt), table_.schema(),
         table_.name(), objections);
   }
 
-  // A custom setting may change between rescans, and then all historians are checked again.
-  const List* CurrentObjections() {
-    const char* const custom = CustomSettingObjectionsSql(table_.schema(), table_.name());
-    if (custom == nullptr) {
-      if (custom_objections_ != nullptr) pfree(custom_objections_);
-      custom_objections_ = nullptr;
-      return objections_;
+  // A custom setting may change between rescans.
+  const char* CurrentObjections() const {
+    SqlList objections;
+    objections.Add(statement_.objections_sql);
+    if (const char* custom = CustomSettingObjectionsSql(table_.schema(), table_.name()))
+      objections.Add(AnyTextSql(custom));
+    return objections.sql();
+  }
+
+  // A mirror's snapshot lasts for the statement, so the same objections need not be sought twice.
+  void SetSettings(std::span<Question> questions, const char* objections, uint64 digest) const {
+    std::array<std::optional<MirrorSettings>, 2> made;
+    for (Question& question : questions) {
+      const bool passed = question.reading->HasPassed(digest);
+      std::optional<MirrorSettings>& own = made[passed ? 1 : 0];
+      if (!own) own = OnMirrors(passed ? "" : objections);
+      question.settings = *own;
     }
-    if (custom_objections_ == nullptr || strcmp(custom, custom_objections_) != 0) {
-      if (custom_objections_ != nullptr) pfree(custom_objections_);
-      custom_objections_ = MemoryContextStrdup(MemoryContextGetParent(memory_), custom);
-      list_free(checked_);
-      checked_ = NIL;
-    }
-    return lappend(list_copy(objections_), custom_objections_);
   }
 
   // Conditions, parameters and keys may run other scans, so all are evaluated before any mirror is asked.
@@ -160,15 +165,12 @@ class FleetScan {
         statement_.keys == NIL
             ? nullptr
             : New<JoinKeys>(outerPlanState(node_), statement_.keys, historians, table_.encodings());
-    const MirrorSettings at_first = OnMirrors(CurrentObjections());
-    const MirrorSettings later = OnMirrors(NIL);
     const auto questions = NewArray<Question>(historians.size());
     size_t count = 0;
     for (size_t i = 0; i < historians.size(); ++i) {
       if (keys != nullptr && !keys->SetParameters(i, parameters)) continue;
       parameters.Set(kHistorianParameter, TEXTOID, historians[i]->name_as_text, false);
       questions[count] = table_.QuestionFor(historians[i], statement_.select_list, statement_.clauses);
-      questions[count].settings = list_member_ptr(checked_, historians[i]) ? later : at_first;
       questions[count].has_infinite_interval = has_infinite_interval;
       questions[count++].parameters = parameters.Copy();
     }
@@ -186,8 +188,12 @@ class FleetScan {
     auto* const rows = New<RowStore>(types);
     Readings& readings = Readings::Of(*node_->ss.ps.state);
     const std::span<Question> questions = WriteQuestions();
+    const char* const objections = CurrentObjections();
+    const uint64 digest = hash_bytes_extended(reinterpret_cast<const unsigned char*>(objections),
+                                              static_cast<int>(strlen(objections)), 0);
     const auto ask = [&](ZoneYears years) {
       readings.Attach(questions, *node_, statement_.table, /*may_repeat=*/statement_.zones != NIL);
+      SetSettings(questions, objections, digest);
       SetZoneRules(questions, years);
       return AskAll(questions, tolerance, *rows);
     };
@@ -204,9 +210,9 @@ class FleetScan {
     }
     Report(answers, tolerance);
     rows_ = rows;
-    MemoryContextSwitchTo(MemoryContextGetParent(memory_));
-    for (const Question& question : questions)
-      checked_ = list_append_unique_ptr(checked_, question.historian);
+    for (const Question& question : questions) {
+      if (question.rows_sql != nullptr) question.reading->NotePassed(digest);
+    }
     MemoryContextSwitchTo(caller);
   }
 
@@ -217,9 +223,6 @@ class FleetScan {
   List* parameters_;      // Of ExprState.
   MemoryContext memory_;  // For one fetch.
   RowStore* rows_ = nullptr;
-  List* objections_ = NIL;  // Queries, which a rescan does not repeat.
-  List* checked_ = NIL;     // The historians that have run them.
-  char* custom_objections_ = nullptr;
 };
 
 FleetScan& ScanOf(ForeignScanState* node) { return *As<FleetScan>(node->fdw_state); }

@@ -3,7 +3,6 @@
 #include <bit>
 #include <utility>
 
-#include "hub/fdw/hidden_catalogs.h"
 #include "hub/fdw/setting_check.h"
 #include "hub/fdw/settings.h"
 #include "hub/fdw/sql_text.h"
@@ -83,13 +82,13 @@ const char* ChosenValueSql(SettingSet one) {
       quote_literal_cstr(value));
 }
 
-// Runs a query of objections with pg_catalog as the search path. A later call must put that back.
-void AddObjections(SqlList& calls, const char* query) {
+// Evaluates the objections with pg_catalog as the search path. A later call must put that back.
+void AddObjections(SqlList& calls, const char* expressions) {
   calls.Add(
       psprintf("pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true), "
-               "pg_catalog.set_config('jit', 'off', true), (%s LIMIT 1) AS objection, "
+               "pg_catalog.set_config('jit', 'off', true), COALESCE(%s) AS objection, "
                "pg_catalog.set_config('jit', NULL, true)",
-               UnlessHiddenSql("{}", query)));
+               expressions));
 }
 
 }  // namespace
@@ -144,16 +143,14 @@ const char* PlainSpelling(const char* name, const char* value) {
 }
 
 MirrorSettings MirrorSettings::For(SettingSet used, const char* schema, const char* table,
-                                   const List* objections) {
+                                   const char* objections) {
   // An earlier scan in the mirror's transaction may have set these, from a function with a SET clause.
   static SettingSet ever_passed = 0;
   const SettingSet chosen = ChosenBySession(kAllSettings) | SettingsIn(settings.chosen_settings);
   const SettingSet compared = used & ~chosen;
   SqlList calls;
-  SqlList queries(" UNION ALL ");
-  for (const char* query : Each<char>(objections)) queries.Add(psprintf("(%s)", query));
-  if (!queries.empty()) {
-    AddObjections(calls, queries.sql());
+  if (*objections != '\0') {
+    AddObjections(calls, objections);
     ever_passed |= kSearchPath;
   }
   ForEachSetting(kAllSettings, [&](SettingSet one) {

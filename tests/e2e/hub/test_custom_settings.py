@@ -135,7 +135,6 @@ def test_a_rescan_does_not_search_the_catalogs_again(hub):
     assert len(set(counts)) < 20, counts
 
 
-@open_bug("each call of a function looks for the plant's overloads again")
 def test_a_function_does_not_search_the_catalogs_with_each_call(hub):
     with hub.session() as alice:
         alice.execute(
