@@ -280,7 +280,8 @@ void Attempt::Take(const PGresult* result) {
     case Step::kLabels:
       return TakeLabels(result);
     case Step::kAbsence:
-      if (PQntuples(result) > 0) FailAsChanged(psprintf("\"%s\" is new there", PQgetvalue(result, 0, 0)));
+      if (PQntuples(result) > 0)
+        FailAsChanged(psprintf("\"%s\" %s", PQgetvalue(result, 0, 0), PQgetvalue(result, 0, 1)));
       return;
     case Step::kRedefined:
       if (PQntuples(result) == 0) return;

@@ -11,8 +11,8 @@ CREATE VIEW pgdiode.plant_columns AS
         FROM pgdiode.plant_tables GROUP BY 1, 2, 3, 4) t,
        ROWS FROM (jsonb_to_recordset(columns)
                   AS (name text COLLATE "C", type oid, typmod int, type_name text, collated text COLLATE "C",
-                      labels text[], composite jsonb))
-         WITH ORDINALITY c (plant_name, type, typmod, type_name, collated, labels, composite, place);
+                      labels text[], composite jsonb, collation_name text COLLATE "C"))
+         WITH ORDINALITY c (plant_name, type, typmod, type_name, collated, labels, composite, collation_name, place);
 
 -- The surveyed historians that are not among `present_at`, and have not lately had that table or column either.
 -- One that has is asked for it as ever, so a query fails until it is back.
@@ -118,6 +118,9 @@ CREATE VIEW pgdiode.wanted_columns AS
                                    OR has_short_integer AND typname = 'int8' THEN 'integer' END,
                             CASE WHEN has_integer AND NOT has_short_integer AND typname = 'numeric' THEN 'bigint' END,
                             CASE WHEN has_real AND typname = 'float8' THEN 'real' END], NULL) AS widened_from,
+         -- Each is a historian, or nothing for all, then a slash and its name for the collation. Others have the default.
+         CASE WHEN cardinality(collation_names) = 1 THEN ARRAY['/' || collation_names[1]]
+              ELSE ARRAY(SELECT unnest(own_collations) ORDER BY 1) END AS collations,
          has_array AND typname = 'opaque' AND NOT is_composite AS is_opaque_array,
          coalesce(fields_order_fault, (chosen).order_fault, '') AS order_fault,
          coalesce(fields_letters_fault, (chosen).letters_fault, '') AS letters_fault
@@ -128,6 +131,9 @@ CREATE VIEW pgdiode.wanted_columns AS
                CASE WHEN count(DISTINCT collated) = 1 THEN min(collated) END AS collated,
                pgdiode.choose_collation(array_agg(pgdiode.rules_of(collated, encoding))
                                           FILTER (WHERE collated NOT LIKE '% nondeterministic')) AS chosen,
+               array_agg(DISTINCT coalesce(collation_name, 'default')) AS collation_names,
+               pgdiode.array_cat_agg(ARRAY(SELECT unnest(historians) || '/' || collation_name))
+                 FILTER (WHERE collation_name <> 'default') AS own_collations,
                count(composite) > 0 AS is_composite, bool_or(type_name LIKE '%[]') AS has_array,
                bool_or(type = ANY ('{int2, int4, int8}'::regtype[])) AS has_integer,
                bool_or(type = ANY ('{int2, int4}'::regtype[])) AS has_short_integer,
@@ -184,7 +190,7 @@ CREATE VIEW pgdiode.wanted_definitions AS
            array_agg((pgdiode.hidden_name(column_name), type, typmod, collation_oid,
                       ARRAY['column_name=' || plant_name, 'absent_at=' || absent_at::text,
                             'order_fault=' || order_fault, 'letters_fault=' || letters_fault,
-                            'common_labels=' || coalesce(common_labels, '{}')::text,
+                            'common_labels=' || coalesce(common_labels, '{}')::text, 'collations=' || collations::text,
                             'widened_from=' || widened_from::text, 'is_opaque_array=' || is_opaque_array]
                      )::pgdiode.column_definition ORDER BY place, plant_name) AS columns
     FROM pgdiode.wanted_columns WHERE type IS NOT NULL AND column_name IS NOT NULL GROUP BY 1, 2

@@ -73,6 +73,7 @@ FleetTable::Column FleetTable::ColumnOf(Oid table, AttrNumber number) {
   const char* const collate = IsPortable(type) ? "" : R"( COLLATE pg_catalog."default")";
   column.conversion_sql = psprintf("::%s%s AS %s", TypeSql(HubType(type)), collate, Quoted(hub_name));
   expect({name, type, typmod});
+  if (OidIsValid(collation)) column.collations = ListOption(options, "collations");
   if (type_is_enum(type)) column.expected_enum = New<ExpectedEnum>(ExpectedEnum{table, number});
   return column;
 }
@@ -92,6 +93,7 @@ Question FleetTable::QuestionFor(Historian* historian, const char* select_list, 
   SqlList absent;
   SqlList converted;
   SqlList labels;
+  SqlList collations(" ");
   for (const Column& column : columns_) {
     const bool lacking = listed_in(column.absent_at);
     if (lacking) {
@@ -99,6 +101,8 @@ Question FleetTable::QuestionFor(Historian* historian, const char* select_list, 
     } else {
       present.Add(column.described_sql);
       question.columns = list_concat(question.columns, column.expected);
+      if (column.collations != NIL && historian != nullptr)
+        collations.Add(OtherCollationSql(column, *historian));
       if (column.expected_enum != nullptr) {
         labels.Add(LabelsSql(name_sql_, Quoted(column.plant_name)));
         question.enums = lappend(question.enums, column.expected_enum);
@@ -106,10 +110,17 @@ Question FleetTable::QuestionFor(Historian* historian, const char* select_list, 
     }
     converted.Add(psprintf("%s%s", lacking ? "NULL" : column.value_sql, column.conversion_sql));
   }
+  SqlList news(" UNION ALL ");
+  if (!collations.empty()) {
+    news.Add(psprintf(
+        "SELECT c, 'has another collation' FROM CAST(CASE %s END AS pg_catalog.name) c WHERE c IS NOT NULL",
+        collations.sql()));
+  }
   if (!absent.empty()) {
-    question.absence_sql = AbsenceSql(absent.sql());
+    news.Add(AbsenceSql(absent.sql()));
     question.lacks = psprintf("%s of %s", absent.sql(), name_sql_);
   }
+  if (!news.empty()) question.absence_sql = news.sql();
   if (!labels.empty()) question.labels_sql = psprintf("SELECT %s", labels.sql());
   question.encodings = encodings_.names();
   // Without an alias, the name of a dropped column could be taken for the table's whole row.
@@ -119,6 +130,21 @@ Question FleetTable::QuestionFor(Historian* historian, const char* select_list, 
   return question;
 }
 
+// A branch of a CASE, which gives the column's name. It needs no right to any catalog.
+const char* FleetTable::OtherCollationSql(const Column& column, const Historian& historian) const {
+  const char* expected = "default";
+  for (const char* entry : Each<char>(column.collations)) {
+    const std::string_view owner(entry, strcspn(entry, "/"));
+    if (entry[owner.size()] == '/' && (owner.empty() || owner == historian.name))
+      expected = entry + owner.size() + 1;
+  }
+  return psprintf(
+      "WHEN %s OPERATOR(pg_catalog.<>) ALL (pg_catalog.parse_ident(pg_catalog.pg_collation_for("
+      "pg_catalog.concat((NULL::%s).%s)))) THEN %s",
+      quote_literal_cstr(expected), name_sql_, Quoted(column.plant_name),
+      quote_literal_cstr(column.plant_name));
+}
+
 // Finds the table's columns of those names or, given null, the table itself.
 const char* FleetTable::AbsenceSql(const char* column_literals) const {
   const char* const table = psprintf(
@@ -126,9 +152,10 @@ const char* FleetTable::AbsenceSql(const char* column_literals) const {
       "AND nspname OPERATOR(pg_catalog.=) %s AND relname OPERATOR(pg_catalog.=) %s "
       "AND relkind OPERATOR(pg_catalog.=) ANY ('{r,p,v,m,f}')",
       quote_literal_cstr(schema_), quote_literal_cstr(name_));
-  if (column_literals == nullptr) return psprintf("SELECT relname FROM %s", table);
+  if (column_literals == nullptr) return psprintf("SELECT relname, 'is new there' FROM %s", table);
   return psprintf(
-      "SELECT attname FROM pg_catalog.pg_attribute, %s AND attrelid OPERATOR(pg_catalog.=) c.oid "
+      "SELECT attname, 'is new there' FROM pg_catalog.pg_attribute, %s AND attrelid OPERATOR(pg_catalog.=) "
+      "c.oid "
       "AND attname OPERATOR(pg_catalog.=) ANY (ARRAY[%s]::pg_catalog.name[])",
       table, column_literals);
 }

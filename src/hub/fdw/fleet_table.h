@@ -30,10 +30,12 @@ class FleetTable {
     List* expected;              // An ExpectedColumn for each of those.
     const char* conversion_sql;  // Follows the value, and gives it the hub's type and name.
     const List* absent_at;
+    const List* collations;       // As in definitions.sql. NIL if the type has none.
     ExpectedEnum* expected_enum;  // Null for any other type.
   };
 
   static Column ColumnOf(Oid table, AttrNumber number);
+  const char* OtherCollationSql(const Column& column, const Historian& historian) const;
   const char* AbsenceSql(const char* column_literals) const;
 
   const char* schema_;

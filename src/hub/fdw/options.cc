@@ -46,7 +46,7 @@ bool IsAllowed(const char* name, Oid catalog) {
                             "letters_fault", "has_text_faults", "has_widened", "own_definitions"});
     case AttributeRelationId:
       return IsOneOf(name, {"absent_at", "column_name", "common_labels", "widened_from", "is_opaque_array",
-                            "order_fault", "letters_fault"});
+                            "order_fault", "letters_fault", "collations"});
     default:
       return false;
   }

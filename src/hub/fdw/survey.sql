@@ -92,6 +92,7 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
     'columns', coalesce(jsonb_agg(jsonb_build_object(
       'name', attname, 'type', CASE WHEN type < 10000 THEN type ELSE 0 END, 'typmod', typmod,
       'type_name', format_type(type, typmod), 'collated', description,
+      'collation_name', (SELECT collname FROM pg_collation WHERE oid = columns.attcollation),
       'labels', (SELECT jsonb_agg(enumlabel ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = type),
       'composite', (
         SELECT jsonb_build_object('is_array', is_array, 'fields', ARRAY(

@@ -5,19 +5,26 @@ import signal
 
 import pytest
 from hub_tools import HUB_SERVERS, change, hub_over, is_refusal, needs_hub, outcome, rows
-from verdict import open_bug, promise
+from verdict import promise
 
 pytestmark = needs_hub
 
 _PLANT = """
 CREATE TABLE notes AS
-  SELECT note, note AS tag, 2.5::real AS level, 1 AS n FROM unnest('{the pump, Valve}'::text[]) note;
+  SELECT note, note AS tag, note COLLATE "en-x-icu" AS title, 2.5::real AS level, 1 AS n
+  FROM unnest('{the pump, Valve}'::text[]) note;
 CREATE EXTENSION citext"""
 _UNAFFECTED = (
     "SELECT sum(n), max(note) FROM notes WHERE note = 'Valve' AND to_tsvector('simple', note) @@ 'valve'"
 )
 _CHANGES = {
     "collation": ("SELECT min(tag) FROM notes", 'ALTER TABLE notes ALTER tag TYPE text COLLATE "en-x-icu"'),
+    "default collation": ("SELECT min(title) FROM notes", "ALTER TABLE notes ALTER title TYPE text"),
+    "operator": (
+        "SELECT max(level / n) FROM notes",
+        """CREATE FUNCTION share(real, int) RETURNS float8 RETURN 0;
+           CREATE OPERATOR / (LEFTARG = real, RIGHTARG = int, FUNCTION = share)""",
+    ),
     "function": (
         "SELECT max(round(level)) FROM notes",
         "CREATE FUNCTION round(real) RETURNS numeric RETURN round($1::numeric)",
@@ -46,14 +53,7 @@ def not_following(hub):
         hub.send_signal(signal.SIGCONT)
 
 
-@pytest.mark.parametrize(
-    "kind",
-    [
-        "function",
-        "text search",
-        pytest.param("collation", marks=open_bug("no scan checks its columns' collations")),
-    ],
-)
+@pytest.mark.parametrize("kind", _CHANGES)
 def test_a_hub_does_not_answer_as_before_the_change(site, kind):
     lab, hub = site
     query, command = _CHANGES[kind]
