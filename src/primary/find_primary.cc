@@ -7,8 +7,12 @@
 namespace pgdiode {
 namespace {
 
-// A proxy may turn to another server and leave the stream alone. A login costs the plant milliseconds.
-constexpr Duration kOwnAddressInterval = 10s;
+// An address may turn to another server and leave the stream alone. Proxies do, so theirs is asked at each
+// review. A login costs the plant milliseconds.
+Duration OwnAddressInterval(const std::vector<ServerProbe>& probes) {
+  const auto forwarded = [](const ServerProbe& probe) { return probe.answer && probe.answer->forwarded; };
+  return std::ranges::any_of(probes, forwarded) ? PrimaryFinder::kReviewInterval / 4 : 10s;
+}
 
 tl::unexpected<Error> Stopped() { return Fail(Error{"stopped while looking for the primary", "", kStopped}); }
 
@@ -211,7 +215,7 @@ Result<ServerLife> PrimaryFinder::Find(const Shipped& shipped, const std::stop_t
   const ServerLife server = TRY(Choose(probes, shipped, stop));
   TRY(CheckGoingBack(server, probes, shipped, stop));
   going_back_ = GoingBack::kNotAsked;
-  own_address_due_ = servers_->now() + kOwnAddressInterval;
+  own_address_due_ = servers_->now() + OwnAddressInterval(probes);
   return chosen_ = server;
 }
 
@@ -232,7 +236,7 @@ Result<> PrimaryFinder::Review(const Shipped& shipped, const std::stop_token& st
   const auto contested = [&] { return !rivals_.empty() || std::ranges::any_of(probes, is_rival); };
   if (servers_->now() >= own_address_due_ || contested()) {
     std::ranges::copy(servers_->Probe(own, is_other, stop), std::inserter(probes, probes.begin()));
-    own_address_due_ = servers_->now() + kOwnAddressInterval;
+    own_address_due_ = servers_->now() + OwnAddressInterval(probes);
   }
   if (stop.stop_requested()) return Stopped();
   if (!contested()) {

@@ -14,6 +14,7 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kStragglersTime = 1s;
+constexpr Duration kAskAgainAfter = 1s;
 // A server that has written more than this is in use, whether or not it has committed.
 constexpr uint64_t kMostIdleWalBytes = 16 << 20;
 
@@ -67,6 +68,16 @@ Result<Connection> OpenSession(const std::string& conninfo, const ServerAddress&
   return Connection::Open(conninfo, options, stop);
 }
 
+Result<bool> IsForwarded(Connection& sql) {
+  if (TRY(sql.QueryValue("SELECT has_function_privilege('inet_server_addr()', 'EXECUTE')"
+                         " AND has_function_privilege('inet_server_port()', 'EXECUTE')")) != "t")
+    return false;
+  const std::string own =
+      TRY(sql.QueryValue("SELECT concat_ws(' ', inet_server_addr(), inet_server_port())"));
+  ServerAddress asked = sql.server().address;
+  return own != (asked["hostaddr"].empty() ? "" : asked["hostaddr"] + " " + asked["port"]);
+}
+
 Result<Sighting> Sight(const std::string& conninfo, const ServerAddress& address,
                        const std::stop_token& stop) {
   Connection sql = TRY(OpenSession(conninfo, address, stop));
@@ -75,7 +86,7 @@ Result<Sighting> Sight(const std::string& conninfo, const ServerAddress& address
       TRY(sql.QueryValue("SELECT CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_flush_lsn() END"));
   if (flushed.empty()) return Sighting{sql.server()};
   const Lsn lsn = TRY(ParseLsn(flushed));
-  return Sighting{sql.server(), true, lsn};
+  return Sighting{sql.server(), true, lsn, IsForwarded(sql).value_or(false)};
 }
 
 }  // namespace
@@ -114,6 +125,12 @@ std::vector<ServerProbe> ProbeServers(const std::string& conninfo,
       const Result<Sighting> answer = Sight(conninfo, addresses[i], given_up);
       answers.With([&](auto& all) { all.emplace(i, answer); });
       answered.Notify();
+      while (answer && !answer->writable && Sleep(kAskAgainAfter, given_up)) {
+        const Result<Sighting> later = Sight(conninfo, addresses[i], given_up);
+        if (!later || !suffices(*later)) continue;
+        answers.With([&](auto& all) { all.at(i) = later; });
+        return answered.Notify();
+      }
     });
   }
   std::map<size_t, Result<Sighting>> known;

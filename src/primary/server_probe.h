@@ -14,7 +14,9 @@ bool LeadsTo(const ServerAddress& listed, const ServerLife& server);
 struct Sighting {
   ServerLife server;
   bool writable = false;
-  Lsn flushed = 0;  // Only if it is writable.
+  // These only if it is writable.
+  Lsn flushed = 0;
+  bool forwarded = false;  // The address is not the server's own, as with a proxy.
 };
 
 struct ServerProbe {
@@ -24,7 +26,8 @@ struct ServerProbe {
   // Whether the machine says that no server listens there.
   bool Refused() const;
 };
-// Asks all at once. After an answer that `suffices`, the rest get one second more.
+// Asks all at once. After an answer that `suffices`, the rest get one second more. Until all have answered,
+// a standby is asked again each second, and a later answer counts if it suffices.
 std::vector<ServerProbe> ProbeServers(const std::string& conninfo,
                                       const std::vector<ServerAddress>& addresses,
                                       const std::function<bool(const Sighting&)>& suffices,

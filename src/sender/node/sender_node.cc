@@ -195,11 +195,12 @@ class SenderNode final : public Node {
 
   // Returns when to review again.
   Instant ReviewPrimary(Guarded<Result<>>& verdict, const std::stop_token& stop) {
+    const Instant began = Now();
     const Result<> reviewed = finder_.Review(sender_->ledger().shipped(), stop);
     verdict.Set(reviewed);
     if (!reviewed) return Instant::max();
     NoteDoubt();
-    return Now() + PrimaryFinder::kReviewInterval;
+    return (finder_.doubt() ? Now() : began) + PrimaryFinder::kReviewInterval;
   }
 
   // Returns only with an error.

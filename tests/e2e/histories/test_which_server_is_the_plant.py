@@ -2,6 +2,7 @@
 
 import socket
 import threading
+import time
 
 import pytest
 from psycopg.conninfo import make_conninfo
@@ -212,3 +213,29 @@ def test_the_sender_follows_a_proxy_away_from_the_old_primary(new_lab, cleanup, 
         return state(mirror) == "halted/fork" or (serving(mirror) and mirror.sql("SELECT n FROM marks"))
 
     promise(within(PATIENCE, has_left_the_old_one), str(brief(mirror)))
+
+
+@pytest.mark.parametrize("delay", ["one_address", "silent_host"])
+def test_neither_a_proxy_nor_a_silent_host_slows_the_look_for_a_new_primary(new_lab, cleanup, delay):
+    lab = new_lab(FOR_PLANT, primary_settings={"wal_keep_size": "128MB"})
+    h = lab.historian
+    if delay == "one_address":
+        watched = h.primary
+        port = cleanup.enter_context(Proxy(h)).address.split(":")[1]
+        h.sender.configure({"primary.conninfo": make_conninfo(h.primary.sender_dsn, port=port)})
+    else:
+        watched = add_standby(lab)
+        cleanup.enter_context(add_standby(lab, 2).frozen())
+    watched.sql("ALTER SYSTEM SET log_statement = 'all'")
+    watched.sql("SELECT pg_reload_conf()")
+    bring_up(lab)
+
+    def looks():
+        return watched.log().count("CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_flush_lsn() END")
+
+    def looks_twice_in_3_s():
+        began, before = time.monotonic(), looks()
+        return within(3, lambda: looks() >= before + 2) and time.monotonic() - began < 3
+
+    wait_for(looks_twice_in_3_s, "two looks within 3 s of each other", PATIENCE)
+    assert_follows_unbroken(h)
