@@ -4,12 +4,14 @@
 
 **How it showed.** The plant moved to `US/Eastern`, which the mirror's machine lacked. The mirror stayed open in the old zone, and a day had 24 rows for the plant's 29. If only a role had that zone, the status did not name the role.
 
-**Cause.** A missing zone had become error 58000. That failed the mirror's own check of the settings, so it raised no objection.
+**Cause.** A missing zone had become error 58000. The mirror reads back each zone that a setting names. That failed before it had checked the settings, so it raised no objection.
 
-**Fix.** That fix is undone for the zones whose rules the sender sends, such as those in the plant's settings. PostgreSQL rejects the setting again, so the mirror closes or names the role.
+**Fix.** The mirror does not read back a zone that it refuses. In its own sessions, a missing zone that a setting names is left to PostgreSQL.
+That rejects the setting, so the mirror closes or names the role. Readers get error 58000 for the zone.
 
-**Cost.** If the mirror stays open, as when only one role has that zone, the zone passes for bad input in others' queries.
+**Cost.** On the node's private socket, such a zone still passes for bad input.
 
-**What failed.** Counting error 58000 of that query as a rejection of `TimeZone` did not close the mirror. The reason was not found.
+**What failed.** Counting error 58000 in the check of the settings as a rejection of `TimeZone` did not close the mirror. Nor did sparing the two queries that try settings. Both overlooked the reading back.
+Leaving those zones to PostgreSQL in all sessions made them bad input in other readers' queries.
 
 **Test.** `tests/e2e/settings/test_missing_zone_as_bad_input.py`.

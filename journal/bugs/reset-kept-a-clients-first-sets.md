@@ -8,10 +8,13 @@
 
 **Fix.** It does so only if one sets `application_name`. Otherwise a `RESET` that changes such a value ends the session.
 
-**Cost.** That also ends a session that logged in with several settings and no `application_name`.
+That also ended sound sessions with no `application_name`. So each server now reports a name of its own to PgBouncer, which gives such logins the name of the pool's first server.
+It must then SET that on every later server, so the first message is always its own. The mirror empties the name again.
 
-**What failed.** Nothing tells the two apart, since PgBouncer sends the same bytes. Ending every such session would refuse `DISCARD ALL` to all who log in with their own zone.
+**Cost.** Such a session takes one more round trip at most, and is told a name that begins with `pgdiode-pool-` as it logs in.
 
-**Left.** It still shows if a login has no `application_name`, and the first message sets both that and the zone, spelled exactly as by PgBouncer.
+**What failed.** The text alone does not tell the two apart, since PgBouncer sends the same bytes. Ending every such session would refuse `DISCARD ALL` to all who log in with their own zone.
+
+**Left.** It still shows on a pool's first server, if the login has no `application_name` and the first message sets both that and the zone, spelled exactly as by PgBouncer.
 
 **Test.** `tests/e2e/settings/test_login_settings_through_pgbouncer.py`.

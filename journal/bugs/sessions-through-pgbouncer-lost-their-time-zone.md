@@ -11,10 +11,11 @@
 - Before each statement, a session ends if a reload or a `RESET` has changed a value that it may have logged in with.
 - A session ends if PgBouncer gives it a value that was the default until 10 s ago or less.
 
-**Cost.** For those 10 s, a client that asks for the old value is refused too. If PgBouncer has only one setting to SET, that looks like the client's own first statement, so a `RESET` of it ends the session. A login with an `application_name` avoids that.
+**Cost.** For those 10 s, a client that asks for the old value is refused too. If PgBouncer has only one setting to SET, that looks like the client's own first statement, so a `RESET` of it ends the session. That is [now so only](reset-kept-a-clients-first-sets.md) in a pool's first session, with no `application_name`.
 
 **What failed.** Earlier attempts tried to tell a chosen value from an inherited one. Both give the mirror the same bytes, but it can refuse both.
 
-**Left.** A mirror that has had no session from PgBouncer since it started does not know the old value. A session that begins there just after a change has that value until the refresher ends it.
+**Left.** A mirror that has had no session from PgBouncer since it started does not know the old value. A session that begins there just after a change has that value until the refresher ends it, if its login has an `application_name`.
+For other logins PgBouncer passes on the first server's name. That has a digest of its defaults, so the mirror refuses the session.
 
 **Test.** `test_login_settings_through_pgbouncer.py` and `test_busy_session_through_pgbouncer.py` in `tests/e2e/settings`.

@@ -4,12 +4,16 @@
 
 #include "pgext/compat/server.h"
 #include "pgext/shared/every_version.h"
+#include "pgext/shared/shim.h"
 
 namespace pgdiode {
 
 void RefuseMissingZone(const char* name) {
   // An error would end the postmaster, or a login of the mirror's own.
   if (!IsTransactionState() || (!IsNormalProcessingMode() && !IsReader())) return;
+  // The mirror must see PostgreSQL reject the setting that names it.
+  if (IsOwnSession() && ReadList("named_zones").find(psprintf("\n%s\n", name)) != std::string_view::npos)
+    return;
   ereport(ERROR, errcode(ERRCODE_SYSTEM_ERROR),
           errmsg_internal("time zone \"%s\" is not as on the plant", name), errhint("%s", kCureOfZones));
 }

@@ -163,7 +163,9 @@ Result<std::optional<Error>> Adopter::ReadBack(const Shadows::Choice& choice, Co
   // A session keeps the rules that it has read once.
   Connection fresh = TRY(connect_());
   for (const auto& [name, rules] : inventory_->zones) {
-    if (!choice.files.contains("zone/" + name) || EncodeZone(TRY(AskZone(fresh, name))) == rules) continue;
+    const auto shadow = choice.files.find("zone/" + name);
+    if (shadow == choice.files.end() || shadow->second.empty()) continue;  // No reader can use it.
+    if (EncodeZone(TRY(AskZone(fresh, name))) == rules) continue;
     if (!has_zones_) {
       return Error{fmt::format("the standby does not take the plant's rules for the time zone {}", name),
                    "install the plant's release of tzdata"};

@@ -138,7 +138,7 @@ void Shadows::ChooseZones() {
     for (const std::set<std::string>* names : {&UsualZones(), &plant.unusual_zones}) {
       for (const std::string& name : *names) {
         if (IsAlsoRule(name) || facts_->zones.contains(name) || name.size() > kLongestName) continue;
-        if (plant.zones.contains(name)) continue;  // The setting that names it must be rejected.
+        if (plant.zones.contains(name)) choice_.files["list/named_zones"] += '\n' + name + '\n';
         if (choice_.files.try_emplace("zone/" + name).second) absent.insert(name);
       }
     }

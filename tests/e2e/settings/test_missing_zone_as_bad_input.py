@@ -9,7 +9,6 @@ from small_labs import bring_up
 from steps import ask
 from test_rights_not_seen import postgres_from
 from test_zone_files import own_copy, zone_directory
-from verdict import open_bug, promise
 
 from lab import plant, wait_for
 from lab.plant import PATIENCE
@@ -73,13 +72,14 @@ def test_nobody_reads_in_another_zone_if_the_plant_moves_to_a_missing_one(create
 
 
 @pytest.mark.cold
-@open_bug("a missing zone that a setting names is left for PostgreSQL to reject")
-def test_a_missing_zone_of_another_role_is_not_bad_input(create_lab, monkeypatch):
+@pytest.mark.parametrize("owner", ["USER easterner", "DATABASE eastern"])
+def test_a_missing_zone_of_another_role_or_database_is_not_bad_input(create_lab, monkeypatch, owner):
     lab = create_lab(receivers=1, pg_bin=postgres_from(17))
     primary, mirror = lab.historian.primary, lab.historian.mirrors[0]
     shutil.rmtree(own_copy(mirror, zone_directory(primary), monkeypatch) / "US")
-    primary.sql("CREATE USER easterner; ALTER USER easterner SET timezone = 'US/Eastern'")
+    primary.sql(f"CREATE {owner}")
+    primary.sql(f"ALTER {owner} SET timezone = 'US/Eastern'")
     bring_up(lab)
     with closing(mirror.connect()) as session:
         valid = outcome_in(session, QUERIES[0].format("2022-07-01 12:00 US/Eastern"))
-    promise(valid != "f", valid)
+    assert valid == "ERROR 58000"
