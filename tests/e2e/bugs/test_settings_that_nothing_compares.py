@@ -4,11 +4,14 @@ import shutil
 
 import pytest
 from small_labs import bring_up
-from steps import ask
+from steps import ask, within
 from test_edited_locale import LOCALES
-from test_login_settings_through_pgbouncer import bounced_site, rows_before_the_refreshers_next_look
+from test_login_settings_through_pgbouncer import bounced_site, count, rows_before_the_refreshers_next_look
 from test_zone_files import own_directory
 from verdict import open_bug, promise
+
+from lab import wait_for
+from lab.plant import PATIENCE
 
 __all__ = ["bounced_site"]
 
@@ -32,3 +35,17 @@ def test_a_session_before_the_refreshers_next_look_has_the_new_zone(bounced_site
     h, _, corporate = bounced_site
     rows = rows_before_the_refreshers_next_look(h, corporate, application_name="report")
     promise(rows != 24, "24 rows for the plant's 15")
+
+
+@open_bug("on a pool's first server, PgBouncer has nothing to SET before the client's first message")
+def test_a_reset_undoes_the_first_sets_of_a_pools_first_session(bounced_site):
+    _, _, corporate = bounced_site
+    for refresher in corporate.refreshers:
+        refresher.kill()
+    corporate.refreshers.clear()
+    corporate.bouncer.kill()
+    corporate.bouncer.start()
+    with wait_for(lambda: within(1, corporate.connect), "a session", PATIENCE) as session:
+        session.execute("SET TimeZone='Asia/Dubai';SET application_name='x';")
+        session.execute("RESET ALL")
+        promise(count(session) in (24, None), "20 rows for the plant's 24")

@@ -39,7 +39,7 @@ def bounced_site(new_lab, cleanup):
     bouncer.start()
     cleanup.callback(bouncer.stop)
     corporate = Port(make_conninfo(mirror.dsn, user="nobody", password="right", dbname="north"), bouncer.port)
-    corporate.refreshers = bouncer.refreshers
+    corporate.bouncer, corporate.refreshers = bouncer, bouncer.refreshers
     wait_for(corporate.answers, "PgBouncer to answer", PATIENCE)
     return h, ports, corporate
 
