@@ -6,10 +6,10 @@
 
 **Cause.** WAL is labelled with the settings that the sender knows when it ships it.
 
-**Fix.** If a run's first settings differ from the last run's, the times from its first transaction until the sender gave those settings are refused. The refusal names a position, which is restored with a warning.
+**Fix.** If a run's first settings differ from the last run's, the times from the last run's last commit until the sender gave those settings are refused. The refusal names a position, which is restored with a warning.
 
 **Cost.** Such moments take a second command.
 
-**Limits and rejected ideas.** Nothing in the WAL dates a reload, so no moment can be given the right value. The end of the doubt goes by the sender's clock. Moments before the first transaction of the absence, and those just after a reload under a running sender, still get the older settings. So does a restore that runs in the seconds before a returning sender has given its settings.
+**Limits and rejected ideas.** Nothing in the WAL dates a reload, so no moment can be given the right value. The end of the doubt goes by the sender's clock. Moments just after a reload under a running sender still get the older settings. So does a restore that runs in the seconds before a returning sender has given its settings.
 
 **Test.** `tests/e2e/past/test_settings_of_a_moment.py`.

@@ -13,7 +13,7 @@ struct SettingsGap {
   std::string Text() const;
 };
 
-// The gap in which a restore of `time` that stops at `stop` lies, if any.
+// The gap in which `time` lies, if any. Only runs that begin before `stop` count.
 Result<std::optional<SettingsGap>> FindSettingsGap(PeriodWal& wal, Lsn stop, WallTime time);
 RestoreRefusal RefuseUnknownSettings(WallTime time, Lsn stop, const SettingsGap& gap);
 

@@ -198,8 +198,10 @@ class OpenVault final : public Vault {
     const StopPoint& stop = meanings.front().second;
     WallTime time = std::max(stop.last_commit, cover.span.from);
     if constexpr (std::is_same_v<At, WallTime>) time = at;
+    // A time can lie anywhere up to the next commit, which starts at `limit`.
+    const Lsn reach = std::is_same_v<At, WallTime> ? limit + 1 : stop.lsn;
     // Damage to earlier WAL must not take this moment with it.
-    if (const auto gap = FindSettingsGap(*cover.wal, stop.lsn, time).value_or(std::nullopt)) {
+    if (const auto gap = FindSettingsGap(*cover.wal, reach, time).value_or(std::nullopt)) {
       if constexpr (std::is_same_v<At, WallTime>) return RefuseUnknownSettings(at, stop.lsn, *gap);
       spdlog::warn("{}, so this restore may have the wrong values", gap->Text());
     }

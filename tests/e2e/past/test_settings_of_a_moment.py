@@ -14,6 +14,24 @@ from lab import plant, wait_for
 from lab.past import Refused
 
 
+def test_a_moment_just_after_a_reload_that_the_sender_missed_has_the_new_settings(new_lab):
+    lab = new_lab(FOR_READERS, config=KEEPS_PAST, primary_settings={"timezone": "UTC", "autovacuum": "off"})
+    h, day = lab.historian, "SELECT (timestamptz '2027-01-05 20:00+00')::date::text"
+    bring_up(lab)
+    commit(h)
+    wait_until_kept(h)
+    h.sender.stop()
+    plant.reload(h.primary, timezone="Asia/Tokyo")
+    wait_for(lambda: h.primary.value(day) == "2027-01-06", "the plant to reload", plant.PATIENCE)
+    moment = now(h)
+    h.sender.start()
+    wait_for(lambda: ask(h.mirrors[0], day)[0] == "2027-01-06", "the new settings to cross", plant.PATIENCE)
+    commit(h)
+    wait_until_kept(h)
+    got = past_answer(h, moment, day)
+    promise(got in ("2027-01-06", "refused"), f"{got}, where the plant gave 2027-01-06")
+
+
 def test_a_moment_at_which_the_sender_was_stopped_has_the_time_zone_of_then(new_lab):
     lab = new_lab(FOR_READERS, config=KEEPS_PAST, primary_settings={"timezone": "UTC"})
     h, day = lab.historian, "SELECT (timestamptz '2027-01-05 20:00+00')::date::text"
