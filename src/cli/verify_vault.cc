@@ -6,13 +6,18 @@
 namespace pgdiode {
 namespace {
 
-// What the vault lacks between its periods.
+// What the vault lacks before, between and after its periods.
 Result<std::vector<std::string>> FindGaps(const vault::Store& store) {
   std::vector<std::string> gaps;
   uint32_t last = 0;
   Extent end;
-  for (const vault::Period& period : TRY(vault::Period::List(store))) {
+  const std::vector<vault::Period> periods = TRY(vault::Period::List(store));
+  for (const vault::Period& period : periods) {
     const uint32_t before = std::exchange(last, period.number());
+    if (before == 0 && store.disk->Exists(period.PathOf(vault::kEarlierPeriodReceipt)))
+      gaps.push_back(fmt::format("the period before {} is missing", last));
+    if (&period == &periods.back() && store.disk->Exists(period.PathOf(vault::kLaterPeriodReceipt)))
+      gaps.push_back(fmt::format("the period after {} is missing", last));
     if (before != 0 && last > before + 1)
       gaps.push_back(fmt::format("the periods between {} and {} are missing, or have expired", before, last));
     const auto wal = TRY(vault::PeriodWal::Open(period));

@@ -146,7 +146,10 @@ Result<> VaultRecorder::BeginPeriod(const Outlook& outlook, Lsn after, const vau
     text += fmt::format(". It gives up the WAL from {} to there, with its moments", FormatLsn(last_end));
   spdlog::log(lacks ? spdlog::level::warn : spdlog::level::info, "{}", text);
   config_.logbook->Note("vault", text);
-  return {};
+  const std::vector<vault::Period> periods = TRY(vault::Period::List(store_));
+  if (periods.size() < 2) return {};
+  TRY(period.WriteReceipt(vault::kEarlierPeriodReceipt));
+  return periods[periods.size() - 2].WriteReceipt(vault::kLaterPeriodReceipt);
 }
 
 Result<bool> VaultRecorder::Copy(const Outlook& outlook, const vault::KeeperTime& now) {

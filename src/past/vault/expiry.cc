@@ -26,6 +26,13 @@ bool IsFit(const Period& period, const std::set<DataId>& damaged, const Snapshot
   return summary && std::ranges::none_of(damaged, [&](DataId data) { return summary->data.contains(data); });
 }
 
+Result<> RemoveReceipt(const Period& period, const std::string& name) {
+  const Path receipt = period.PathOf(name);
+  if (!period.disk().Exists(receipt.parent_path())) return {};
+  TRY(period.disk().Remove(receipt));
+  return period.disk().SyncDirectory(receipt.parent_path());
+}
+
 // Removes the WAL and the contexts from before the segment that holds `start`.
 Result<> TrimWal(const Period& period, Lsn start) {
   const auto wal = TRY(PeriodWal::Open(period));
@@ -113,10 +120,7 @@ Result<> Expiry::RemoveSnapshot(const Period& period, const SnapshotId& id, Cens
     file = TRY(period.disk().Open(path, Disk::Mode::kWrite));  // As NFS needs.
     if (!TRY(file->TryLock(File::Lock::kExclusive))) return {};
   }
-  if (const Path receipt = period.PathOf(ReceiptName(id)); period.disk().Exists(receipt.parent_path())) {
-    TRY(period.disk().Remove(receipt));
-    TRY(period.disk().SyncDirectory(receipt.parent_path()));
-  }
+  TRY(RemoveReceipt(period, ReceiptName(id)));
   // If it has rotted since it was counted, its data files stay until the next start.
   const SnapshotSummary summary = SnapshotSummary::Load(period, id).value_or(SnapshotSummary());
   TRY(period.disk().Remove(path));
@@ -190,6 +194,7 @@ Result<> Expiry::Run(Duration since, const std::set<DataId>& damaged) {
     // Until a snapshot is old, earlier WAL stays for a signed copy that may yet be stored.
     const std::vector<SnapshotId> left = census.All();
     if (whole && left.empty()) {
+      TRY(RemoveReceipt(periods[i + 1], kEarlierPeriodReceipt));
       TRY(period.disk().Remove(store_.directory / period.name()));
       censuses_.erase(period.name());
     } else if (!left.empty() && has_old) {

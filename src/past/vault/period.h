@@ -48,6 +48,9 @@ std::string SnapshotName(const SnapshotId& id);
 std::string ReceiptName(const SnapshotId& id);
 // An empty file that names the last WAL file to be finished, whose loss nothing else would show.
 std::string WalReceiptName(uint32_t number);
+// Empty files that show the loss of a period at either end of a vault. Expiry removes the first.
+inline constexpr const char* kEarlierPeriodReceipt = "receipts/earlier-period";
+inline constexpr const char* kLaterPeriodReceipt = "receipts/later-period";
 // While this file exists, the snapshot may hold a wrong page. See doubts.h.
 std::string DoubtName(const SnapshotId& id);
 std::string DataName(DataId id);
