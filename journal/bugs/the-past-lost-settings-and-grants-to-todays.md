@@ -10,6 +10,6 @@
 
 **Cost.** The past's own grants are read in full whenever rights are written.
 
-**Left.** Roles are matched by name, since an OID can be used again after a fork. So a table that was dropped is no longer listed for the members of a group that was renamed.
+**Left.** Roles are matched by name, since an OID can be used again after a fork. So a table that was renamed or made again is not listed for the members of a group that was renamed. A dropped one is: its grants also go to today's role of the same OID, and it stays closed to that role.
 
 **Test.** `tests/e2e/past/test_past_mixed_with_today.py`.

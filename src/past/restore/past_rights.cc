@@ -21,6 +21,19 @@ bool IsUnchanged(const std::string& name, const RoleDefinitions& before, const R
   return true;
 }
 
+std::map<std::string, std::string> RenamedRoles(const std::map<std::string, Oid>& then,
+                                                const TodaysRights& today) {
+  std::map<Oid, std::string> names;
+  for (const auto& [name, oid] : today.role_oids) {
+    if (today.roles.contains(name)) names[oid] = name;
+  }
+  std::map<std::string, std::string> renamed;
+  for (const auto& [name, oid] : then) {
+    if (names.contains(oid) && names[oid] != name) renamed[name] = names[oid];
+  }
+  return renamed;
+}
+
 std::string ClosedWarning(const std::string& database, const std::vector<std::string>& names) {
   return fmt::format(
       "in database {}, some or all readers may not read {}: dropped or redefined since, or perhaps "
@@ -59,6 +72,7 @@ bool PastRights::SpeaksFor(const TodaysRights& today, const std::string& databas
 
 Result<> PastRights::Write(const TodaysRights& today, Connection& session, const Connect& connect) {
   TRY(WriteRoles(session, today.roles));
+  const auto renamed = RenamedRoles(TRY(ReadRoleOids(session)), today);
   std::set<std::string> unknown = allowed_;
   for (const auto& [database, oid] : TRY(ReadOpenDatabases(session))) {
     if (!today.databases.contains(database)) continue;
@@ -70,8 +84,8 @@ Result<> PastRights::Write(const TodaysRights& today, Connection& session, const
       originals_[database] = std::move(original);
     }
     const Original& then = originals_[database];
-    PrivilegePlan plan =
-        PlanPrivileges(then.objects, then.dependents, today.databases.at(database), today.roles, allowed_);
+    PrivilegePlan plan = PlanPrivileges(then.objects, then.dependents, today.databases.at(database),
+                                        today.roles, allowed_, renamed);
     TRY(WritePrivileges(inside, plan));
     std::set<std::string>& named = named_[database];
     std::erase_if(plan.closed, [&](const std::string& name) { return !named.insert(name).second; });

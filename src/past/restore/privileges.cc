@@ -74,7 +74,8 @@ std::set<std::string> Grantees(const Privileges& privileges) {
 
 PrivilegePlan PlanPrivileges(const CatalogObjects& then, const Dependents& dependents,
                              const CatalogObjects& today, const RoleDefinitions& roles,
-                             const std::set<std::string>& allowed) {
+                             const std::set<std::string>& allowed,
+                             const std::map<std::string, std::string>& renamed) {
   const SuccessorFinder finder(today);
   const std::set<ObjectId> outdated = Outdated(then, dependents, finder);
   const auto is_gone = [&](ObjectId id) {
@@ -91,6 +92,12 @@ PrivilegePlan PlanPrivileges(const CatalogObjects& then, const Dependents& depen
     if (is_allowed) users.merge(Grantees(object.privileges));
     const auto is_refused = [&](const Grant& grant) { return !users.contains(grant.role); };
     Privileges& privileges = plan.privileges.at(id);
+    // An OID can be used again after a fork, so the new name is not among `users`: it only sees the object.
+    for (Grant grant : object.privileges.grants) {
+      if (!renamed.contains(grant.role) || id.kind != ObjectId::kRelation || !is_gone(id)) continue;
+      grant.role = renamed.at(grant.role);
+      privileges.grants.insert(std::move(grant));
+    }
     if (!is_allowed && id.kind != ObjectId::kLargeObject &&
         std::ranges::any_of(privileges.grants, [&](const Grant& grant) {
           return is_refused(grant) && grant.role != privileges.owner;

@@ -103,9 +103,11 @@ struct PrivilegePlan {
 };
 
 // The privileges that today's give to the objects of the past, by the rules of docs/past.md. `allowed` names
-// the relations and functions that the operator has opened. No I/O.
+// the relations and functions that the operator has opened. `renamed` gives the name that an old role's OID
+// has today, if that is another. No I/O.
 PrivilegePlan PlanPrivileges(const CatalogObjects& then, const Dependents& dependents,
                              const CatalogObjects& today, const RoleDefinitions& roles,
-                             const std::set<std::string>& allowed);
+                             const std::set<std::string>& allowed,
+                             const std::map<std::string, std::string>& renamed = {});
 
 }  // namespace pgdiode

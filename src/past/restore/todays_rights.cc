@@ -27,6 +27,7 @@ Result<TodaysRights> ReadLoginsAndRoles(Connection& session) {
     return Fail("the mirror's pgdiode process does not respond");
   TodaysRights rights{.roles = TRY(ReadRoleDefinitions(session))};
   rights.database_oids = TRY(ReadAllDatabases(session));
+  rights.role_oids = TRY(ReadRoleOids(session));
   const auto databases = TRY(ReadOpenDatabases(session));
   std::set<std::string> readers;
   for (const Row& row : TRY(session.Query(kLogins))) {

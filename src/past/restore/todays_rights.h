@@ -13,6 +13,7 @@ struct TodaysRights {
   RoleDefinitions roles;          // Only those in `logins` have their password.
   std::map<std::string, CatalogObjects> databases;  // Those in `logins`.
   std::map<std::string, Oid> database_oids;         // Of all.
+  std::map<std::string, Oid> role_oids;
 
   bool operator==(const TodaysRights&) const = default;
 };

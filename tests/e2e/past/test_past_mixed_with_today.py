@@ -6,7 +6,7 @@ import pytest
 from restore_tools import KEEPS_PAST, restore, wait_until_kept
 from small_labs import FOR_READERS, bring_up
 from steps import ask
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab.hub import login_of
 
@@ -81,13 +81,7 @@ CREATE FUNCTION total(OUT mwh bigint) LANGUAGE plpgsql AS $$ BEGIN
 END $$"""
 
 
-@pytest.mark.parametrize(
-    "renamed",
-    [
-        False,
-        pytest.param(True, marks=open_bug("a renamed group is taken for a new one, which lacks old grants")),
-    ],
-)
+@pytest.mark.parametrize("renamed", [False, True])
 def test_a_dropped_table_is_still_listed_for_its_group(h, renamed):
     h.primary.sql(_MONTHS)
     moment = wait_until_kept(h)
