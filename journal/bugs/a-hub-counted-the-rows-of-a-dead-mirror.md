@@ -10,6 +10,6 @@
 
 **Cost.** They stay in the temporary file until the scan ends, so that file can be larger than the limit.
 
-**What failed.** Nothing. That cursors `WITH HOLD` do not count is another bug, and no fix of it was tried.
+**What failed.** Nothing.
 
 **Test.** `test_a_query_within_the_limit_survives_the_loss_of_a_mirror` in `tests/e2e/hub/test_large_queries.py`.

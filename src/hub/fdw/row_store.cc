@@ -2,12 +2,21 @@
 
 #include "hub/fdw/settings.h"
 
+extern "C" {
+#include <tcop/pquery.h>
+}
+
 namespace pgdiode::hub {
 namespace {
 
 constexpr int kRowOverheadBytes = 16;  // About what a row takes in the temporary file, besides its values.
 
 int64 session_bytes = 0;
+
+struct HeldRows {
+  MemoryContextCallback on_close{};
+  int64 bytes = 0;
+};
 
 }  // namespace
 
@@ -103,6 +112,33 @@ void RowStore::Clear() {
 
 void RowStore::Rewind() { tuplestore_rescan(rows_); }
 
-void RowStore::End() { tuplestore_end(rows_); }
+// For a cursor WITH HOLD, PersistHoldablePortal() copies the result, ends the scans, and then sets the
+// cursor's position. Each scan's rows go on counting until the cursor is closed, as far as the result is that
+// large.
+void RowStore::CountHeldRows() {
+  const PortalData* const cursor = ActivePortal;
+  if (cursor == nullptr || cursor->strategy != PORTAL_ONE_SELECT || cursor->holdStore == nullptr ||
+      cursor->queryDesc != nullptr || cursor->createSubid == InvalidSubTransactionId)
+    return;
+  MemoryContext caller = MemoryContextSwitchTo(cursor->holdContext);
+  auto* const held = New<HeldRows>();
+  TupleTableSlot* const row = MakeSingleTupleTableSlot(cursor->tupDesc, &TTSOpsMinimalTuple);
+  while (held->bytes < bytes_ && tuplestore_gettupleslot(cursor->holdStore, true, false, row)) {
+    CHECK_FOR_INTERRUPTS();
+    held->bytes += ExecFetchSlotMinimalTuple(row, nullptr)->t_len;
+  }
+  ExecDropSingleTupleTableSlot(row);
+  MemoryContextSwitchTo(caller);
+  held->bytes = Min(held->bytes, bytes_);
+  bytes_ -= held->bytes;
+  held->on_close.func = [](void* rows) { session_bytes -= As<HeldRows>(rows)->bytes; };
+  held->on_close.arg = held;
+  MemoryContextRegisterResetCallback(cursor->holdContext, &held->on_close);
+}
+
+void RowStore::End() {
+  CountHeldRows();
+  tuplestore_end(rows_);
+}
 
 }  // namespace pgdiode::hub

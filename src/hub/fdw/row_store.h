@@ -46,6 +46,7 @@ class RowStore {
 
   Batch& BatchAt(int number) const { return *As<Batch>(list_nth(batches_, number)); }
   void Count(int64 bytes);
+  void CountHeldRows();
 
   MemoryContext memory_;
   MemoryContext row_memory_;

@@ -38,7 +38,21 @@ def test_a_query_within_the_limit_survives_the_loss_of_a_mirror(create_plant):
         promise(answer.result() == [(60001,)], answer.result())
 
 
-@open_bug("PostgreSQL copies a held cursor's rows and ends the scan, which takes them off the count")
+def test_a_held_cursor_keeps_its_place_and_counts_only_what_it_holds(create_plant):
+    with hub_with_10_mb(create_plant()) as hub, hub.session() as session:
+        for name in "abc":
+            session.execute(f"DECLARE {name} CURSOR WITH HOLD FOR SELECT count(md5(note)) FROM readings")
+        for scroll, memory in [("SCROLL", "64kB"), ("NO SCROLL", "64kB"), ("NO SCROLL", "64MB")]:
+            session.execute(
+                f"""BEGIN; SET work_mem = '{memory}';
+                DECLARE export {scroll} CURSOR WITH HOLD FOR TABLE readings ORDER BY id;
+                MOVE 5 export; COMMIT"""
+            )
+            assert [row[1] for row in session.execute("FETCH ALL export")] == list(range(6, 60001))
+            session.execute("CLOSE export")
+        assert outcome(session, "FETCH ALL a") == [(60000,)]
+
+
 def test_cursors_with_hold_count_towards_the_limit(create_plant):
     with hub_with_10_mb(create_plant()) as hub, hub.session() as session:
         session.execute("DECLARE one CURSOR WITH HOLD FOR TABLE readings; FETCH one")
