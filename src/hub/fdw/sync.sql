@@ -71,7 +71,7 @@ CREATE FUNCTION pgdiode.options_sql(options text[], verb text) RETURNS text LANG
 -- Creates, alters or drops one foreign table, and the view that shows it under the plants' name: SQLAlchemy, and
 -- with it pandas, overlooks foreign tables. Returns 'dropped' or 'replaced' if the views on it are gone.
 CREATE FUNCTION pgdiode.sync_table(schema_name text, table_name text, wanted pgdiode.wanted_definitions,
-                                   present pgdiode.column_definition[]) RETURNS text
+                                   present pgdiode.column_definition[], cascades boolean) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   shown text := format('%I.%I', schema_name, table_name);
@@ -89,7 +89,7 @@ BEGIN
        SELECT FROM generate_subscripts(present, 1) i, LATERAL (SELECT present[i] AS p, wanted.columns[i] AS w) pair
        WHERE ((p).name, (p).type, (p).typmod, (p).collation_oid) IS DISTINCT FROM
              ((w).name, (w).type, (w).typmod, (w).collation_oid)) THEN
-    EXECUTE format('DROP %s CASCADE', target);
+    EXECUTE format(CASE WHEN cascades THEN 'DROP %2$s CASCADE' ELSE 'DROP VIEW %s; DROP %s' END, shown, target);
     IF wanted.columns IS NULL THEN
       RETURN 'dropped';
     END IF;
@@ -142,7 +142,8 @@ COMMENT ON VIEW pgdiode.drift IS 'Where a plant''s table or column differs from 
 GRANT SELECT ON pgdiode.drift TO PUBLIC;
 
 -- Reads the catalogs of those historians, or of all, and brings the foreign tables into line.
-CREATE FUNCTION pgdiode.sync_tables(historians text[] DEFAULT NULL)
+-- Without `cascades`, a table counts as busy if other objects would go with it.
+CREATE FUNCTION pgdiode.sync_tables(historians text[] DEFAULT NULL, cascades boolean DEFAULT true)
 RETURNS TABLE (subject text, outcome text, reason text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off SET enable_nestloop = off
 SET lock_timeout = '500ms'  -- New queries of a table wait while its change waits for the old ones.
@@ -163,12 +164,15 @@ BEGIN
   LOOP
     subject := format('%I.%I', t.schema_name, t.table_name);
     BEGIN
-      outcome := pgdiode.sync_table(t.schema_name, t.table_name, t.wanted, t.present);
+      outcome := pgdiode.sync_table(t.schema_name, t.table_name, t.wanted, t.present, cascades);
       reason := NULL;
     EXCEPTION
       WHEN lock_not_available OR deadlock_detected THEN
         outcome := 'busy';
         reason := 'a transaction is using the table';
+      WHEN dependent_objects_still_exist THEN
+        outcome := 'busy';
+        reason := 'a transaction is using what the SQL files must make again';
       WHEN OTHERS THEN
         outcome := 'failed';
         reason := SQLERRM;

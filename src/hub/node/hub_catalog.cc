@@ -171,6 +171,8 @@ Result<> HubCatalog::Change(const Declarations& declared, const std::vector<SqlF
   next.files = files;
   next.files_due |= std::exchange(next.settings_changed, false);
 
+  TRY(Query("SAVEPOINT tables"));
+  Applied before_tables = next;
   bool files_needed = files != applied_.files;
   if (!unread.empty() || declared.servers != old.servers || (retry && !next.busy_tables.empty())) {
     const std::string count = "SELECT pgdiode_supervisor.count_shared_objects()";
@@ -184,22 +186,29 @@ Result<> HubCatalog::Change(const Declarations& declared, const std::vector<SqlF
   if (files.empty() && !files_needed) next.files_due = false;
   if (!files_needed && !next.files_due) return {};
 
-  // A long query of a local table must not hold up the rest, unless readers would meet a view that is
-  // missing.
+  // A long query of a local table holds up only the files, and the tables whose views would be missing.
   TRY(Query("SAVEPOINT files"));
   Applied with_files = next;
   Result<> ran = RunSqlFiles(with_files);
   if (ran) next = std::move(with_files);
-  if (ran || files_needed || !IsLockConflict(ran.error())) return ran;
-  TRY(Query("ROLLBACK TO files"));
+  if (ran || files != applied_.files || !IsLockConflict(ran.error())) return ran;
+  if (!files_needed) {
+    TRY(Query("ROLLBACK TO files"));
+    return {};
+  }
+  TRY(Query("ROLLBACK TO tables"));
+  next = std::move(before_tables);
+  new_labels_sql_.clear();
+  TRY(SyncTables(unread, next, /*cascades=*/false));
+  TRY(Query("CALL pgdiode.give_people_settings()"));
   return {};
 }
 
-Result<> HubCatalog::SyncTables(const std::set<std::string>& historians, Applied& next) {
+Result<> HubCatalog::SyncTables(const std::set<std::string>& historians, Applied& next, bool cascades) {
   next.busy_tables.clear();
   const auto failed_before = std::exchange(next.failed_tables, {});
-  for (const Row& row :
-       TRY(Query(fmt::format("SELECT * FROM pgdiode.sync_tables({})", kNames), {Dump(historians)}))) {
+  for (const Row& row : TRY(Query(fmt::format("SELECT * FROM pgdiode.sync_tables({}, $2)", kNames),
+                                  {Dump(historians), cascades ? "t" : "f"}))) {
     const std::string& subject = row[0];
     const std::string& outcome = row[1];
     if (outcome == "unanswered") continue;  // A later look will find it changed.

@@ -84,7 +84,7 @@ class HubCatalog {
   Result<> BeginChange(const std::string& begin, const std::function<Result<>()>& change);
   void RollBack();
   Result<> ChangeRoles(const Declarations& declared, Applied& next);
-  Result<> SyncTables(const std::set<std::string>& historians, Applied& next);
+  Result<> SyncTables(const std::set<std::string>& historians, Applied& next, bool cascades = true);
   Result<> RecallTables();
   Result<> KeepTables();
   Result<> RunSqlFiles(Applied& next);

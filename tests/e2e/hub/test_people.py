@@ -241,7 +241,7 @@ def test_a_directory_checks_passwords_and_says_who_is_in_a_group(hub, lab, autho
                 his = "SELECT count(*) FROM pg_locks WHERE relation = 'held'::regclass"
                 wait_for(lambda: hub.value(his), "the query to run")
                 change(lab, "ALTER TABLE loads ALTER mw TYPE int8")
-                hub.wait_until(lambda status: "is using a shared view" in status["trouble"], "be held up")
+                hub.wait_until(lambda status: "public.loads waits" in str(status["warnings"]), "be held up")
                 directory.move("lars", "sales")
                 wait_for(lambda: not identify(lars.info.backend_pid), "the session to end", 30)
 

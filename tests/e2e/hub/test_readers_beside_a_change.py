@@ -29,13 +29,28 @@ def readings(lab, hub):
     hub.reload()
 
 
-@open_bug("all the SQL files run again for one lost view, in one transaction with all changes")
-def test_a_query_of_a_local_table_holds_up_no_change_of_other_tables(lab, hub):
+@pytest.fixture
+def calendar_and_view(readings, hub):
     (hub.sql_dir / "shared.sql").write_text(
         """CREATE SCHEMA corporate; CREATE TABLE corporate.calendar AS SELECT 1 AS day;
         CREATE VIEW corporate.newest AS SELECT max(id) FROM readings"""
     )
     hub.reload()
+
+
+def test_a_change_that_waits_for_the_files_holds_up_no_other(lab, hub, calendar_and_view):
+    with waiting_query(hub, "SELECT pg_sleep(600) FROM corporate.calendar") as answer:
+        change(lab, "ALTER TABLE readings ALTER value TYPE bigint")
+        change(lab, "CREATE TABLE fresh AS SELECT 1 AS id")
+        promise(within(60, lambda: hub.value("TABLE fresh"), 0.5), ask(hub, "TABLE fresh"))
+        assert hub.value("TABLE corporate.newest") == 10000
+        assert not answer.done()
+    query = "SELECT max(value) FROM readings, corporate.newest"
+    promise(within(60, lambda: hub.value(query), 0.5), ask(hub, query))
+
+
+@open_bug("all the SQL files run again for one lost view, so its table waits for readers of any of them")
+def test_a_query_of_a_local_table_holds_up_no_change_of_other_tables(lab, hub, calendar_and_view):
     query = "SELECT max(value) FROM readings, fresh"
     with waiting_query(hub, "SELECT pg_sleep(600) FROM corporate.calendar"):
         change(lab, "ALTER TABLE readings ALTER value TYPE bigint")
