@@ -12,6 +12,7 @@ namespace pgdiode::hub {
 namespace {
 
 constexpr int kLoginLimitMs = 10'000;
+constexpr int kTurnMs = 10;  // For reading from one mirror, while the others wait.
 // A commit takes its time before its place in the WAL, so times can be a little out of order.
 constexpr int64 kCommitDisorderUs = 1'000'000;
 
@@ -200,6 +201,7 @@ void Attempt::Flush() {
 void Attempt::Receive() {
   if ((events_ & POLLOUT) != 0) Flush();
   if (!running()) return;
+  const int64 turn_ends_ms = MonotonicMs() + kTurnMs;
   // libpq may leave the end of a TLS record in OpenSSL's buffer, where poll() cannot see it. A record has at
   // most 16 kB and each read has room for 8 kB, so reading goes on while a read completes anything.
   for (int fruitless_reads = 0; running() && fruitless_reads < 2; ++fruitless_reads) {
@@ -213,6 +215,10 @@ void Attempt::Receive() {
     }
     if (running() && (!open || PQstatus(connection()) != CONNECTION_OK)) FailAsLost();
     CHECK_FOR_INTERRUPTS();
+    if (fruitless_reads < 0 && MonotonicMs() >= turn_ends_ms) {
+      events_ = POLLIN | POLLOUT;  // So poll() gives another turn, even if only OpenSSL has more.
+      return;
+    }
   }
 }
 

@@ -7,7 +7,7 @@ import psutil
 import psycopg
 import pytest
 from hub_tools import change, hub_over, last_query, outcome
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import Options, wait_for
 
@@ -82,7 +82,6 @@ def test_a_query_with_many_constants_can_be_cancelled(create_plant):
 
 
 @pytest.mark.long
-@open_bug("a hub reads one mirror for as long as rows come, while the others' logins time out", race=True)
 def test_a_large_answer_does_not_make_another_historian_unreachable(create_plant):
     labs = {"north": create_plant(), "south": create_plant()}
     for lab, tags in zip(labs.values(), (1020, 10)):
