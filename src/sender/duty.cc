@@ -320,7 +320,9 @@ void Duty::Announce(Instant now, WallTime wall, const BootInfo& boot) {
   Beacon beacon = sender_.Describe(now, wall);
   const bool leased = now < lease_until_;
   if (!leased || sender_.transmitter().Broken(beacon.run)) beacon.plant.reset();
-  if (!beacon.plant && now < (leased ? began_at_ : lease_until_) + kHush) return;
+  // One that has yet to work may turn out to be the spare.
+  const Duration hush = began_at_ == Instant{} ? kAloneAfter : kHush;
+  if (!beacon.plant && now < (leased ? began_at_ : lease_until_) + hush) return;
   // Receivers follow a run at once only if they hear it from its start.
   if (std::exchange(announced_, beacon.run) != beacon.run) sender_.CountBeaconsAnew();
   sender_.Announce(std::move(beacon), now, boot);

@@ -29,6 +29,8 @@ class DutyTest : public ::testing::Test {
     int session = 0;
     Lsn reads_to = UINT64_MAX;  // It gets no WAL beyond this.
     bool stream_frozen = false;
+    bool logged_in = true;
+    uint64_t beacons = 0;
   };
 
   DutyTest() {
@@ -70,7 +72,7 @@ class DutyTest : public ::testing::Test {
   }
 
   void Step(Machine& m) {
-    if (now.time_since_epoch() % Duty::kInterval == 0s) {
+    if (m.logged_in && now.time_since_epoch() % Duty::kInterval == 0s) {
       notices[m.session] = m.duty->Notice(now);
       Roster::Reading reading{m.session};
       for (const auto& [session, notice] : notices) {
@@ -95,6 +97,7 @@ class DutyTest : public ::testing::Test {
         if (packet.type == PacketType::kFountain && IsSpareRun(packet.range.segment.run))
           spare_repair += packet.payload.size();
         if (packet.type == PacketType::kBlend) blended += packet.payload.size();
+        if (packet.type == PacketType::kBeacon) ++m.beacons;
         if (packet.type != PacketType::kFragment || packet.id != 0) continue;
         const FrameHeader header = Frame::Peek(packet.payload).value();
         shipped.add(Interval(header.start, header.end));
@@ -144,6 +147,19 @@ TEST_F(DutyTest, ASoundPairKeepsItsRolesThroughABacklog) {
     ASSERT_EQ(a.sender->troubles().Text(), "");
   }
   EXPECT_TRUE(ShipsAtOnce());
+}
+
+TEST_F(DutyTest, ASpareIsSilentThroughASlowLoginButNotForEver) {
+  for (const Duration login : {2s, 4s}) {
+    Stop(b);
+    b.logged_in = false;
+    Start(b);
+    Run(login);
+    b.logged_in = true;
+    Run(3s);
+    EXPECT_TRUE(Works(a) && IsFitSpare(b));
+    EXPECT_EQ(b.beacons > 0, login == 4s);
+  }
 }
 
 TEST_F(DutyTest, ASenderWhoseStreamFreezesIsReplacedAsSoonAsOneThatLosesPower) {

@@ -274,6 +274,8 @@ TEST(PinnedScenarioTest, NoMirrorWaitsForTheBackfillOfAnEarlierFailover) {
 TEST(PinnedScenarioTest, SeedsOfOpenBugsAreExpectedToFail) {
   EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(542006296), {}, /*maintenance=*/true),
                           "needless halt");
+  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(542008135), {}, /*maintenance=*/true),
+                          "needless halt");
 }
 
 }  // namespace
