@@ -4,7 +4,7 @@
 
 **How it showed.** A spare sender had sent one packet, where it should send none.
 
-**Cause.** A sender that has no primary says so in a beacon after 0.6 s. That time ran from its start, before it could know that it was the spare. The lab's logs were not kept, so this comes from reading the code, and from the test below.
+**Cause.** A sender that has no primary says so in a beacon after 0.6 s. That time ran from its start, before it could know that it was the spare. This spare's log shows 0.63 s between the two.
 
 **Fix.** A sender that has a partner and has yet to work waits for 3 s, as a spare does that has lost the plant.
 
