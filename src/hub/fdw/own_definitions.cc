@@ -72,17 +72,21 @@ struct OwnDefinition {
   }
 
   bool MayCast(Node* node, const QueryScope& scope) const {
-    if (IsA(node, CoerceViaIO) && exprType(node) == types->values[1]) {
-      Node* const value = As(As<CoerceViaIO>(node)->arg);
+    const auto may_be_source = [&](Node* value) {
       return *column == '\0' ? getBaseType(exprType(value)) == types->values[0]
                              : MayHaveOwnType(value, scope);
-    }
+    };
+    if (IsA(node, CoerceViaIO) && exprType(node) == types->values[1])
+      return may_be_source(As(As<CoerceViaIO>(node)->arg));
     if (IsA(node, ArrayCoerceExpr) && get_element_type(exprType(node)) == types->values[1])
       return MayHaveOwnType(As(As<ArrayCoerceExpr>(node)->arg), scope);
     const FunctionUse use = FunctionUse::Of(node);
     if (types->values[1] == TEXTOID &&
-        use.IsNamed({"anytextcat", "textanycat", "quote_literal", "quote_nullable"}))
-      return MayHaveOwnType(As(use.arguments), scope);
+        use.IsNamed({"anytextcat", "textanycat", "quote_literal", "quote_nullable"})) {
+      bool found = false;
+      for (Node* value : Each<Node>(use.arguments)) found |= may_be_source(value);
+      return found;
+    }
     // Whatever makes JSON of a type that is not built in looks for such a cast.
     if (types->values[1] != JSONOID) return false;
 #if PG_VERSION_NUM >= 160000

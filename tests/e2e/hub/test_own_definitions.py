@@ -2,7 +2,7 @@
 
 import pytest
 from hub_tools import BY_AGE, HUB_SERVERS, hub_over, needs_hub, outcome, rows
-from verdict import promise
+from verdict import open_bug, promise
 
 from lab.hub import login_of, major_of
 
@@ -17,7 +17,7 @@ CREATE TABLE readings AS
   SELECT 'Pump'::tagname AS tag, 'Pump'::pumpname AS pump, 1.54::kv AS volts, ROW(1.54)::rating AS rating,
     unnest('{bad,uncertain}'::quality[]) AS q, (1, 'k')::amount AS a, (1000, '')::amount AS b,
     '1.500' AS raw, timestamp '2026-01-05 12:00' AS ts, date '2026-01-05' AS day, 1.54 AS plain,
-    'r'::phase AS phase, 'Fan'::citext AS loose, 0.74::real AS r;
+    'r'::phase AS phase, 'Fan'::citext AS loose, 0.74::real AS r, time '12:00' AS noon;
 CREATE FUNCTION alike(a tagname, b tagname) RETURNS bool RETURN lower(a) = lower(b);
 CREATE OPERATOR = (LEFTARG = tagname, RIGHTARG = tagname, FUNCTION = alike);
 CREATE FUNCTION round(v kv) RETURNS numeric RETURN round(v::numeric, 1);
@@ -32,6 +32,8 @@ CREATE FUNCTION number(t text) RETURNS numeric RETURN translate(t, ',.', '.')::v
 CREATE CAST (text AS numeric) WITH FUNCTION number;
 CREATE FUNCTION shown(q quality) RETURNS text RETURN upper(concat(q));
 CREATE CAST (quality AS text) WITH FUNCTION shown;
+CREATE FUNCTION shown(t time) RETURNS text RETURN left(concat(t), 5);
+CREATE CAST (time AS text) WITH FUNCTION shown(time);
 CREATE FUNCTION as_json(q quality) RETURNS json RETURN to_json(shown(q));
 CREATE CAST (quality AS json) WITH FUNCTION as_json;
 
@@ -71,6 +73,9 @@ def test_what_a_plant_works_out_its_own_way_is_right_or_fails(sessions):
         "ARRAY[raw]::numeric[]",
         "q::text",
         "q || '!'",
+        "'at ' || noon",
+        "noon || '!'",
+        "quote_literal(noon)",
         "array_agg(q)::text[]",
         "to_json(q)",
         "(SELECT to_jsonb(s) FROM (SELECT q) s)",
@@ -91,7 +96,18 @@ def test_all_else_is_answered(sessions):
         "round(plain), round(volts, 1), round(volts * 2), round(r::float8)",
         "min(q), max(phase), count(DISTINCT tag)",
         "q = 'bad', concat(q), phase::text, to_json(phase), raw::float8, raw::varchar::numeric",
+        "'on ' || day, plain || '!', quote_literal(ts), quote_nullable(raw), concat(noon)",
         "ts::pg_catalog.date, day = '2026-01-05', date_trunc('day', ts), plain::int8",
     ):
         query = f"SELECT {value} FROM readings"
         assert rows(sessions[0], query) == rows(sessions[1], query), value
+
+
+@open_bug("a column counts as of the plant's type wherever its value may come through")
+def test_what_no_definition_of_the_plants_applies_to_is_answered(sessions):
+    refused = []
+    for value in ("tag::text = 'Pump'", "round(coalesce(volts, 0))", "(CASE q WHEN 'bad' THEN 1 END)::text"):
+        query = f"SELECT {value} FROM readings"
+        if outcome(sessions[0], query) != rows(sessions[1], query):
+            refused.append(value)
+    promise(not refused, refused)
