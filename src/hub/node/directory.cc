@@ -191,7 +191,8 @@ DirectoryAnswer Search(const People& people, const DirectoryFilters& filters,
         Result<Session> bound = Bind(config, host);
         if (!bound) {
           failure = bound.error();
-          std::ranges::stable_partition(answer.hosts, [&](const std::string& each) { return each != host; });
+          std::stable_partition(answer.hosts.begin(), answer.hosts.end(),
+                                [&](const std::string& each) { return each != host; });
           break;
         }
         session = std::move(*bound);

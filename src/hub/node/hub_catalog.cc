@@ -165,8 +165,10 @@ Result<> HubCatalog::Change(const Declarations& declared, const std::vector<SqlF
     if (!old.servers.contains(name) || At(old.servers.at(name), "dbname") != At(options, "dbname"))
       unread.insert(name);
   }
-  next.files_due |= next.files_read_configuration &&
-                    !std::ranges::equal(declared.servers | std::views::keys, old.servers | std::views::keys);
+  next.files_due |=
+      next.files_read_configuration &&
+      !std::ranges::equal(declared.servers, old.servers,
+                          [](const auto& one, const auto& other) { return one.first == other.first; });
   next.declared = declared;
   next.files = files;
   next.files_due |= std::exchange(next.settings_changed, false);
