@@ -14,6 +14,12 @@ from isolation import Disks, unshared
 from lab import Lab, Options
 from lab.templates import Templates
 
+pytest.register_assert_rewrite("kits")
+
+from kits.outages import halted  # noqa: E402, F401
+from kits.pgbouncer import bounced_site  # noqa: E402, F401
+from kits.rights import held  # noqa: E402, F401
+
 # Many labs run at once, so each is as small as a test can usually do with.
 SMALL = Options(mirrors=1, spool_mb=1024, buffers_mb=64)
 # With less memory free, a new lab goes on the disk, since those that are in memory may still grow.

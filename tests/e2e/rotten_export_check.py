@@ -9,11 +9,11 @@ import os
 import shutil
 
 from files_tools import DAMAGE, builds, flip
+from kits.outages import export
 from story import assert_mirrored, newest_row, wait_for_cause
-from test_outages import export, halted  # noqa: F401
 
 
-def test_mirrors_stay_open_and_a_sound_import_ends_the_halt(halted, monkeypatch):  # noqa: F811
+def test_mirrors_stay_open_and_a_sound_import_ends_the_halt(halted, monkeypatch):
     h, missing = halted
     (mirror,), receiver = h.mirrors, h.receivers[0]
 

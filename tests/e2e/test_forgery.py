@@ -11,13 +11,12 @@ from pathlib import Path
 import psutil
 import psycopg
 import pytest
+from kits.links import COUNTER, KEY_TAG, SESSION
 from story import assert_mirrored, commit, during, newest_row, wait_for_cause, wait_for_row, wait_until_sent
 
 from lab import compare, toml, wait_for
 from lab.tap import FRAGMENT, Tap, kind
 
-# Where the fields of a packet's header lie.
-KEY_TAG, SESSION, COUNTER = slice(2, 6), slice(6, 18), slice(18, 24)
 RUN, SEGMENT, FIRST, ID, HEADER = slice(24, 32), slice(32, 36), slice(36, 38), slice(42, 46), slice(0, 46)
 
 

@@ -1,38 +1,14 @@
 """`pgdiode linktest` across the test diode. link_survey_test.cc holds its arithmetic to exact figures."""
 
-import contextlib
 import re
 import subprocess
 import tomllib
 
 import pytest
+from kits.links import linktest, running
 
 from lab import ports
 from lab.build import program
-
-
-@contextlib.contextmanager
-def running(*command, ready):
-    """Yields the process once it has written `ready`."""
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
-        try:
-            assert ready in process.stderr.readline()
-            yield process
-        finally:
-            process.kill()
-
-
-def linktest(diode_options, sender_options):
-    with ports.claim() as port:
-        near, far = f"127.0.0.1:{port}", f"127.0.0.1:{port + 1}"
-        diode = [program("pgdiode-diode"), "--listen", near, "--to", far, *diode_options.split()]
-        command = [program("pgdiode"), "linktest"]
-        with running(*diode, ready="listening"):
-            with running(*command, "receive", "--listen", far, ready="Listening") as end:
-                subprocess.run([*command, "send", "--to", near, *sender_options.split()], check=True)
-                out, err = end.communicate(timeout=120)
-                print(out, err)
-                return end.returncode, out, err
 
 
 @pytest.mark.timed

@@ -1,19 +1,14 @@
 """The commands of docs/commissioning.md, between two network namespaces whose cable carries nothing back."""
 
 import contextlib
-import ctypes
-import json
-import os
 import re
-import subprocess
 
 import pytest
+from kits.links import Machine
 
 from lab import wait_for
 from lab.build import CHECKOUT
 
-CLONE_NEWNET = 0x40000000
-LIBC = ctypes.CDLL(None, use_errno=True)
 SECTIONS = dict(
     re.findall(r"^### (.*)\n([^#]*)", (CHECKOUT / "docs/commissioning.md").read_text(), re.MULTILINE)
 )
@@ -21,39 +16,6 @@ SECTIONS = dict(
 
 def blocks(section):
     return re.findall(r"```sh\n(.*?)```", SECTIONS[section], re.DOTALL)
-
-
-def shell(script):
-    environment = {"PATH": "/usr/sbin:/usr/bin:/sbin:/bin"}
-    return subprocess.run(["sh", "-ec", script], check=True, stdout=subprocess.PIPE, env=environment).stdout
-
-
-class Machine:
-    """A network namespace with no name, so it ends with its last process. Within `with`, this thread and what
-    it starts are inside."""
-
-    def __init__(self, stack):
-        self._outside = stack.enter_context(open("/proc/thread-self/ns/net"))
-        if LIBC.unshare(CLONE_NEWNET) != 0:
-            why = os.strerror(ctypes.get_errno())
-            pytest.skip(f"a one-way port needs network namespaces, and so root with CAP_SYS_ADMIN: {why}")
-        self._inside = stack.enter_context(open("/proc/thread-self/ns/net"))
-        self.__exit__()
-        self.path = f"/proc/{os.getpid()}/fd/{self._inside.fileno()}"
-        self.run("ip link set lo up")
-
-    def __enter__(self):
-        assert LIBC.setns(self._inside.fileno(), CLONE_NEWNET) == 0
-
-    def __exit__(self, *error):
-        assert LIBC.setns(self._outside.fileno(), CLONE_NEWNET) == 0
-
-    def run(self, script):
-        with self:
-            return shell(script)
-
-    def packets(self, direction):
-        return json.loads(self.run("ip -json -s link show eth1"))[0]["stats64"][direction]["packets"]
 
 
 @pytest.fixture

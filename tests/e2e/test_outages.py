@@ -1,6 +1,5 @@
 """An outage outlasts the sender's spool. The mirror halts, and an operator gets it going again."""
 
-import re
 import gzip
 import itertools
 import json
@@ -8,6 +7,7 @@ import lzma
 import shutil
 
 import pytest
+from kits.outages import export
 from story import (
     assert_mirrored,
     commit,
@@ -25,43 +25,6 @@ from story import (
 
 from lab import wait_for
 from lab.disk import flip_bits, tear
-
-MISSING = re.compile(r"WAL from (\S+) to (\S+) is missing")
-
-
-@pytest.fixture
-def halted(start_lab):
-    """The historian, and the options that name the missing range. The mirror shows row 1."""
-    h = start_lab(
-        commit, config={"sender": {"spool.quota_mb": 32}}, primary_settings={"wal_keep_size": "1GB"}
-    ).historian
-    (mirror,) = h.mirrors
-    mirror.wait_for_state("live")
-    h.proxy.cut()
-    for _ in range(12):
-        write(h, 4)
-        wait_until_sent(h)
-    h.sender.wait_until(lambda status: status["spool"]["bytes"] <= 30 << 20, "hold its quota")
-    # Repair that was encoded before its segment was evicted takes 2 s to leave, and would shorten the gap.
-    for _ in during(6):
-        assert newest_row(mirror) == 1
-    h.proxy.mend()
-    wait_for_cause(mirror, "halted", "gap")
-    status = mirror.status()
-    start, end = MISSING.search(status["reason"]).groups()
-    assert start == status["received_lsn"]
-    assert f"pgdiode export --from {start} --to {end}" in status["reason"] and "reseed" in status["reason"]
-    wait_for(lambda: start in mirror.value("SHOW pgdiode.reason"), "SQL to name the range")
-    assert mirror.value("SHOW pgdiode.state") == "halted"
-    assert f"WAL from {start}" in mirror.log()
-    assert newest_row(mirror) == 1
-    return h, ["--from", start, "--to", end]
-
-
-def export(h, missing, name="gap.pgdiode"):
-    file = h.sender.site.home / name
-    h.sender.run("export", *missing, "--wal-dir", h.primary.home / "data/pg_wal", "--out", file)
-    return file
 
 
 def wait_for_events(node, *events):

@@ -5,24 +5,14 @@ Only its siblings and the plant's copies can show that a mirror's page is wrong,
 
 import concurrent.futures
 
-import psycopg
 import pytest
-from files_tools import DAMAGE, PAGE, ask, builds, file_of, fill, overwrite, settle, wait_for_right_answer
-from forged_pages import forge_first_page
+from files_tools import DAMAGE, PAGE, ask, builds, overwrite, settle, wait_for_right_answer
+from kits.damage import IN_DOUBT, SCRUB_OFTEN, count, fill_loosely, harm, lose_a_write, warned
 from story import commit, during, send_a_copy, wait_for_copy, wait_for_row, write
 
 from lab import wait_for
 
-SCRUB_OFTEN = {"mirror": {"postgres.scrub_hours": 0.001}}
-IN_DOUBT = "nothing shows yet which is right"
 PLANT_WRONG = "the plant's own disk differs from its mirrors"
-
-
-def fill_loosely(h):
-    """With room on the first page, the plant does not prune it, which would hide the lost deletions."""
-    fill(h)
-    h.primary.sql("UPDATE samples SET id = id + 200000 WHERE id BETWEEN 120 AND 185")
-    h.primary.sql("VACUUM samples")
 
 
 @pytest.fixture
@@ -38,69 +28,8 @@ def plant(start_lab):
     return start
 
 
-def count(database):
-    return database.value("SELECT count(*) FROM samples")
-
-
 def file_on_plant(h):
     return h.primary.data_dir / h.primary.value("SELECT pg_relation_filepath('samples')")
-
-
-def change_and_evict(h, path, command):
-    """Returns the first page of the file at `path` as it was before."""
-    before = path.read_bytes()[:PAGE]
-    h.primary.sql(command)
-    # Until the page has left every server's buffers, with no checkpoint that would log it whole again.
-    for _ in range(2):
-        h.primary.sql("INSERT INTO filler SELECT generate_series(1, 25000)")
-    h.sync()
-    assert path.read_bytes()[:PAGE] != before
-    return before
-
-
-def delete_100_rows(h, path):
-    """Returns their page as it was before, in the file at `path`."""
-    h.primary.sql("CREATE TABLE filler (n int) WITH (autovacuum_enabled = off, fillfactor = 10)")
-    h.primary.sql("ALTER TABLE filler ADD wide char(400) DEFAULT ''")
-    touch = "UPDATE samples SET value = value WHERE id = 100000; SELECT FROM samples WHERE id = 1 FOR UPDATE"
-    change_and_evict(h, path, touch)
-    return change_and_evict(h, path, "DELETE FROM samples WHERE id BETWEEN 1 AND 100")
-
-
-def lose_a_write(h, path):
-    """The file at `path` misses the deletion of 100 rows, and then gets that of one more on the same page."""
-    overwrite(path, 0, delete_100_rows(h, path))
-    h.primary.sql("DELETE FROM samples WHERE id = 101")
-    h.primary.sql("DROP TABLE filler")
-    h.sync()
-
-
-def assert_harmed(h, mirror, table, rows):
-    """It has that many rows, unless a sibling has contradicted it already."""
-    try:
-        found = mirror.value(f"SELECT count(*) FROM {table}")
-        mended = "built a database" in mirror.log().partition("other bytes in page 0")[2]
-        assert found == rows or (mended and found == h.primary.value(f"SELECT count(*) FROM {table}"))
-    except psycopg.Error:
-        wait_for(lambda: "other bytes in page 0" in mirror.log(), "the reason for that error")
-
-
-def harm(h, mirror):
-    """A mirror's replay would not read a page that had only lost the write."""
-    path = file_of(h, mirror, "samples")
-    old = delete_100_rows(h, path)
-    change_and_evict(h, path, "DELETE FROM samples WHERE id = 101")
-    forge_first_page(path, old)
-    # The plant must set that page's hints now. After a checkpoint they would bring its image, and mend it.
-    h.primary.wait_for_snapshots()
-    h.primary.sql("DROP TABLE filler")
-    h.sync()
-    assert count(h.primary) == 99_899 and ask(h.primary)
-    assert_harmed(h, mirror, "samples", 100_000)
-
-
-def warned(mirror, words):
-    return mirror.wait_until(lambda status: words in str(status.get("warnings")), f"warn that {words}")
 
 
 def assert_mended(h, mirror):

@@ -1,9 +1,9 @@
 """`keys revoke --now` names a position that mirrors have passed by the time that they get the file."""
 
 import pytest
+from kits.keys import Keeper
 from small_labs import FOR_PLANT, bring_up
 from steps import brief, follows, noise, within
-from test_keys import Keeper
 from verdict import promise
 
 

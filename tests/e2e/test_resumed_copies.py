@@ -1,22 +1,11 @@
 """A first copy outlives the restart of any node, and a reseed can be refused or cancelled."""
 
 import pytest
+from kits.copies import MEGABYTES, slow_first_copy
 from story import assert_mirrored, commit, under_load, wait_for_copy
 
 from lab import compare, copies, wait_for
 from lab.disk import BadDisk
-
-MEGABYTES = 60
-
-
-def slow_first_copy(create_lab, config=None, megabytes=MEGABYTES, **options):
-    config = {"sender": {"copy.max_mb_per_s": 12}, **(config or {})}
-    lab = create_lab(receivers=1, config=config, **options)
-    commit(lab.historian)
-    copies.add_history(lab.historian, megabytes)
-    compare.install_amcheck(lab.historian)
-    lab.start()
-    return lab.historian
 
 
 @pytest.mark.parametrize("checksums", [True, False])

@@ -2,15 +2,11 @@
 
 import contextlib
 import datetime
-import glob
 import http.client
 import os
-import re
-import shutil
 import signal
 import subprocess
 import sys
-import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -18,11 +14,11 @@ import psycopg
 import pyodbc
 import pytest
 from certificates import issue, present
+from kits.pgbouncer import Bouncer
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from story import commit, during, wait_for_row
 
 from lab import front, wait_for
-from lab.daemon import Daemon
 from lab.front import Balancer, Port, sql_port, wait_to_reach
 
 PATIENCE = 120
@@ -190,81 +186,6 @@ def ctrl_c_works(port, historian):
         wait_for(lambda: query.done() or any(m.value(asleep) for m in historian.mirrors), "the query")
         session.cancel()
         return isinstance(query.exception(), psycopg.errors.QueryCanceled)
-
-
-class Refresher(Daemon):
-    """What examples/pgbouncer-refresh@.service runs."""
-
-    def __init__(self, bouncer, database):
-        super().__init__(bouncer.site, f"refresh-{database}", bouncer.port)
-        self.directory.mkdir()
-        shutil.copy(front.EXAMPLES / "pgbouncer-refresh.py", self.directory)
-        unit = (front.EXAMPLES / "pgbouncer-refresh@.service").read_text()
-        self.line = bouncer.localise(" ".join(re.findall(r"^(?:Environment|ExecStart)=(.*)", unit, re.M)))
-        self.line = self.line.replace(front.INSTALLED_EXAMPLES, str(self.home)).replace("%i", database)
-
-    def command(self):
-        return ["/usr/bin/env", *self.line.split()]
-
-
-class Bouncer(Daemon):
-    """PgBouncer. A file of passwords stands in for SSSD, and `nogroup` for the readers' group."""
-
-    def __init__(self, balancer, identity, authority):
-        super().__init__(balancer.site, "pgbouncer", balancer.ordinary.number)
-        self.port = balancer.spare_port
-        self.directory.mkdir()
-        # The lab's own path can be too long for a socket.
-        self.sockets = tempfile.TemporaryDirectory(dir="/tmp")
-        os.chmod(self.sockets.name, 0o777)
-        self.refreshers = [Refresher(self, database) for database in ("north", "north_strict")]
-        text = self.localise((front.EXAMPLES / "pgbouncer.ini").read_text())
-        for old, new in {
-            "host=north.example.com": "host=127.0.0.1",
-            "port=20001 ": f"port={balancer.ordinary.number} ",
-            "port=21001 ": f"port={balancer.strict.number} ",
-            "port=22001 ": f"port={balancer.audit.number} ",
-            "listen_addr = *": "listen_addr = 127.0.0.1",
-            "dbname=historian": f"dbname={conninfo_to_dict(balancer.ordinary.dsn)['dbname']}",
-            "/etc/pgbouncer/north.crt": identity.certificate,
-            "/etc/pgbouncer/north.key": identity.key,
-            "/etc/pgbouncer/ca.crt": authority.certificate,
-        }.items():
-            assert old in text
-            text = text.replace(old, str(new))
-        (self.directory / "pgbouncer.ini").write_text(text)
-
-        (self.directory / "passwords").write_text("nobody:right:pgbouncer\ndaemon:right:pgbouncer\n")
-        matrix = f"{library('pam_wrapper/pam_matrix.so')} passdb={self.home / 'passwords'}"
-        rules = (front.EXAMPLES / "pgbouncer.pam").read_text()
-        (self.directory / "pam").mkdir()
-        (self.directory / "pam/pgbouncer").write_text(
-            rules.replace("pam_sss.so", matrix).replace("historian-readers", "nogroup")
-        )
-        self.preload(
-            library("libpam_wrapper.so"), PAM_WRAPPER="1", PAM_WRAPPER_SERVICE_DIR=str(self.home / "pam")
-        )
-
-    def command(self):
-        return ["/usr/sbin/pgbouncer", self.home / "pgbouncer.ini"]
-
-    def localise(self, text):
-        return text.replace("6432", str(self.port)).replace("/run/postgresql", self.sockets.name)
-
-    def start(self):
-        super().start()
-        for refresher in self.refreshers:
-            refresher.start()
-
-    def stop(self):
-        for refresher in self.refreshers:
-            refresher.kill()
-        super().stop()
-        self.sockets.cleanup()
-
-
-def library(name):
-    return glob.glob(f"/usr/lib/*/{name}")[0]
 
 
 def assert_every_client_works(dsn, pg_bin):

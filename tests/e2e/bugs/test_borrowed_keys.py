@@ -4,10 +4,10 @@ import hashlib
 import secrets
 import tomllib
 
+from kits.keys import Keeper
 from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, lsn_number, within
 from story import commit, wait_for_row
-from test_keys import Keeper
 from verdict import open_bug, promise
 
 from lab import plant, toml

@@ -1,7 +1,7 @@
 """A first copy that was lost comes only with its repeat, though a sender could repair it."""
 
+from kits.copies import lose_the_first_copy_and_change_senders
 from steps import brief, serving, within
-from test_copies_that_are_owed import lose_the_first_copy_and_change_senders
 from verdict import open_bug, promise
 
 

@@ -4,11 +4,10 @@ import contextlib
 import itertools
 
 import psycopg
+from kits.copies import copied
 from small_labs import FOR_COPIES
 from steps import repeating, within
-from test_copies_that_never_end import copied
 from verdict import open_bug, promise
-
 
 SLOW = {"sender": {"copy.max_mb_per_s": 8}}
 # 41 MB of pages, from little WAL.

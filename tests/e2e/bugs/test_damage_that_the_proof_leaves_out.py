@@ -5,10 +5,9 @@ import struct
 import pytest
 from files_tools import PAGE, file_of, pgdata, settle
 from forged_pages import forge_first_page
+from kits.damage import BY_INDEX, SCRUB_OFTEN, forge
 from steps import ask, serving, within
 from story import wait_for_copy
-from test_proof import SCRUB_OFTEN
-from test_wrong_index_pages import BY_INDEX, forge
 from verdict import open_bug, promise
 
 from lab import wait_for

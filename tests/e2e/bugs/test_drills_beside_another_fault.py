@@ -1,15 +1,15 @@
 """Two listed servers take writes for long, and the sender was down as that began."""
 
 import pytest
+from kits.failovers import doubts, seen, start_for_a_drill
 from steps import filler, follows, within
-from test_restart_in_a_drill import doubts, seen, start
 from verdict import open_bug, promise
 
 
 @pytest.mark.long
 @open_bug("if both servers have all that was shipped, nothing is read, and the plant's slot overflows")
 def test_mirrors_recover_from_a_long_drill_that_began_while_the_sender_was_down(new_lab):
-    h, primary, drill = start(new_lab, max_slot_wal_keep_size="128MB")
+    h, primary, drill = start_for_a_drill(new_lab, max_slot_wal_keep_size="128MB")
     h.sender.stop()
     drill.catch_up()
     drill.promote()

@@ -3,11 +3,11 @@
 import time
 
 import pytest
+from kits.failovers import Proxy, start_with_listed_standby
 from psycopg.conninfo import make_conninfo
 from small_labs import FOR_PLANT, bring_up
 from steps import add_standby, brief, follows, serving, within
 from story import PROMISED
-from test_which_server_is_the_plant import Proxy, start
 from verdict import open_bug, promise
 
 from lab import copies
@@ -46,7 +46,7 @@ def test_a_mirror_is_not_live_without_an_older_commit_of_the_new_primary(new_lab
 
 @open_bug("the sender forgets a second primary 15 s after it has gone")
 def test_a_mirror_does_not_go_back_to_the_old_primary_while_the_new_one_is_down(new_lab):
-    h, old, new = start(new_lab)
+    h, old, new = start_with_listed_standby(new_lab)
     (mirror,) = h.mirrors
     new.promote()
     new.sql(MARK)
@@ -58,7 +58,7 @@ def test_a_mirror_does_not_go_back_to_the_old_primary_while_the_new_one_is_down(
 
 @open_bug("a drill of the synchronous standby has every sign of a failover")
 def test_a_drill_of_the_synchronous_standby_is_not_followed(new_lab):
-    h, _, drill = start(new_lab)
+    h, _, drill = start_with_listed_standby(new_lab)
     (mirror,) = h.mirrors
     drill.become_synchronous()
     assert follows(h, PATIENCE)
@@ -69,7 +69,7 @@ def test_a_drill_of_the_synchronous_standby_is_not_followed(new_lab):
 
 @open_bug("the only listed server that takes writes counts as the plant")
 def test_a_drill_is_not_followed_while_the_plant_is_down(new_lab):
-    h, primary, drill = start(new_lab)
+    h, primary, drill = start_with_listed_standby(new_lab)
     (mirror,) = h.mirrors
     h.sender.stop()  # So the standby has all that was shipped.
     drill.catch_up()

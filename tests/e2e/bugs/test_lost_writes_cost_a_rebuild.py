@@ -2,8 +2,8 @@
 
 import pytest
 from files_tools import ask, builds, file_of, make_visible, overwrite, repairs, settle, wait_for_right_answer
+from kits.unproven_pages import settle_one, start_for_repairs
 from small_labs import FOR_COPIES
-from test_repair_goes_on import settle_one, start
 from verdict import open_bug, promise
 
 _BUG = open_bug("each stale page that is newer on the sibling takes one of the eight repairs")
@@ -11,7 +11,7 @@ _BUG = open_bug("each stale page that is newer on the sibling takes one of the e
 
 @pytest.mark.parametrize("since", ["nothing", "update", pytest.param("vacuum", marks=_BUG)])
 def test_a_sibling_mends_a_file_of_stale_pages(new_lab, since):
-    h = start(new_lab(FOR_COPIES, mirrors=2, checksums=False))
+    h = start_for_repairs(new_lab(FOR_COPIES, mirrors=2, checksums=False))
     mirror, sibling = h.mirrors
     rows = "SELECT generate_series(1, 4000) id, 1 n"
     h.primary.sql(f"CREATE TABLE t WITH (fillfactor = 40, autovacuum_enabled = off) AS {rows}")

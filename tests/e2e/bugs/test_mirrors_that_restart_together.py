@@ -1,8 +1,8 @@
 """A restart of the plant with a new preloaded library leaves readers no live mirror."""
 
+from kits.clients import one_is_open
 from small_labs import FOR_READERS, bring_up
 from steps import ask
-from test_restarts_in_turn import one_is_open
 from verdict import open_bug, promise
 
 from lab import wait_for

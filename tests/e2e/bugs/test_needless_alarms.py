@@ -2,24 +2,14 @@
 
 import struct
 
-from files_tools import DAMAGE, PAGE, ask, file_of, fill, flip, kill, make_visible, overwrite, settle
+from files_tools import DAMAGE, PAGE, ask, file_of, fill, flip, kill, make_visible, settle
+from kits.damage import SCRUB_OFTEN
+from kits.plant_files import file_on_the_plant, overwrite_on_the_plant
 from small_labs import FOR_COPIES, bring_up
 from steps import brief, lsn_number, serving, within
-from test_proof import SCRUB_OFTEN
 from verdict import open_bug, promise
 
 from lab import wait_for
-
-
-def overwrite_on_the_plant(h, path, data):
-    h.primary.stop()
-    overwrite(path, 0, data)
-    h.primary.start()
-    h.primary.wait_until_ready()
-
-
-def file_on_the_plant(h, table, fork=""):
-    return h.primary.data_dir / (h.primary.value("SELECT pg_relation_filepath(%s)", table) + fork)
 
 
 @open_bug("a torn page is mended only by a CRC that is saved seconds after its vacuum", race=True)

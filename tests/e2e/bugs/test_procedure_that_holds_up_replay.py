@@ -3,8 +3,8 @@
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
+from kits.audits import start
 from steps import brief, lsn_number, within
-from test_readers_the_guard_misses import start
 from verdict import open_bug, promise
 
 from lab import wait_for

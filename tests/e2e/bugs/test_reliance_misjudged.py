@@ -3,14 +3,13 @@
 import contextlib
 
 import pytest
+from kits.rights import DETACH, HIDE, ONLY_VIEW, VIEW, reads, run
 from steps import ended, within
-from test_rights_lost_behind_an_audit import DETACH, HIDE, ONLY_VIEW, VIEW, held, reads, run
 from verdict import open_bug, promise
 
 from lab import wait_for
 from lab.plant import PATIENCE
 
-__all__ = ["held"]
 
 pytestmark = pytest.mark.long
 

@@ -5,10 +5,10 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from kits.plant_network import Relay
 from psycopg.conninfo import make_conninfo
 from small_labs import FOR_PLANT, bring_up
 from steps import missed, within
-from test_slow_plant_network import Relay
 from verdict import open_bug, promise
 
 from lab import wait_for

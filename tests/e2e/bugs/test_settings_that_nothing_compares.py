@@ -3,17 +3,14 @@
 import shutil
 
 import pytest
+from kits.pgbouncer import count, rows_before_the_refreshers_next_look
+from kits.zone_files import LOCALES, own_directory
 from small_labs import bring_up
 from steps import ask, within
-from test_edited_locale import LOCALES
-from test_login_settings_through_pgbouncer import bounced_site, count, rows_before_the_refreshers_next_look
-from test_zone_files import own_directory
 from verdict import open_bug, promise
 
 from lab import wait_for
 from lab.plant import PATIENCE
-
-__all__ = ["bounced_site"]
 
 
 @pytest.mark.cold

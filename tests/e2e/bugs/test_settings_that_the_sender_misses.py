@@ -3,9 +3,9 @@
 from pathlib import Path
 
 import pytest
+from kits.zone_files import fact, own_copy
 from small_labs import FOR_READERS, bring_up
 from steps import ask
-from test_zone_files import fact, own_copy
 from verdict import open_bug, promise
 
 TARIFF = "SELECT current_setting('app.tariff', true)"

@@ -1,9 +1,9 @@
 """WAL that only the spare holds waits for repair."""
 
+from kits.copies import bring_back, hand_over_to_an_empty_spare, send_a_copy_from
 from small_labs import FOR_LINK, bring_up
 from steps import brief, shows, within
 from story import commit
-from test_handover_to_a_new_sender import bring_back, hand_over_to_an_empty_spare, send_a_copy_from
 from verdict import open_bug, promise
 
 

@@ -3,6 +3,7 @@
 import time
 
 import pytest
+from kits.copies import base_copy, lose_the_first_copy_and_change_senders
 from small_labs import FOR_COPIES, bring_up
 from steps import brief, missed, noise, serving, within
 from story import wait_for_copy, wait_until_sent, write
@@ -10,28 +11,6 @@ from verdict import promise
 
 from lab import plant, wait_for
 from lab.plant import PATIENCE
-
-
-def base_copy(node):
-    return node.wait_until(lambda status: status["plant"]["base_copy"], "tell of a copy")["plant"][
-        "base_copy"
-    ]
-
-
-def lose_the_first_copy_and_change_senders(new_lab):
-    lab = new_lab(FOR_COPIES, senders=2)
-    h, mirror = lab.historian, lab.historian.mirrors[0]
-    h.proxy.start()
-    h.proxy.cut()
-    lab.start()
-    working, spare = h.wait_for_spare(PATIENCE)
-    wait_for(lambda: not any(base_copy(s)["owed"] for s in h.senders), "the copy to leave", PATIENCE)
-    working.stop()
-    spare.wait_for_state("live", timeout=PATIENCE)
-    working.start()
-    h.wait_for_spare(PATIENCE)
-    h.proxy.mend()
-    return mirror
 
 
 @pytest.mark.long

@@ -1,12 +1,9 @@
 """Plants from which no first copy ever comes."""
 
+from kits.copies import copied
 from small_labs import FOR_COPIES
 from steps import within
 from verdict import promise
-
-
-def copied(h):
-    return "has been sent in full" in h.sender.log()
 
 
 def test_a_plant_with_a_long_path_to_a_tablespace_is_copied(new_lab):

@@ -7,6 +7,7 @@ import signal
 import time
 
 import pytest
+from kits.copies import LOAD
 from small_labs import FOR_COPIES
 from steps import brief, missed, within
 from verdict import BrokenPromise, promise
@@ -80,12 +81,6 @@ def test_a_patch_on_a_tight_disk_does_not_close_the_mirror(disks, new_lab):
     print([line for line in mirror.log().splitlines() if "patches the" in line])
     seen = "it answers" if answers else "no answer for 40 s"
     promise(answers, f"a patch of {size} MB with {free // 1000000} MB free: {seen}: {brief(mirror)}")
-
-
-LOAD = (
-    "DO $$ BEGIN FOR i IN 1..100 LOOP BEGIN INSERT INTO t VALUES (i); EXCEPTION WHEN OTHERS THEN END; END"
-    " LOOP; END $$"
-)
 
 
 @pytest.mark.parametrize("minimal", [False, True], ids=["subtransactions", "minimal"])

@@ -1,10 +1,10 @@
 """A patch does not take a database that answers for one that PostgreSQL will not open."""
 
 import pytest
+from kits.copies import LOAD
 from small_labs import FOR_COPIES
 from steps import brief
 from story import assert_mirrored
-from test_patch_cures import LOAD
 from verdict import promise
 
 from lab import copies, wait_for

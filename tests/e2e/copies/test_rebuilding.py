@@ -6,13 +6,13 @@ import shutil
 import time
 
 import pytest
+from kits.copies import push_out_the_copy
 from relay import Relay
 from small_labs import FOR_COPIES
 from steps import brief, repeating, within
-from story import during
 from verdict import BrokenPromise, promise
 
-from lab import LabError, compare, copies
+from lab import compare, copies
 
 
 def test_a_reseed_with_no_room_leaves_the_database_live(disks, new_lab):
@@ -44,16 +44,6 @@ def test_a_reseed_with_no_room_leaves_the_database_live(disks, new_lab):
 
 
 LOCK = "FROM tags FOR KEY SHARE"  # What a foreign key does for each insert.
-
-
-def push_out_the_copy(h, then=""):
-    """The log pushes the first copy out of the spools, as it does in time on any plant."""
-    for _ in during(300):
-        if not h.receivers[0].status()["spool"]["can_seed"]:
-            return
-        h.primary.sql(f"INSERT INTO t SELECT n, gen_random_uuid() FROM generate_series(1, 300000) n; {then}")
-        h.sync()
-    raise LabError("the receiver keeps the first copy")
 
 
 @pytest.mark.long

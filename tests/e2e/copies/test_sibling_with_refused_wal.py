@@ -3,10 +3,10 @@
 import contextlib
 
 import pytest
+from kits.keys import Keeper
 from small_labs import FOR_COPIES, bring_up
 from steps import within
 from story import wait_for_copy
-from test_keys import Keeper
 from verdict import promise
 
 from lab import wait_for

@@ -1,35 +1,15 @@
 """WAL that is carried across on media is the plant's, and ends the halt that it was carried for."""
 
-import re
 import time
 
 import pytest
+from kits.exports import a_mirror_that_was_down, events, gap_of, said
 from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, missed, noise, shows, within
-from story import LOSSLESS, commit, wait_for_cause, wait_for_row, wait_until_held, wait_until_sent
+from story import LOSSLESS, commit, wait_for_row, wait_until_sent
 from verdict import promise
 
 from lab import plant
-
-
-def gap_of(mirror):
-    reason = wait_for_cause(mirror, "halted", "gap")["reason"]
-    first, last = re.search(r"WAL from (\S+) to (\S+) is missing", reason).groups()
-    return ["--from", first, "--to", last]
-
-
-def said(done):
-    return f"exit {done.returncode}: {done.stdout}{done.stderr}".strip()
-
-
-def stream(h, megabytes):
-    for _ in range(megabytes // 4):
-        noise(h, 4)
-        wait_until_sent(h)
-
-
-def events(server):
-    return [row[0] for row in server.sql("SELECT what FROM events ORDER BY what")]
 
 
 @pytest.mark.parametrize("exporter", ["worker", "spare", "empty"])
@@ -85,32 +65,6 @@ def test_no_sender_signs_the_wal_of_a_copy_of_the_plant(new_lab, exporter):
         set(shown) <= set(events(primary)),
         f"{said(done)}\nThe plant has {events(primary)}, and the mirror {shown}, as {brief(mirror)}",
     )
-
-
-def a_mirror_that_was_down(new_lab, megabytes, peer=False, other_quota_mb=512):
-    """For longer than the spools of its receiver and the sender last. Another site has a larger one."""
-    config = {"sender": {"spool.quota_mb": 32}}
-    lab = new_lab(
-        FOR_COMMANDS,
-        receivers=2,
-        link_mbit=400,
-        diode_args=LOSSLESS,
-        config=config,
-        primary_settings={"wal_keep_size": "512MB"},
-    )
-    h = lab.historian
-    (mirror,), (own, other) = h.mirrors, h.receivers
-    peers = [other.config()["channel.listen"]] if peer else None
-    own.configure({"channel.peers": peers, "spool.quota_mb": 128})
-    other.configure({"channel.peers": None, "spool.quota_mb": other_quota_mb})
-    mirror.configure({"channel.receivers": [own.config()["channel.listen"]]})
-    bring_up(lab)
-    wait_for_row(mirror, commit(h))
-    mirror.stop()
-    stream(h, megabytes)
-    wait_until_held(h, other)
-    mirror.start()
-    return h
 
 
 @pytest.mark.parametrize("source", ["files", "spool"])

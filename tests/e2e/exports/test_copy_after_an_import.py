@@ -1,10 +1,10 @@
 """An import that did not end a halt leaves the other cure, a new base copy, as good as it was."""
 
 import pytest
+from kits.exports import gap_of, said, stream
 from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, lsn_number, shows, within
 from story import LOSSLESS, commit, send_a_copy, wait_for_row
-from test_carried_wal import gap_of, said, stream
 from verdict import promise
 
 from lab import wait_for

@@ -1,10 +1,9 @@
 """An import fails if a stopped mirror will not find its WAL, though the receiver has restarted."""
 
 import pytest
+from kits.exports import said, two_mirrors_at_a_gap
 from steps import brief, shows, within
 from story import wait_for_row
-from test_carried_wal import said
-from test_import_beside_a_paused_mirror import two_mirrors_at_a_gap
 from verdict import promise
 
 

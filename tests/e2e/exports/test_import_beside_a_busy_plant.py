@@ -4,9 +4,9 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from kits.exports import a_mirror_that_was_down, gap_of, said, stream
 from steps import brief, noise, repeating, shows, within
 from story import commit, wait_for_row
-from test_carried_wal import a_mirror_that_was_down, gap_of, said, stream
 from verdict import promise
 
 

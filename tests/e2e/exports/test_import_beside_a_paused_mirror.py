@@ -7,40 +7,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
-from small_labs import FOR_COMMANDS, bring_up
+from kits.exports import a_mirror_that_was_down, gap_of, said, two_mirrors_at_a_gap
 from steps import brief, lsn_number, replayed, shows, within
-from story import LOSSLESS, commit, wait_for_row
-from test_carried_wal import a_mirror_that_was_down, gap_of, said, stream
+from story import commit, wait_for_row
 from verdict import promise
 
 from lab import wait_for
 from lab.clock import WrongClock
 from lab.disk import BadDisk
-
-
-def two_mirrors_at_a_gap(new_lab):
-    """Returns their historian, the gap's start, and a row beyond it. The gap is in `gap.pgdiode`."""
-    lab = new_lab(
-        FOR_COMMANDS,
-        mirrors=2,
-        link_mbit=400,
-        diode_args=LOSSLESS,
-        config={"sender": {"spool.quota_mb": 32}, "receiver": {"spool.quota_mb": 128}},
-        primary_settings={"wal_keep_size": "512MB"},
-    )
-    h = lab.historian
-    bring_up(lab)
-    for mirror in h.mirrors:
-        wait_for_row(mirror, commit(h))
-        mirror.stop()
-    stream(h, 180)
-    for mirror in h.mirrors:
-        mirror.start()
-    first = min((gap_of(mirror)[1] for mirror in h.mirrors), key=lsn_number)
-    row = commit(h)
-    files = ["--wal-dir", h.primary.home / "data/pg_wal"]
-    h.sender.run("export", "--from", first, "--to", h.primary.lsn(), *files, "--out", "gap.pgdiode")
-    return h, first, row
 
 
 @pytest.mark.long

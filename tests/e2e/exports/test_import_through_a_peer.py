@@ -3,10 +3,10 @@
 import re
 
 import pytest
+from kits.exports import a_mirror_that_was_down, gap_of, said, stream
 from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, lsn_number, shows, within
 from story import LOSSLESS, commit, wait_for_row, wait_until_held
-from test_carried_wal import a_mirror_that_was_down, gap_of, said, stream
 from verdict import promise
 
 

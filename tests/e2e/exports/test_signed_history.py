@@ -7,6 +7,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from kits.exports import archived, switch, text
 from small_labs import FOR_COMMANDS
 from steps import lsn_number, missed, pgdiode
 from story import (
@@ -23,18 +24,6 @@ from verdict import BrokenPromise, promise
 
 from lab import build, plant, wait_for
 from lab.disk import Snapshot
-
-
-def switch(server, times):
-    for _ in range(times):
-        server.sql("SELECT pg_logical_emit_message(true, 'filler', ''), pg_switch_wal()")
-
-
-def archived(server):
-    name = server.value("SELECT pg_walfile_name(pg_switch_wal())")
-    wait_for(
-        lambda: (server.value("SELECT last_archived_wal FROM pg_stat_archiver") or "") >= name, "the archiver"
-    )
 
 
 def rows(server):
@@ -175,10 +164,6 @@ SEGMENT = 1 << 20
 FILL = (
     "CREATE TABLE imported AS SELECT i, repeat(md5(i::text), 20) AS noise FROM generate_series(1, 12000) AS i"
 )
-
-
-def text(position):
-    return f"{position >> 32:X}/{position & 0xFFFFFFFF:X}"
 
 
 def test_verify_does_not_call_two_histories_one_log(new_lab):

@@ -3,11 +3,10 @@
 import re
 
 import pytest
+from kits.exports import archived, events, gap_of, said, stream
 from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, missed, shows, within
 from story import commit, wait_for_row, wait_until_sent
-from test_carried_wal import events, gap_of, said, stream
-from test_signed_history import archived
 from verdict import promise
 
 from lab import plant, wait_for

@@ -1,10 +1,10 @@
 """Mirrors follow only a full receiver, and need WAL that only that receiver's peer still holds."""
 
 import pytest
+from kits.exports import a_mirror_that_was_down, stream
 from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, shows, within
 from story import LOSSLESS, commit, wait_for_row, wait_until_held
-from test_carried_wal import a_mirror_that_was_down, stream
 from verdict import promise
 
 

@@ -1,12 +1,10 @@
 """All that a sender knows of the plant comes from the server that it streams from."""
 
-import os
-import subprocess
 import time
-from pathlib import Path
 
 import psycopg
 import pytest
+from kits.failovers import bin_dir_of, upgrade
 from small_labs import FOR_PLANT, bring_up
 from steps import add_standby, brief, follows, time_until
 from verdict import promise
@@ -132,38 +130,6 @@ def test_only_one_sender_works_when_a_failed_machine_boots_again(new_lab):
         f" lag reached {lag:.1f} s: {brief(mirror)}"
     )
     promise(mbit < 1.05 * MBIT and lag < 6, f"{seen}; senders {brief(first)} {brief(second)}")
-
-
-def bin_dir_of(major):
-    listed = filter(None, os.environ.get("PGDIODE_PG_BINS", "").split(":"))
-    for bin_dir in [*map(Path, listed), *Path("/usr/lib/postgresql").glob("*/bin")]:
-        if f") {major}." in subprocess.check_output([bin_dir / "pg_ctl", "--version"], text=True):
-            return bin_dir
-    pytest.skip(f"PostgreSQL {major} is not in PGDIODE_PG_BINS")
-
-
-def upgrade(primary, new_bin, logins_late):
-    """Stops it, runs pg_upgrade, and starts the new cluster in its place."""
-    data, new, port = primary.home / "data", primary.home / "new", str(primary.port)
-    primary.stop()
-    options = "-U postgres --data-checksums --encoding=UTF8 --locale=C --no-sync --auth=trust".split()
-    primary.site.run([new_bin / "initdb", "-D", new, *options])
-    hba, conf = (data / "pg_hba.conf").read_text(), (data / "postgresql.conf").read_text()
-    (data / "pg_hba.conf").write_text("local all all trust\n" + hba)
-    clusters = ["-b", primary.bin_dir, "-B", new_bin, "-d", data, "-D", new, "-p", port, "-P", port]
-    primary.site.run([new_bin / "pg_upgrade", *clusters, "-U", "postgres", "--no-sync"])
-    (new / "pg_hba.conf").write_text(hba)
-    (new / "postgresql.conf").write_text(conf)
-    data.rename(primary.home / "old")
-    new.rename(data)
-    primary.bin_dir = new_bin
-    if logins_late:
-        (data / "pg_hba.conf").write_text("host all pgdiode all reject\n" + hba)
-    plant.start(primary)
-    if logins_late:
-        time.sleep(3)
-        (data / "pg_hba.conf").write_text(hba)
-        plant.reload(primary)
 
 
 @pytest.mark.parametrize("logins_late", [False, True], ids=["at_once", "logins_late"])

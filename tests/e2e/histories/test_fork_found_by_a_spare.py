@@ -1,16 +1,16 @@
 """A spare's word of a fork counts, though it missed the last commits."""
 
+from kits.exports import switch
+from kits.failovers import start_for_a_failover
 from steps import brief, lsn_number, state, within
 from story import commit, wait_for_row
-from test_signed_history import switch
-from test_wal_skipped_after_a_failover import start
 from verdict import promise
 
 from lab.plant import PATIENCE
 
 
 def test_a_fork_is_no_gap_though_the_spare_that_found_it_was_away(new_lab):
-    h, standby = start(new_lab, senders=2)
+    h, standby = start_for_a_failover(new_lab, senders=2)
     mirror = h.mirrors[0]
     working, spare = h.wait_for_spare()
     standby.catch_up()

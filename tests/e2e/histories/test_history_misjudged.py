@@ -1,10 +1,10 @@
 """The plant's own history is taken for another, or another for the plant's."""
 
 from files_tools import flip
+from kits.exports import switch, text
 from small_labs import FOR_COMMANDS, FOR_LINK, bring_up
 from steps import brief, lsn_number, shows, within
 from story import commit, wait_for_copy
-from test_signed_history import switch, text
 from verdict import promise
 
 from lab import plant

@@ -1,9 +1,9 @@
 """What a mirror has read ahead counts only while the plant has it."""
 
+from kits.procedures import outlast_the_spool
 from small_labs import FOR_COPIES, bring_up
 from steps import add_readings, add_standby, ask, brief, serving, within
 from story import commit, wait_for_copy, wait_for_row
-from test_operator_procedures import outlast_the_spool
 from verdict import promise
 
 from lab import wait_for

@@ -1,22 +1,15 @@
 """Mirrors get the WAL that the plant, or a spare sender, still has."""
 
+from kits.exports import switch
+from kits.failovers import start_for_a_failover
 from small_labs import FOR_PLANT, bring_up
-from steps import add_standby, brief, lsn_number, pgdiode, restart_cleanly, shows, state, within
+from steps import brief, lsn_number, pgdiode, restart_cleanly, shows, state, within
 from story import commit, wait_for_cause, wait_for_copy, wait_for_row
-from test_signed_history import switch
 from verdict import open_bug, promise
 
 from lab import plant
 from lab.disk import Snapshot
 from lab.plant import PATIENCE
-
-
-def start(new_lab, **options):
-    lab = new_lab(FOR_PLANT, **options)
-    standby = add_standby(lab)
-    bring_up(lab)
-    wait_for_copy(lab.historian)
-    return lab.historian, standby
 
 
 def switch_over_and_lose_the_sender(h, standby):
@@ -47,7 +40,7 @@ def assert_one_log(h):
 
 
 def test_an_empty_sender_ships_the_segment_of_the_promotion(new_lab):
-    h, standby = start(new_lab)
+    h, standby = start_for_a_failover(new_lab)
     row = switch_over_and_lose_the_sender(h, standby)
     h.sender.start()
     promise_arrival(h, row)
@@ -55,7 +48,7 @@ def test_an_empty_sender_ships_the_segment_of_the_promotion(new_lab):
 
 
 def test_a_sender_with_an_old_disk_ships_the_wal_since_the_promotion(new_lab):
-    h, standby = start(new_lab, primary_settings={"wal_keep_size": "48MB"})
+    h, standby = start_for_a_failover(new_lab, primary_settings={"wal_keep_size": "48MB"})
     h.sender.stop()
     backup = Snapshot(h.sender)
     h.sender.start()
@@ -67,7 +60,7 @@ def test_a_sender_with_an_old_disk_ships_the_wal_since_the_promotion(new_lab):
 
 
 def test_a_new_spare_ships_what_its_partners_slot_holds(new_lab):
-    h, standby = start(new_lab, senders=2)
+    h, standby = start_for_a_failover(new_lab, senders=2)
     working, spare = h.wait_for_spare()
     spare.kill()
     spare.wipe()
@@ -103,7 +96,7 @@ def test_a_spare_repairs_from_its_spool_while_the_primary_is_down(new_lab):
 
 
 def test_an_empty_sender_ships_what_was_unsent_before_the_promotion(new_lab):
-    h, standby = start(new_lab, primary_settings={"wal_keep_size": "256MB"})
+    h, standby = start_for_a_failover(new_lab, primary_settings={"wal_keep_size": "256MB"})
     wait_for_row(h.mirrors[0], commit(h))
     h.sender.kill()
     h.sender.wipe()

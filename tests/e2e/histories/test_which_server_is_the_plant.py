@@ -1,29 +1,17 @@
 """Of the listed servers, mirrors are live only on the plant."""
 
-import socket
-import threading
 import time
 
 import pytest
+from kits.failovers import Proxy, bin_dir_of, start_with_listed_standby, upgrade
 from psycopg.conninfo import make_conninfo
-from relay import Relay
 from small_labs import FOR_PLANT, bring_up
 from steps import add_standby, brief, follows, serving, state, within
-from test_deposed_primary import bin_dir_of, upgrade
 from verdict import promise
 
 from lab import compare, copies, plant, wait_for
 from lab.disk import Snapshot
 from lab.plant import PATIENCE
-
-
-def start(new_lab, **options):
-    lab = new_lab(FOR_PLANT, primary_settings={"wal_keep_size": "128MB", "autovacuum": "off"}, **options)
-    standby = add_standby(lab)
-    bring_up(lab)
-    h = lab.historian
-    copies.wait_until_sent(h)
-    return h, h.primary, standby
 
 
 def assert_follows(h):
@@ -52,7 +40,7 @@ def assert_a_reseed_passes_the_fork(h):
 
 
 def test_a_sender_that_starts_after_a_failover_passes_over_the_old_primary(new_lab):
-    h, old, new = start(new_lab)
+    h, old, new = start_with_listed_standby(new_lab)
     h.sender.kill()
     old.sql("CHECKPOINT")
     new.catch_up()
@@ -70,7 +58,7 @@ def test_a_sender_that_starts_after_a_failover_passes_over_the_old_primary(new_l
 
 
 def test_mirrors_are_not_live_while_the_old_primary_runs_on(new_lab):
-    h, old, new = start(new_lab)
+    h, old, new = start_with_listed_standby(new_lab)
     new.stop()
     assert_follows(h)  # The standby lacks this commit.
     new.configure({"primary_conninfo": ""})
@@ -85,7 +73,7 @@ def test_mirrors_are_not_live_while_the_old_primary_runs_on(new_lab):
 
 
 def test_a_synchronous_standby_is_followed_though_the_old_primary_runs_on(new_lab):
-    h, _, new = start(new_lab)
+    h, _, new = start_with_listed_standby(new_lab)
     new.become_synchronous()
     assert_follows(h)
     new.promote()
@@ -93,7 +81,7 @@ def test_a_synchronous_standby_is_followed_though_the_old_primary_runs_on(new_la
 
 
 def test_the_sender_goes_back_to_an_old_primary_only_by_order(new_lab):
-    h, old, new = start(new_lab)
+    h, old, new = start_with_listed_standby(new_lab)
     plant.fail_over(h, new, crash=False)
     assert_follows(h)
     plant.start(old)
@@ -112,7 +100,7 @@ def test_the_sender_goes_back_to_an_old_primary_only_by_order(new_lab):
 @pytest.mark.parametrize("sender_down", [False, True], ids=["sender_up", "sender_down"])
 def test_a_standby_that_is_promoted_for_a_drill_is_never_followed(new_lab, sender_down):
     """If the sender was down, the standby has all that was shipped. The plant restarts during the drill."""
-    h, primary, drill = start(new_lab)
+    h, primary, drill = start_with_listed_standby(new_lab)
     if sender_down:
         h.sender.stop()
     drill.catch_up()
@@ -134,7 +122,7 @@ def test_a_standby_that_is_promoted_for_a_drill_is_never_followed(new_lab, sende
 
 def test_a_plant_that_is_restored_to_an_older_timeline_is_shipped_with_no_order(new_lab):
     """Its former primary is listed, and stays down."""
-    h, _, new = start(new_lab)
+    h, _, new = start_with_listed_standby(new_lab)
     new.catch_up()
     new.stop()
     backup = Snapshot(new)
@@ -153,7 +141,7 @@ def test_a_plant_that_is_restored_to_an_older_timeline_is_shipped_with_no_order(
 def test_a_plant_that_is_upgraded_after_a_failover_is_shipped_with_no_order(new_lab):
     """pg_upgrade goes back to timeline 1. The sender restarts, and the other listed server stays down."""
     old_bin, new_bin = bin_dir_of(14), bin_dir_of(15)
-    h, _, new = start(new_lab, pg_bin=str(old_bin))
+    h, _, new = start_with_listed_standby(new_lab, pg_bin=str(old_bin))
     (mirror,) = h.mirrors
     plant.fail_over(h, new, crash=False)
     assert_follows(h)
@@ -167,24 +155,6 @@ def test_a_plant_that_is_upgraded_after_a_failover_is_shipped_with_no_order(new_
     mirror.configure({"postgres.bin_dir": str(new_bin), "name": "upgraded"})
     mirror.start()
     assert_follows(h)
-
-
-class Proxy(Relay):
-    """Leads each new connection to the historian's present primary, and leaves the old ones alone."""
-
-    def __init__(self, historian):
-        self._historian = historian
-        super().__init__(f"127.0.0.1:{historian.primary.port}")
-
-    def _accept(self, *_):
-        while True:
-            try:
-                client, _ = self._listener.accept()
-                server = socket.create_connection(("127.0.0.1", self._historian.primary.port))
-            except OSError:
-                return
-            for ends in ((client, server, False), (server, client, False)):
-                threading.Thread(target=self._pump, args=ends, daemon=True).start()
 
 
 @pytest.mark.parametrize("hangs", [False, True], ids=["runs_on", "hangs"])

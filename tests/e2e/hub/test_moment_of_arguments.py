@@ -2,7 +2,7 @@
 
 import pytest
 from hub_tools import HUB_SERVERS, change, fails, hub_over, needs_hub, rows, warnings_of
-from test_one_moment import held_at_the_gate
+from kits.hub_gate import held_at_the_gate
 from verdict import promise
 
 from lab.hub import major_of

@@ -4,11 +4,11 @@ Each commit adds a row to `readings` and one to `alarms`. A statement is held at
 """
 
 import contextlib
-from concurrent.futures import ThreadPoolExecutor
 
 import pyodbc
 import pytest
 from hub_tools import HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows, wait_until_live
+from kits.hub_gate import held_at_the_gate
 from psycopg.conninfo import conninfo_to_dict
 
 from lab import wait_for
@@ -102,16 +102,6 @@ def alice(hub, lab):
     with hub.session() as session:
         session.execute("SET pgdiode.use_audit_mirrors = on")
         yield session
-
-
-@contextlib.contextmanager
-def held_at_the_gate(hub, session, query):
-    with ThreadPoolExecutor(1) as pool, hub.session() as holder:
-        holder.execute("SELECT pg_advisory_lock(1)")
-        answer = pool.submit(rows, session, query)
-        waiting = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
-        wait_for(lambda: answer.done() or holder.execute(waiting).rowcount, "the statement to reach the gate")
-        yield answer
 
 
 def wait_for_transactions(lab, count):

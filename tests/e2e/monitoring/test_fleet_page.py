@@ -7,11 +7,9 @@ import re
 import signal
 import subprocess
 import threading
-import tomllib
 import urllib.request
 
-from browser import start_browser
-from mock_fleet import MockFleet
+from kits.fleet_page import watching
 from selenium.webdriver import ActionChains, Keys
 
 from lab import build, fleet, wait_for
@@ -27,22 +25,6 @@ ROWS = [
     r"degraded.*7\.1% of 2\.0%.*more than its budget",
 ]
 HOSTILE = "<img src=x onerror=document.title='owned'>\"'&amp;%41#?/\x1b[2J"
-
-
-@contextlib.contextmanager
-def watching(lab, names, hubs=()):
-    """Yields the mocks, a browser on the page, and its server."""
-    real = lab.historian
-    real.receivers[0].wait_until(lambda status: status["link"]["recent"], "measure its link")
-    real.mirrors[0].wait_for_state("live")
-    with MockFleet(real, names) as mocks, start_browser() as browser:
-        historians = {real.name: fleet.corporate_side(real), **mocks.addresses()}
-        fleet.write_file(
-            lab.fleet_file, tomllib.loads(lab.fleet_file.read_text())["listen"], historians, hubs
-        )
-        with fleet.serve(lab.fleet_file) as (url, server):
-            browser.driver.get(url)
-            yield mocks, browser, server
 
 
 def status(lab, *arguments):

@@ -5,9 +5,9 @@ import time
 import tomllib
 
 import pytest
+from kits.fleet_page import watching
 from steps import within
 from story import LOSSLESS
-from test_fleet_page import watching
 from verdict import open_bug, promise
 
 from lab import fleet, wait_for

@@ -1,36 +1,14 @@
 """A command's exit code is true, though another waits for the same node."""
 
 import contextlib
-import os
 import re
 import signal
-import subprocess
-from pathlib import Path
 
-import psutil
 import pytest
+from kits.procedures import giving
 from small_labs import FOR_COMMANDS, bring_up
 from steps import missed, within
 from verdict import promise
-
-from lab import wait_for
-
-
-@contextlib.contextmanager
-def giving(node, *command):
-    """Yields the command's process, once it waits for the node or has given up."""
-    arguments = [node.site.program("pgdiode"), *command, "--config", node.home / node.config_file.name]
-    output = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
-
-    def waits():
-        with contextlib.suppress(psutil.Error, OSError):
-            opened = [os.readlink(file) for file in Path(f"/proc/{giver.pid}/fd").iterdir()]
-            begun = any(path.endswith("/commands") for path in opened)
-            return begun and psutil.Process(giver.pid).status() == psutil.STATUS_SLEEPING
-
-    with subprocess.Popen(arguments, **output, **node.site.popen_arguments()) as giver:
-        wait_for(lambda: giver.poll() is not None or waits(), "the command to wait")
-        yield giver
 
 
 @pytest.mark.parametrize("reseed", ["interrupted", "none"])

@@ -3,9 +3,9 @@
 import json
 import tomllib
 
+from kits.links import linktest
 from small_labs import FOR_PLANT, bring_up
 from steps import missed, pgdiode, within
-from test_linktest import linktest
 from verdict import promise
 
 from lab.plant import drop_slot, recycle_wal

@@ -5,6 +5,7 @@ import re
 import psutil
 import pytest
 from files_tools import PAGE, ask, file_of, fill, overwrite, settle
+from kits.procedures import SMALL, carry, outlast_the_spool
 from steps import lsn_number
 from story import (
     commit,
@@ -20,28 +21,6 @@ from verdict import promise
 
 from lab import plant, wait_for
 from lab.disk import Snapshot
-
-MISSING = re.compile(r"WAL from (\S+) to (\S+) is missing")
-SMALL = {"receivers": 1, "link_mbit": 300, "buffers_mb": 32}
-
-
-def outlast_the_spool(h, megabytes=48):
-    """The fibre is cut, and the sender's spool takes 32 MB. Returns the options that name the gap."""
-    (mirror,) = h.mirrors
-    for _ in range(megabytes // 4):
-        write(h, 4)
-        wait_until_sent(h)
-    for _ in during(4):  # Repair that was encoded before its segment was evicted is still leaving.
-        pass
-    h.proxy.mend()
-    start, end = MISSING.search(wait_for_cause(mirror, "halted", "gap")["reason"]).groups()
-    return ["--from", start, "--to", end]
-
-
-def carry(h, missing):
-    file = h.sender.site.home / "gap.pgdiode"
-    h.sender.run("export", *missing, "--wal-dir", h.primary.home / "data/pg_wal", "--out", file)
-    return h.receivers[0].run("import", file, check=False)
 
 
 def require_the_plants_day(h):

@@ -1,9 +1,9 @@
 """A receiver's quota is too small for its sender's."""
 
 import pytest
+from kits.exports import said
 from small_labs import FOR_PLANT, bring_up
 from steps import follows, within
-from test_carried_wal import said
 from verdict import promise
 
 from lab import wait_for

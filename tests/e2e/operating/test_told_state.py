@@ -8,12 +8,12 @@ import psycopg
 import pytest
 from certificates import issue, present
 from isolation import SeparateMachine
+from kits.pgbouncer import Bouncer
 from psycopg.conninfo import make_conninfo
 from recorder import Recorder
 from small_labs import FOR_PLANT, FOR_READERS, FOR_RECORDER, FOR_SHORTAGES, bring_up
 from steps import add_readings, ask, brief, serving, set_limit, time_until, within
 from story import LOSSLESS
-from test_serving import Bouncer
 from verdict import promise
 
 from lab import copies

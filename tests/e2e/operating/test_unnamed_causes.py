@@ -4,11 +4,11 @@ import shutil
 import time
 
 import pytest
+from kits.exports import gap_of
+from kits.keys import Keeper
 from small_labs import FOR_COMMANDS, bring_up
 from steps import brief, shows, within
 from story import LOSSLESS, commit, wait_for_row, wait_until_sent
-from test_carried_wal import gap_of
-from test_keys import Keeper
 from verdict import promise
 
 from lab.disk import BadDisk, Snapshot

@@ -11,9 +11,9 @@ import psycopg
 import pytest
 from files_tools import file_of, pgdata, settle
 from forged_pages import forge_first_page
+from kits.damage import SCRUB_OFTEN
 from steps import ask, serving
 from story import wait_for_copy
-from test_proof import SCRUB_OFTEN
 
 from lab import wait_for
 

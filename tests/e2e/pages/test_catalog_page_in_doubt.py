@@ -3,9 +3,9 @@
 import pytest
 from files_tools import DAMAGE, PAGE, file_of, settle
 from forged_pages import forge_first_page
+from kits.damage import IN_DOUBT, SCRUB_OFTEN, warned
 from steps import ask, brief, within
 from story import send_a_copy, wait_for_copy
-from test_proof import IN_DOUBT, SCRUB_OFTEN, warned
 from verdict import promise
 
 from lab import wait_for

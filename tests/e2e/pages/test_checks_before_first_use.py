@@ -22,11 +22,11 @@ from files_tools import (
     pgdata,
     settle,
 )
+from kits.damage import rows_by_index_alone
+from kits.slru import USE_UP_A_PAGE, change_a_time, first_answer, lose_a_commit, wait_for_reviews
 from small_labs import FOR_COPIES, bring_up
 from steps import brief, lsn_number, missed, serving, set_limit, within
 from story import commit, wait_for_row
-from test_map_judged_by_later_wal import rows_by_index_alone
-from test_old_pages_of_logs import USE_UP_A_PAGE, change_a_time, first_answer, lose_a_commit, wait_for_reviews
 from verdict import promise
 
 from lab import wait_for

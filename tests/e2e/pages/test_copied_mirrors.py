@@ -4,9 +4,9 @@ import subprocess
 
 import pytest
 from files_tools import DAMAGE, builds, settle
+from kits.damage import IN_DOUBT, count, fill_loosely, harm
 from steps import ask, brief
 from story import during, wait_for_copy
-from test_proof import IN_DOUBT, count, fill_loosely, harm
 from verdict import promise
 
 from lab import wait_for

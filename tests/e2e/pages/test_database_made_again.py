@@ -2,10 +2,10 @@
 
 import pytest
 from files_tools import DAMAGE, as_superuser, builds, settle
+from kits.damage import IN_DOUBT, SCRUB_OFTEN
 from small_labs import FOR_COPIES, bring_up
 from steps import ask, serving
 from story import send_a_copy
-from test_proof import IN_DOUBT, SCRUB_OFTEN
 from verdict import promise
 
 from lab import wait_for

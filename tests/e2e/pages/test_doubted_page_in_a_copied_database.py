@@ -3,9 +3,9 @@
 import pytest
 from files_tools import as_superuser, pgdata, settle
 from forged_pages import forge_first_page
+from kits.damage import IN_DOUBT, SCRUB_OFTEN, warned
 from steps import ask, serving
 from story import commit, wait_for_copy, wait_for_row
-from test_proof import IN_DOUBT, SCRUB_OFTEN, warned
 
 from lab import wait_for
 

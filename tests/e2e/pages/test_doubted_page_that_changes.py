@@ -6,10 +6,10 @@ import psycopg
 import pytest
 from files_tools import builds, file_of, settle
 from forged_pages import forge_first_page
+from kits.damage import IN_DOUBT, SCRUB_OFTEN, set_full_page_writes, warned
 from small_labs import FOR_COPIES, bring_up
 from steps import brief, within
 from story import commit, send_a_copy, wait_for_copy
-from test_proof import IN_DOUBT, SCRUB_OFTEN, warned
 from verdict import promise
 
 from lab import wait_for
@@ -21,17 +21,6 @@ def rows(mirror):
     with contextlib.suppress(psycopg.Error):
         return mirror.value("SELECT count(*) FROM t")
     return None
-
-
-def set_full_page_writes(h, value):
-    h.primary.sql(f"ALTER SYSTEM SET full_page_writes = {value}")
-    h.primary.sql("SELECT pg_reload_conf()")
-
-    def is_in_force():
-        h.primary.sql("CHECKPOINT")
-        return h.primary.value("SELECT full_page_writes FROM pg_control_checkpoint()") == (value == "on")
-
-    wait_for(is_in_force, "the checkpointer to act on the setting")
 
 
 def put_a_page_in_doubt(new_lab):

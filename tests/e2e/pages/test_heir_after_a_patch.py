@@ -1,7 +1,7 @@
 """A database from a sibling is held against the plant's word, whatever the plant has sent last."""
 
+from kits.unproven_pages import ROWS, lose_a_row, send_a_patch, settle_until, start
 from steps import ask, brief, serving
-from test_unproven_pages import ROWS, lose_a_row, send_a_patch, settle_until, start
 from verdict import promise
 
 from lab import wait_for

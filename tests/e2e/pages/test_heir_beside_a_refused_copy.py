@@ -2,10 +2,10 @@
 
 import pytest
 from files_tools import settle
+from kits.keys import Keeper
 from small_labs import FOR_COPIES, bring_up
 from steps import brief, serving, within
 from story import commit, wait_for_copy
-from test_keys import Keeper
 from verdict import promise
 
 from lab import wait_for

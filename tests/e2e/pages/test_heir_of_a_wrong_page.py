@@ -4,10 +4,10 @@ import re
 
 import pytest
 from files_tools import builds, make_visible, settle
+from kits.unproven_pages import OPTIONS, ROWS, lose_a_row, send_a_patch, settle_until, start
 from small_labs import FOR_COPIES
 from steps import ask, repeating, serving
 from story import send_a_copy
-from test_unproven_pages import OPTIONS, ROWS, lose_a_row, send_a_patch, settle_until, start
 from verdict import promise
 
 from lab import copies, wait_for

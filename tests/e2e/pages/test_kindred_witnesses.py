@@ -3,10 +3,10 @@
 import pytest
 from files_tools import DAMAGE, builds, file_of, flip, settle
 from forged_pages import forge_first_page
+from kits.damage import IN_DOUBT, SCRUB_OFTEN, assert_harmed, count, fill_loosely, harm, warned
 from small_labs import FOR_COPIES, bring_up
 from steps import ask, brief, serving, within
 from story import send_a_copy, wait_for_cause
-from test_proof import IN_DOUBT, SCRUB_OFTEN, assert_harmed, count, fill_loosely, harm, warned
 from verdict import promise
 
 from lab import copies, wait_for

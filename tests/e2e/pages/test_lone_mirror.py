@@ -4,8 +4,8 @@ import os
 import time
 
 from files_tools import settle
+from kits.damage import warned
 from story import send_a_copy, wait_for_copy
-from test_proof import warned
 
 from lab import wait_for
 

@@ -4,9 +4,9 @@ import contextlib
 
 import pytest
 from files_tools import ask, file_of, settle, wait_for_right_answer
+from kits.damage import fill_loosely, harm, lose_a_write
 from steps import brief, within
 from story import wait_for_copy
-from test_proof import fill_loosely, harm, lose_a_write
 from verdict import promise
 
 from lab import LabError, wait_for

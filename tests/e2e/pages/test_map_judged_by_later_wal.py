@@ -6,19 +6,14 @@ import os
 import psycopg
 import pytest
 from files_tools import PAGE, as_superuser, file_of, fill, kill, make_visible, pgdata, settle
+from kits.damage import rows_by_index_alone
+from kits.plant_files import file_on_the_plant, overwrite_on_the_plant
 from small_labs import FOR_COPIES, bring_up
 from steps import brief, serving, within
 from story import wait_for_copy
-from test_needless_alarms import file_on_the_plant, overwrite_on_the_plant
 from verdict import promise
 
 from lab import LabError, wait_for
-
-
-def rows_by_index_alone(mirror):
-    with mirror.connect() as session:
-        session.execute("SET enable_seqscan = off; SET enable_bitmapscan = off")
-        return session.execute("SELECT count(id) FROM samples WHERE id < 9").fetchone()[0]
 
 
 def start(new_lab, map_bytes=PAGE, **options):

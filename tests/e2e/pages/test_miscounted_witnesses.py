@@ -2,11 +2,11 @@
 
 from files_tools import DAMAGE, builds, file_of, settle
 from forged_pages import forge_first_page
+from kits.copies import push_out_the_copy
+from kits.damage import IN_DOUBT, SCRUB_OFTEN, assert_harmed, count, fill_loosely, harm
 from small_labs import FOR_COPIES
 from steps import brief, serving, within
 from story import send_a_copy
-from test_proof import IN_DOUBT, SCRUB_OFTEN, assert_harmed, count, fill_loosely, harm
-from test_rebuilding import push_out_the_copy
 from verdict import promise
 
 from lab import copies, wait_for

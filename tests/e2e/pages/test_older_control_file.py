@@ -1,10 +1,10 @@
 """pg_control may name no older restartpoint than was seen before."""
 
 from files_tools import builds, overwrite, pgdata, settle
+from kits.damage import SCRUB_OFTEN
 from small_labs import FOR_COPIES, bring_up
 from steps import serving, within
 from story import commit
-from test_proof import SCRUB_OFTEN
 from verdict import promise
 
 from lab import wait_for

@@ -1,24 +1,11 @@
 """A mirror that is outvoted on a page withholds it, and passes no gap without an order."""
 
 from files_tools import DAMAGE, builds, settle
-from steps import ask, brief, noise, serving, within
-from story import wait_for_cause, wait_for_copy
-from test_proof import SCRUB_OFTEN
-from test_unproven_pages import assert_withheld, lose_a_row, send_a_patch, settle_until, start
+from kits.damage import SCRUB_OFTEN, lose_wal
+from kits.unproven_pages import assert_withheld, lose_a_row, send_a_patch, settle_until, start
+from steps import brief, noise, serving, within
+from story import wait_for_cause
 from verdict import promise
-
-from lab import wait_for
-
-
-def lose_wal(h):
-    before = wait_for_copy(h)
-    h.sender.stop()
-    drop = "SELECT count(pg_drop_replication_slot(slot_name)) FROM pg_replication_slots"
-    wait_for(lambda: ask(h.primary, drop)[0], "the slot to be dropped")
-    for _ in range(3):
-        h.primary.sql("SELECT pg_logical_emit_message(true, 'lost', ''); SELECT pg_switch_wal(); CHECKPOINT")
-    h.sender.start()
-    wait_for(lambda: wait_for_copy(h) != before, "the copy that follows a gap", 120)
 
 
 def test_a_restart_takes_no_outvoted_mirror_past_its_gap(new_lab):

@@ -2,10 +2,10 @@
 
 import pytest
 from files_tools import builds, settle
+from kits.damage import count, fill_loosely, harm
 from small_labs import FOR_COPIES, bring_up
 from steps import brief, within
 from story import wait_for_copy
-from test_proof import count, fill_loosely, harm
 from verdict import promise
 
 from lab import copies, wait_for

@@ -6,27 +6,30 @@ import shutil
 import pytest
 from files_tools import (
     PAGE,
-    as_superuser,
     ask,
     builds,
     file_of,
-    fill,
     flip,
     kill,
     make_visible,
     overwrite,
     pgdata,
     repairs,
-    settle,
     wait_for_right_answer,
 )
-from small_labs import FOR_COPIES, bring_up
+from kits.damage import SCRUB_OFTEN, lose_wal
+from kits.unproven_pages import (
+    ROWS,
+    assert_withheld,
+    lose_a_row,
+    rot,
+    settle_one,
+    start_for_repairs,
+    start_with_no_copy,
+)
+from small_labs import FOR_COPIES
 from steps import ask as value_or_error
-from steps import noise
 from story import wait_for_cause
-from test_outvoted_at_a_gap import lose_wal
-from test_proof import SCRUB_OFTEN
-from test_unproven_pages import ROWS, TABLE, assert_withheld, lose_a_row
 
 from lab import wait_for
 from lab.disk import Snapshot
@@ -34,41 +37,12 @@ from lab.disk import Snapshot
 NOT_REPAIRED = "not repaired in place"
 
 
-def start(lab):
-    fill(lab.historian)
-    bring_up(lab)
-    settle(lab.historian)
-    return lab.historian
-
-
-def start_with_no_copy(new_lab, **options):
-    """No receiver holds the base copy any more, so a mirror can build only from its sibling."""
-    lab = new_lab(FOR_COPIES, mirrors=2, spool_mb=48, **options)
-    lab.historian.primary.sql(TABLE)
-    h = start(lab)
-    while h.receivers[0].wait_until(bool, "answer")["spool"]["can_seed"]:
-        noise(h, 4)
-        h.sync()
-    settle(h)
-    return h
-
-
-def rot(h, mirror, relation, page):
-    flip(file_of(h, mirror, relation), (page + 1) * PAGE - 8)
-
-
-def settle_one(h, mirror):
-    h.primary.sql("CHECKPOINT")
-    mirror.wait_for_lsn(h.primary.lsn(), 120)
-    as_superuser(h, mirror, "CHECKPOINT")
-
-
 def wait_for_log(mirror, words):
     wait_for(lambda: words in mirror.log(), f"{mirror.name} to log '{words}'", 180)
 
 
 def test_a_sibling_that_is_halted_at_the_same_gap_gives_the_page(new_lab):
-    h = start(new_lab(FOR_COPIES, mirrors=2))
+    h = start_for_repairs(new_lab(FOR_COPIES, mirrors=2))
     mirror, right = h.mirrors[0], ask(h.primary)
     lose_wal(h)
     for each in h.mirrors:
@@ -87,7 +61,7 @@ def test_a_mirror_with_no_room_asks_until_its_sibling_is_back_and_for_any_number
     rows = "SELECT repeat('x', 900), generate_series(1, 10000)"
     for table in tables:
         lab.historian.primary.sql(f"CREATE TABLE {table} WITH (autovacuum_enabled = off) AS {rows}")
-    h = start(lab)
+    h = start_for_repairs(lab)
     with (disk / "ballast").open("wb") as ballast:
         os.posix_fallocate(ballast.fileno(), 0, shutil.disk_usage(disk).free - (150 << 20))
     sibling.stop()
@@ -160,7 +134,7 @@ def test_pages_and_a_file_that_changed_while_it_was_down_take_one_repair_each(ne
     lab.historian.primary.sql(
         "CREATE TABLE fresh WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 20000) n"
     )
-    h = start(lab)
+    h = start_for_repairs(lab)
     mirror, sibling = h.mirrors
     mirror.stop()
     make_visible(h, "fresh")

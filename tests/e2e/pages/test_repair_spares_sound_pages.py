@@ -3,13 +3,11 @@
 import signal
 
 from files_tools import ask, builds, file_of, make_visible, repairs, settle, wait_for_right_answer
+from kits.damage import IN_DOUBT, SCRUB_OFTEN
+from kits.unproven_pages import ROWS, lose_a_row, rot, settle_one, start_for_repairs, start_with_no_copy
 from small_labs import FOR_COPIES
-from steps import ask as value_or_error
-from steps import brief, noise, restart_cleanly
+from steps import ask as value_or_error, brief, noise, restart_cleanly
 from story import wait_for_cause
-from test_proof import IN_DOUBT, SCRUB_OFTEN
-from test_repair_goes_on import rot, settle_one, start, start_with_no_copy
-from test_unproven_pages import ROWS, lose_a_row
 from verdict import promise
 
 from lab import wait_for
@@ -45,7 +43,7 @@ def test_a_repair_of_one_page_does_not_bring_the_siblings_rot_in_another(new_lab
 
 
 def test_one_bad_page_is_repaired_after_the_plant_has_copied_a_database(new_lab):
-    h = start(new_lab(FOR_COPIES, mirrors=2))
+    h = start_for_repairs(new_lab(FOR_COPIES, mirrors=2))
     mirror, sibling = h.mirrors
     mirror.stop()
     has_strategies = int(h.primary.value("SHOW server_version_num")) >= 150000
@@ -65,7 +63,7 @@ def test_a_silent_third_mirror_is_not_awaited_for_each_piece_of_a_lost_file(new_
     lab = new_lab(FOR_COPIES, mirrors=3)
     rows = "SELECT repeat('x', 900), generate_series(1, 10000)"
     lab.historian.primary.sql(f"CREATE TABLE wide WITH (fillfactor = 10, autovacuum_enabled = off) AS {rows}")
-    h = start(lab)
+    h = start_for_repairs(lab)
     mirror, _, third = h.mirrors
     mirror.stop()
     file_of(h, mirror, "wide").unlink()
@@ -85,7 +83,7 @@ def test_a_sibling_with_swapped_files_spoils_no_sound_page(new_lab):
         rows = f"SELECT {sign} * generate_series(1, 20000) n"
         lab.historian.primary.sql(f"CREATE TABLE {table} WITH (autovacuum_enabled = off) AS {rows}")
     lab.historian.primary.sql("SELECT count(*) FROM other; SELECT FROM one FOR UPDATE")
-    h = start(lab)
+    h = start_for_repairs(lab)
     while h.receivers[0].wait_until(bool, "answer")["spool"]["can_seed"]:
         noise(h, 4)
         h.sync()

@@ -5,10 +5,10 @@ import struct
 
 from files_tools import PAGE, builds, file_of, settle
 from forged_pages import forge_first_page
+from kits.damage import SCRUB_OFTEN
 from small_labs import FOR_READERS, bring_up
 from steps import ask, brief, restart_cleanly
 from story import send_a_copy, wait_for_copy
-from test_proof import SCRUB_OFTEN
 from verdict import promise
 
 from lab import wait_for

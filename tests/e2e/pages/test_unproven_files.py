@@ -5,9 +5,9 @@ import time
 
 import psycopg
 from files_tools import DAMAGE, PAGE, file_of, flip, kill, overwrite, settle
+from kits.damage import assert_harmed, count, fill_loosely, harm
 from small_labs import FOR_COPIES, FOR_REPLAY, bring_up
 from steps import brief, missed, within
-from test_proof import assert_harmed, count, fill_loosely, harm
 from verdict import promise
 
 from lab import LabError, copies

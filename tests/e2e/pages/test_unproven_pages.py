@@ -4,57 +4,13 @@ import re
 
 import psycopg
 import pytest
-from files_tools import DAMAGE, builds, file_of, settle
-from forged_pages import forge_first_page
-from small_labs import FOR_COPIES, bring_up
+from files_tools import DAMAGE, builds, settle
+from kits.damage import SCRUB_OFTEN
+from kits.unproven_pages import ROWS, assert_withheld, lose_a_row, send_a_patch, settle_until, start
 from steps import ask, repeating, serving
-from story import send_a_copy, wait_for_cause, wait_for_copy
-from test_proof import IN_DOUBT, SCRUB_OFTEN, warned
+from story import send_a_copy, wait_for_cause
 
 from lab import wait_for
-
-# Its rows are small on the disk, and large in an answer.
-TABLE = """
-CREATE TABLE t WITH (autovacuum_enabled = off) AS
-SELECT n, repeat('x', 60000) wide FROM generate_series(1, 1000) n
-"""
-ROWS = "SELECT count(*) FROM t"
-# With checksums, a first query on the plant would send the page whole.
-OPTIONS = {"checksums": False, "buffers_mb": 16}
-
-
-def start(new_lab, **options):
-    lab = new_lab(FOR_COPIES, **OPTIONS | options)
-    lab.historian.primary.sql(TABLE)
-    bring_up(lab)
-    wait_for_copy(lab.historian)
-    settle(lab.historian)
-    return lab.historian
-
-
-def lose_a_row(h, mirror):
-    """The page is in none of its buffers."""
-    path = file_of(h, mirror, "t")
-    page = path.read_bytes()
-    forge_first_page(path, page[:24] + bytes(4) + page[28:])
-
-
-def send_a_patch(h, since):
-    before = wait_for_copy(h)
-    h.sender.run("resend", "--since", since)
-    wait_for(lambda: wait_for_copy(h) != before, "the patch")
-    return wait_for_copy(h)
-
-
-def settle_until(h, condition, what, harmed=None):
-    wait_for(lambda: settle(h, harmed) or condition(), what, 120)
-
-
-def assert_withheld(mirror):
-    warned(mirror, IN_DOUBT)
-    wait_for(
-        lambda: "in doubt" in (error := ask(mirror, ROWS)[1] or "") or "Input/output" in error, "an error"
-    )
 
 
 @pytest.mark.parametrize("checksums", [False, True])

@@ -2,42 +2,10 @@
 
 import struct
 
-from files_tools import PAGE, file_of, settle
-from forged_pages import forge_page
-from steps import ask, serving
-from story import wait_for_copy
-from test_proof import SCRUB_OFTEN
+from kits.damage import BY_INDEX, forge
+from steps import ask
 
 from lab import wait_for
-
-BY_INDEX = "-c enable_seqscan=off"
-
-
-def forge(start_lab, schema, changes):
-    """`changes` has an index, a block, and bytes with their replacement. Returns the harmed mirror, which is
-    open, and its sibling, which is down."""
-    h = start_lab(
-        lambda h: h.primary.sql(schema),
-        receivers=1,
-        mirrors=2,
-        buffers_mb=16,
-        config=SCRUB_OFTEN,
-        primary_settings={"autovacuum": "off"},
-    ).historian
-    wait_for_copy(h)
-    settle(h)
-    harmed, sound = h.mirrors
-    sound.stop()
-    harmed.stop()
-    for index, named, right, wrong in changes:
-        path = file_of(h, harmed, index)
-        block = path.read_bytes().index(right) // PAGE if named is None else named
-        page = path.read_bytes()[block * PAGE :][:PAGE]
-        assert right in page
-        forge_page(path, block, page.replace(right, wrong))
-    harmed.start()
-    wait_for(lambda: serving(harmed), "the mirror to open")
-    return harmed, sound
 
 
 def wait_until_withheld(mirror, queries):

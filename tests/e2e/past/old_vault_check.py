@@ -9,10 +9,9 @@ import os
 import shutil
 
 import pytest
+from kits.vaults import AMPS, change_just_before_a_snapshot, periods, promise_answer
 from restore_tools import restore, restored_answers, wait_until_kept
 from story import commit
-from test_snapshots_lose_nothing import AMPS, change_just_before_a_snapshot, promise_answer
-from test_vault import periods
 
 from lab import wait_for
 from lab.past import Refused

@@ -3,22 +3,14 @@
 import shutil
 
 from burnt_plant import Fire
-from restore_tools import KEEPS_PAST, manuals_commands, restore, stock_server, wait_until_kept
-from small_labs import FOR_READERS, bring_up
-from story import LOSSLESS
-from test_expiry_needs_proof import wait_for_warning
-from test_vault import verify
+from kits.vaults import create, verify, wait_for_warning
+from restore_tools import manuals_commands, restore, stock_server, wait_until_kept
+from small_labs import bring_up
 from verdict import promise
 
 from lab import plant, wait_for
 
 _COUNT = "SELECT count(*) FROM public.marks"
-
-
-def create(new_lab):
-    lab = new_lab(FOR_READERS, config=KEEPS_PAST, diode_args=LOSSLESS)
-    lab.historian.primary.sql("CREATE TABLE marks AS SELECT generate_series(1, 100) n")
-    return lab, lab.historian
 
 
 def test_a_rebuilt_plant_archives_and_its_old_backup_recovers_every_row(new_lab):

@@ -1,11 +1,11 @@
 """A base copy passes through a receiver that is too small to hold all of it."""
 
 import pytest
+from kits.vaults import verify
 from restore_tools import KEEPS_PAST, wait_until_kept
 from small_labs import FOR_COPIES, bring_up
 from steps import within
 from story import LOSSLESS, write
-from test_vault import verify
 from verdict import promise
 
 from lab import wait_for

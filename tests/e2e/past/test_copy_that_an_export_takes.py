@@ -2,10 +2,10 @@
 
 import re
 
+from kits.vaults import periods
 from restore_tools import KEEPS_PAST, wait_until_kept
 from steps import add_readings
 from story import assert_mirrored, commit, send_a_copy
-from test_vault import periods
 
 from lab import copies, wait_for
 from lab.plant import PATIENCE

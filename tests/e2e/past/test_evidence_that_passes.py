@@ -4,10 +4,10 @@ import shutil
 
 import pytest
 from burnt_plant import fingerprints
+from kits.exports import said
 from restore_tools import KEEPS_PAST, wait_until_kept
 from steps import add_readings, pgdiode
 from story import assert_mirrored, commit
-from test_carried_wal import said
 from verdict import promise
 
 from lab import copies

@@ -3,17 +3,18 @@
 import time
 
 from burnt_plant import Fire
-from restore_tools import wait_until_kept
-from story import commit
-from test_vault import (
+from kits.vaults import (
     fork_and_reseed,
     spans,
-    start,
+    start_with_a_vault,
     store_wal_after_a_backup,
     take_snapshot,
     verify,
+    wait_for_warning,
     wait_until_stored,
 )
+from restore_tools import wait_until_kept
+from story import commit
 from verdict import promise
 
 from lab import wait_for
@@ -26,14 +27,8 @@ def damage_trailer(file):
     return sound
 
 
-def wait_for_warning(mirror, words, given=True):
-    mirror.wait_until(
-        lambda status: (words in " ".join(status["warnings"])) == given, f"warn of {words}: {given}", 120
-    )
-
-
 def test_the_only_signed_copy_stays_while_it_is_damaged_and_then_rebuilds_the_plant(start_lab):
-    lab, h, mirror = start(start_lab, {"past.keep_days": 0.00003})
+    lab, h, mirror = start_with_a_vault(start_lab, {"past.keep_days": 0.00003})
     wait_until_stored(h)
     (copy,) = wait_for(lambda: [*mirror.data_dir.glob("vault/*/snapshots/*.copy")], "the signed copy")
 
@@ -66,7 +61,7 @@ def test_the_only_signed_copy_stays_while_it_is_damaged_and_then_rebuilds_the_pl
 
 
 def test_a_young_period_stays_while_its_wal_is_damaged(start_lab):
-    lab, h, mirror = start(start_lab)
+    lab, h, mirror = start_with_a_vault(start_lab)
     abandoned, backup = store_wal_after_a_backup(h)
     fork_and_reseed(h, backup)
     wait_for(lambda: [*mirror.data_dir.glob("vault/000002-*/snapshots/*.copy")], "another signed copy", 120)
@@ -83,7 +78,7 @@ def test_a_young_period_stays_while_its_wal_is_damaged(start_lab):
 
 
 def test_a_vault_whose_disk_is_mounted_late_keeps_its_age(start_lab):
-    lab, h, mirror = start(start_lab)
+    lab, h, mirror = start_with_a_vault(start_lab)
     first = wait_until_stored(h)
     vault, disk = mirror.data_dir / "vault", mirror.data_dir / "disk"
     mirror.wait_until(lambda status: status["past"]["snapshot_seconds_ago"] > 20, "grow older", 120)

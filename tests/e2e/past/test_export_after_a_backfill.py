@@ -2,10 +2,10 @@
 
 import pytest
 from burnt_plant import Fire
+from kits.exports import switch
 from small_labs import FOR_PLANT, bring_up
 from steps import add_standby
 from story import LOSSLESS, commit, wait_for_copy, wait_for_row
-from test_signed_history import switch
 from verdict import promise
 
 from lab import wait_for

@@ -1,10 +1,10 @@
 """`export --for-plant` gives the history that the plant was on when it was lost, or fails."""
 
 from burnt_plant import Fire
+from kits.exports import said
 from restore_tools import KEEPS_PAST, wait_until_kept
 from steps import add_readings, filler
 from story import assert_mirrored, commit, during, position, wait_for_cause, wait_for_row, wait_until_sent
-from test_carried_wal import said
 from verdict import promise
 
 from lab import plant

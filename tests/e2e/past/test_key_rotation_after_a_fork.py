@@ -3,13 +3,13 @@
 import tomllib
 
 import pytest
+from kits.exports import switch
+from kits.keys import Keeper
+from kits.vaults import fork_and_reseed, store_wal_after_a_backup
 from restore_tools import KEEPS_PAST, past_answer, wait_until_kept
 from small_labs import FOR_READERS, bring_up
 from steps import lsn_number, missed
 from story import commit
-from test_keys import Keeper
-from test_signed_history import switch
-from test_vault import fork_and_reseed, store_wal_after_a_backup
 from verdict import open_bug, promise
 
 from lab.plant import PATIENCE

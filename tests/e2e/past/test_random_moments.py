@@ -10,11 +10,11 @@ from dataclasses import dataclass
 from datetime import datetime, timedelta
 
 import pytest
+from kits.keys import Keeper
 from restore_tools import KEEPS_PAST, now, restore, wait_until_kept
 from small_labs import FOR_COPIES, bring_up
 from steps import add_standby
 from story import wait_for_cause, wait_for_copy
-from test_keys import Keeper
 
 from lab import plant, wait_for
 from lab.clock import WrongClock

@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 from burnt_plant import Fire
+from kits.exports import said
 from story import assert_mirrored, wait_for_copy
-from test_carried_wal import said
 from verdict import promise
 
 from lab import copies, plant, wait_for

@@ -4,10 +4,10 @@ import re
 
 import pytest
 from files_tools import PAGE, ask, file_of, fill, make_visible, overwrite, settle
+from kits.copies import slow_first_copy
+from kits.vaults import periods, take_snapshot
 from restore_tools import KEEPS_PAST, restore, wait_until_kept
 from story import LOSSLESS, commit, wait_for_copy
-from test_resumed_copies import slow_first_copy
-from test_vault import periods, take_snapshot
 
 from lab import Load, compare, copies, wait_for
 

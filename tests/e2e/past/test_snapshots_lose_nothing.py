@@ -1,62 +1,15 @@
 """Old bytes stand in for a page only on proof, and no snapshot is stored that replay would get wrong."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
 
-from files_tools import file_of
-from restore_tools import KEEPS_PAST, restored_answers, wait_until_kept
-from small_labs import FOR_READERS, bring_up
+from kits.vaults import AMPS, change_just_before_a_snapshot, create_with_amps, promise_answer, take_snapshot
+from restore_tools import wait_until_kept
+from small_labs import bring_up
 from steps import insist
-from story import LOSSLESS, commit
-from test_vault import take_snapshot
-from verdict import promise
+from story import commit
 
 from lab import wait_for
 from lab.disk import BadDisk
-
-AMPS = "SELECT sum(amps) FROM public.setpoints"
-
-
-def create(new_lab):
-    settings = {"autovacuum": "off", "max_wal_size": "2GB"}
-    lab = new_lab(
-        FOR_READERS, config=KEEPS_PAST, diode_args=LOSSLESS, buffers_mb=16, primary_settings=settings
-    )
-    return lab, lab.historian, lab.historian.mirrors[0]
-
-
-def promise_answer(h, right, query, database="postgres"):
-    commit(h)  # A restore uses only a snapshot from before its last commit.
-    got = restored_answers(h, wait_until_kept(h), query, database=database)
-    promise(got == [right, right], f"{got}, where the plant has {right}")
-
-
-def change_just_before_a_snapshot(new_lab):
-    lab, h, mirror = create(new_lab)
-    h.primary.sql(
-        "CREATE TABLE setpoints WITH (fillfactor = 40) AS SELECT 1 amps FROM generate_series(1, 1000)"
-    )
-    h.primary.sql("CREATE TABLE readings AS SELECT repeat('x', 900) FROM generate_series(1, 10000)")
-    bring_up(lab)
-    wait_until_kept(h)
-    take_snapshot(h)
-    file = file_of(h, mirror, "setpoints")
-    before = file.read_bytes()
-    commit(h)
-    h.primary.sql("CHECKPOINT")
-    h.primary.sql("UPDATE setpoints SET amps = 2")
-
-    def written():
-        h.primary.sql("INSERT INTO readings SELECT repeat('y', 900) FROM generate_series(1, 50000)")
-        h.sync()
-        after = file.read_bytes()
-        return all(before[at : at + 8] != after[at : at + 8] for at in range(0, len(before), 8192))
-
-    wait_for(written, "the mirror to write the changed pages", 120)
-    wait_for(lambda: time.time() > file.stat().st_ctime + 3, "the file's time of change to count")
-    assert "has a snapshot" in mirror.run("past", "--snapshot").stdout
-    take_snapshot(h)
-    return h
 
 
 def test_a_change_that_reached_the_disk_just_before_a_snapshot_is_in_the_next(new_lab):
@@ -64,7 +17,7 @@ def test_a_change_that_reached_the_disk_just_before_a_snapshot_is_in_the_next(ne
 
 
 def test_an_index_page_with_dead_entries_does_not_stand_in_for_one_with_the_same_keys(new_lab):
-    lab, h, _ = create(new_lab)
+    lab, h, _ = create_with_amps(new_lab)
     fill = "INSERT INTO tags SELECT n, 'tag' FROM generate_series(1, 300) n"
     by_key = "SELECT count((SELECT name FROM public.tags WHERE id = n)) FROM generate_series(1, 300) n"
     h.primary.sql("CREATE TABLE tags (id int PRIMARY KEY, name text)")
@@ -79,7 +32,7 @@ def test_an_index_page_with_dead_entries_does_not_stand_in_for_one_with_the_same
 
 
 def test_a_database_that_is_copied_during_a_snapshot_gets_no_later_change_of_its_template(new_lab):
-    lab, h, mirror = create(new_lab)
+    lab, h, mirror = create_with_amps(new_lab)
     vault = lab.site.home / "vault"
     vault.mkdir()
     disk = BadDisk(mirror, vault)

@@ -1,56 +1,24 @@
 """A mirror keeps its vault through kills, reseeds, a full disk and rot, and never stops for it."""
 
-import json
 import shutil
 import subprocess
 
 import pytest
+from kits.vaults import (
+    fork_and_reseed,
+    periods,
+    spans,
+    start_with_a_vault,
+    store_wal_after_a_backup,
+    take_snapshot,
+    verify,
+    wait_until_stored,
+)
 from steps import lsn_number, pgdiode
-from story import LOSSLESS, commit, send_a_copy, wait_for_cause, wait_for_row, write
+from story import LOSSLESS, commit, send_a_copy, wait_for_row, write
 
 from lab import plant, wait_for
-from lab.disk import BadDisk, Snapshot, flip_bits
-
-
-def start(start_lab, settings=None):
-    lab = start_lab(diode_args=LOSSLESS, config={"mirror": {"past.keep_days": 1, **(settings or {})}})
-    return lab, lab.historian, lab.historian.mirrors[0]
-
-
-def wait_until_stored(h):
-    """Commits a row. Returns a position after it, once the vault can restore that."""
-    commit(h)
-    lsn, now = h.primary.lsn(), h.primary.value("SELECT extract(epoch FROM clock_timestamp()) * 1000")
-    h.mirrors[0].wait_until(lambda status: (status["past"]["until_ms"] or 0) > now, "store it", 120)
-    return lsn_number(lsn)
-
-
-def periods(mirror):
-    return json.loads(mirror.run("past", "--json").stdout)["periods"]
-
-
-def spans(mirror):
-    return [
-        range(lsn_number(span["from_lsn"]), lsn_number(span["to_lsn"]) + 1)
-        for period in periods(mirror)
-        for span in period["spans"]
-    ]
-
-
-def take_snapshot(h):
-    commit(h)
-    h.primary.sql("CHECKPOINT")
-    h.sync()
-    assert "has a snapshot" in h.mirrors[0].run("past", "--snapshot").stdout
-
-
-def verify(lab, vault, gaps_before=()):
-    """Returns the faults. WAL must be missing before exactly the given periods."""
-    done = pgdiode(lab, "verify", vault, "--json", "--keys", lab.historian.key_file("auditor"), check=False)
-    report = json.loads(done.stdout)
-    assert [gap.split(", before period ")[-1] for gap in report["gaps"]] == [str(n) for n in gaps_before]
-    assert done.returncode == bool(report["faults"] or gaps_before)
-    return report["faults"]
+from lab.disk import BadDisk, flip_bits
 
 
 def restart(mirror, settings):
@@ -60,7 +28,7 @@ def restart(mirror, settings):
 
 
 def test_one_span_outlasts_kills_and_a_new_database_and_a_copy_of_the_vault_shows_it(start_lab):
-    lab, h, mirror = start(start_lab)
+    lab, h, mirror = start_with_a_vault(start_lab)
     first = wait_until_stored(h)
     before = periods(mirror)[0]["bytes"]
     take_snapshot(h)
@@ -116,25 +84,8 @@ def test_a_mirror_that_has_long_been_running_begins_a_vault(start_lab, copy_is_h
     assert verify(lab, mirror.home / "data/vault") == []
 
 
-def store_wal_after_a_backup(h):
-    h.primary.stop()
-    backup = Snapshot(h.primary)
-    plant.start(h.primary)
-    return wait_until_stored(h), backup
-
-
-def fork_and_reseed(h, backup):
-    h.primary.stop()
-    backup.restore()
-    plant.start(h.primary)
-    commit(h, 500)
-    wait_for_cause(h.mirrors[0], "halted", "fork", 120)
-    h.mirrors[0].run("reseed")
-    h.mirrors[0].wait_for_state("live", timeout=120)
-
-
 def test_a_fork_begins_a_period_and_the_abandoned_history_stays(start_lab):
-    lab, h, mirror = start(start_lab)
+    lab, h, mirror = start_with_a_vault(start_lab)
     abandoned, backup = store_wal_after_a_backup(h)
     fork_and_reseed(h, backup)
     last = wait_until_stored(h)
@@ -145,7 +96,7 @@ def test_a_fork_begins_a_period_and_the_abandoned_history_stays(start_lab):
 
 
 def test_a_full_vault_warns_and_later_stores_what_it_missed(start_lab):
-    lab, h, mirror = start(start_lab, {"past.max_gb": 0.012})
+    lab, h, mirror = start_with_a_vault(start_lab, {"past.max_gb": 0.012})
     first = wait_until_stored(h)
     write(h, 12)
     status = mirror.wait_until(lambda status: status["past"]["full"], "fill its vault")
@@ -163,7 +114,7 @@ def test_a_full_vault_warns_and_later_stores_what_it_missed(start_lab):
 
 
 def test_old_moments_expire_once_there_is_a_later_copy(start_lab):
-    lab, h, mirror = start(start_lab, {"past.keep_days": 0.00003})
+    lab, h, mirror = start_with_a_vault(start_lab, {"past.keep_days": 0.00003})
     first = wait_until_stored(h)
     send_a_copy(h)
     last = wait_until_stored(h)
@@ -173,7 +124,7 @@ def test_old_moments_expire_once_there_is_a_later_copy(start_lab):
 
 
 def test_the_scrub_and_verify_name_a_damaged_file(start_lab):
-    lab, h, mirror = start(start_lab, {"postgres.scrub_hours": 0.001})
+    lab, h, mirror = start_with_a_vault(start_lab, {"postgres.scrub_hours": 0.001})
     wait_until_stored(h)
     file = max((mirror.data_dir / "vault").rglob("*.data"), key=lambda file: file.stat().st_size)
     sound = file.read_bytes()
@@ -196,7 +147,7 @@ def test_the_scrub_and_verify_name_a_damaged_file(start_lab):
 
 
 def test_a_mirror_changes_its_database_and_stops_while_the_vaults_disk_hangs(start_lab):
-    lab, h, mirror = start(start_lab, {"postgres.scrub_hours": 0.001})
+    lab, h, mirror = start_with_a_vault(start_lab, {"postgres.scrub_hours": 0.001})
     wait_until_stored(h)
     disk = BadDisk(mirror, mirror.home / "data/vault")
     restart(mirror, {})
@@ -213,7 +164,7 @@ def test_a_mirror_changes_its_database_and_stops_while_the_vaults_disk_hangs(sta
 
 
 def test_a_vault_that_is_removed_under_the_mirror_is_made_again(start_lab):
-    lab, h, mirror = start(start_lab)
+    lab, h, mirror = start_with_a_vault(start_lab)
     first = wait_until_stored(h)
     (mirror.data_dir / "vault").rename(mirror.data_dir / "lost")
     wait_for(lambda: [*mirror.data_dir.glob("vault/*/snapshots/*.copy")], "a new vault")

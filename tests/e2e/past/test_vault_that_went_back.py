@@ -3,11 +3,10 @@
 import shutil
 
 import pytest
+from kits.vaults import create, verify
 from restore_tools import manuals_commands, past_answer, restore, wait_until_kept
 from small_labs import bring_up
 from story import commit
-from test_backups_by_the_manual import create
-from test_vault import verify
 from verdict import promise
 
 from lab.disk import Snapshot, flip_bits

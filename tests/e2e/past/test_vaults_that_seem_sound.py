@@ -5,11 +5,11 @@ from concurrent.futures import ThreadPoolExecutor
 import psutil
 from files_tools import PAGE, file_of
 from forged_pages import forge_first_page
+from kits.vaults import periods, take_snapshot, verify
 from restore_tools import KEEPS_PAST, answer, past_answer, restore, wait_until_kept
 from small_labs import FOR_READERS, bring_up
 from steps import restart_cleanly
 from story import LOSSLESS, commit
-from test_vault import periods, take_snapshot, verify
 from verdict import promise
 
 from lab import wait_for

@@ -7,11 +7,11 @@ import time
 import pytest
 from files_tools import PAGE, file_of, flip
 from forged_pages import forge_first_page
+from kits.vaults import take_snapshot, verify
 from restore_tools import KEEPS_PAST, now, past_answer, wait_until_kept
 from small_labs import FOR_READERS, bring_up
 from steps import ask, noise, restart_cleanly, serving, within
 from story import commit
-from test_vault import take_snapshot, verify
 from verdict import promise
 
 from lab import wait_for

@@ -6,13 +6,12 @@ import signal
 
 import psycopg
 import pytest
+from kits.clients import KEEPERS
 from small_labs import FOR_READERS, bring_up
 from steps import repeating, within
 from verdict import promise
 
 from lab import wait_for
-
-KEEPERS = "SELECT count(*) FROM pg_replication_slots WHERE xmin IS NOT NULL"
 
 
 @pytest.mark.parametrize("seconds", [5, 0])

@@ -3,11 +3,11 @@
 import re
 
 import pytest
+from kits.plant_network import Network
 from psycopg.conninfo import make_conninfo
 from small_labs import FOR_COPIES
 from steps import missed
 from story import send_a_copy, wait_for_copy
-from test_slow_copy_holds_up_a_drop import Network
 from verdict import promise
 
 from lab import wait_for

@@ -3,21 +3,13 @@
 import time
 
 import pytest
+from kits.plant_network import Network
 from psycopg.conninfo import make_conninfo
 from small_labs import FOR_COPIES
 from steps import missed, within
-from test_slow_plant_network import Relay
 from verdict import promise
 
 from lab import wait_for
-
-
-class Network(Relay):
-    """It passes a reset on, as a network does."""
-
-    def _answer(self, server, client):
-        with server:
-            super()._answer(server, client)
 
 
 @pytest.mark.long

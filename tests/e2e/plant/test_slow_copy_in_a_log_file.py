@@ -3,10 +3,10 @@
 import time
 
 import pytest
+from kits.plant_network import Network
 from psycopg.conninfo import make_conninfo
 from small_labs import FOR_COPIES
 from steps import missed, within
-from test_slow_copy_holds_up_a_drop import Network
 from verdict import open_bug, promise
 
 from lab import wait_for

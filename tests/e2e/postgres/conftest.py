@@ -14,6 +14,8 @@ import pytest
 
 pytest.register_assert_rewrite("plant_tools")
 
+from kits.standbys import start_with  # noqa: E402, F401
+
 
 def _bin_dirs():
     if listed := os.environ.get("PGDIODE_PG_BINS"):

@@ -5,6 +5,7 @@ import time
 
 import psycopg
 import pytest
+from kits.admission import add_readers, begin_audit, has_ended, login, wait_for_end
 from plant_tools import (
     PATIENCE,
     Writer,
@@ -22,15 +23,6 @@ from lab import LabError, wait_for
 REFUSED = "pg_hba.conf rejects connection"
 
 
-def login(user, dbname="postgres"):
-    return {"user": user, "password": "secret", "dbname": dbname}
-
-
-def add_readers(h, *names):
-    for name in names:
-        h.primary.sql(f"CREATE USER {name} PASSWORD 'secret' IN ROLE pgdiode_readers")
-
-
 def run_in(h, database, sql):
     with h.primary.connect(dbname=database) as session:
         session.execute(sql)
@@ -43,18 +35,6 @@ def assert_refused(mirror, **who):
 
 def wait_for_warning(mirror, phrase):
     wait_for(lambda: phrase in str(mirror.status()["warnings"]), f"a warning with {phrase!r}", 20)
-
-
-def has_ended(session):
-    try:
-        session.execute("SELECT 1")
-    except psycopg.OperationalError:
-        return True
-    return False
-
-
-def wait_for_end(session):
-    wait_for(lambda: has_ended(session), "the session to end", 20)
 
 
 def test_a_role_that_could_read_passwords_is_refused(start_lab):
@@ -166,12 +146,6 @@ def test_a_grant_can_be_used_as_soon_as_its_commit_is_seen(start_lab):
             grant = "GRANT USAGE ON SCHEMA public TO pgdiode_readers"
             commit_and_log_in(f"bare{n}", grant, dbname=f"bare{n}")
     assert_mirrored(h)
-
-
-def begin_audit(mirror, user):
-    session = mirror.connect(**login(user))
-    session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM ticks")
-    return session
 
 
 def test_a_dropped_user_cannot_hold_back_her_own_end(start_lab):

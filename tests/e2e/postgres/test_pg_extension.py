@@ -6,23 +6,11 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from plant_extras import as_extension, compile_library
+from kits.standbys import LOOKS_AHEAD
 from plant_tools import PATIENCE
-from test_pg_fast_replay import LOOKS_AHEAD
-from test_pg_same_files import own_copy
 
 from lab.build import CHECKOUT
 
-HEAD = r"""
-#include "postgres.h"
-#include <unistd.h>
-#include "access/xlog_internal.h"
-#include "executor/executor.h"
-#include "fmgr.h"
-#include "tcop/utility.h"
-#include "utils/guc.h"
-PG_MODULE_MAGIC;
-"""
 # As Citus, it must be the first to take these hooks, and calls none before it.
 FIRST = """
 static int queries;
@@ -52,34 +40,6 @@ PGDLLEXPORT void _PG_init(void) {
   RmgrTable[RM_BTREE_ID].rm_redo = Redo;
 }
 """
-
-
-@pytest.fixture
-def start_with(start_lab, monkeypatch):
-    """`start_with(name=source, ...)` has the plant preload those, for extensions in a side database.
-
-    The mirror's machine lacks those whose source is None.
-    """
-
-    def start(**sources):
-        def prepare(h):
-            libraries = Path(h.primary.value("SELECT setting FROM pg_config WHERE name = 'PKGLIBDIR'"))
-            installed = own_copy(h.mirrors[0], libraries, monkeypatch)
-            h.primary.sql("CREATE DATABASE side")
-            for name, source in sources.items():
-                compile_library(h.primary, name, HEAD + (source or ""))
-                if source is not None:
-                    (installed / f"{name}.so").write_bytes((h.primary.home / f"{name}.so").read_bytes())
-                with h.primary.connect(dbname="side") as side:
-                    side.execute("CREATE EXTENSION hstore;" + as_extension(name, "1"))
-                    side.execute("DELETE FROM pg_depend WHERE deptype = 'e' AND refobjid >= 16384")
-                    side.execute(f"ALTER SCHEMA public RENAME TO of_{name}; CREATE SCHEMA public")
-            h.primary.configure({"shared_preload_libraries": ",".join(sources)})
-            h.primary.restart()
-
-        return start_lab(prepare).historian
-
-    return start
 
 
 @pytest.mark.every_version

@@ -6,13 +6,11 @@ import resource
 from pathlib import Path
 
 import pytest
+from kits.standbys import LOOKS_AHEAD, major, own_copy
 from plant_tools import PATIENCE, wait_for_answer
-from test_pg_same_files import own_copy
 
 from lab import wait_for
 from lab.recorded_wal import OURS, STOCK, Recording, compare
-
-LOOKS_AHEAD = "pgdiode looks ahead in the WAL"
 
 # Every kind of index, and files that shrink, go, and come back, under pages that the library has guesses for.
 WORKLOAD = """
@@ -45,10 +43,6 @@ VACUUM FULL pg_class
 DELETE FROM wide WHERE key < '80000000-0000-0000-0000-000000000000'
 VACUUM wide
 """
-
-
-def major(primary):
-    return int(primary.value("SHOW server_version_num")) // 10000
 
 
 @pytest.fixture

@@ -4,8 +4,8 @@ import contextlib
 
 import pytest
 from files_tools import settle
-from test_needless_alarms import file_on_the_plant, overwrite_on_the_plant
-from test_pg_fast_replay import major
+from kits.plant_files import file_on_the_plant, overwrite_on_the_plant
+from kits.standbys import major
 
 from lab import wait_for
 from lab.recorded_wal import OURS, Recording

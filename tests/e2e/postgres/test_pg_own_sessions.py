@@ -9,7 +9,6 @@ import time
 import psycopg
 import pytest
 from plant_tools import PATIENCE
-from test_pg_extension import start_with  # noqa: F401
 
 from lab import wait_for
 
@@ -32,7 +31,7 @@ PGDLLEXPORT void _PG_init(void) {
 """
 
 
-def test_an_idle_mirror_runs_under_two_statements_a_second_and_audits_none(start_with):  # noqa: F811
+def test_an_idle_mirror_runs_under_two_statements_a_second_and_audits_none(start_with):
     h = start_with(auditor=AUDITOR)
     mirror = h.mirrors[0]
     # Autovacuum changes the catalogs, and each such change is rightly followed by the mirror's checks.
@@ -56,7 +55,7 @@ def test_an_idle_mirror_runs_under_two_statements_a_second_and_audits_none(start
     assert set(re.findall("AUDIT: (.*)", idle)) <= {"SELECT 1"}  # The trial login prepares it as a reader.
 
 
-def test_no_audit_record_is_lost_in_a_flood_or_while_the_mirror_is_frozen(start_with):  # noqa: F811
+def test_no_audit_record_is_lost_in_a_flood_or_while_the_mirror_is_frozen(start_with):
     mirror = start_with(auditor=AUDITOR).mirrors[0]
     disguise = 'LOG:  parameter "' + " " * 2500
     with mirror.connect() as reader:

@@ -5,9 +5,9 @@ from contextlib import closing
 import pytest
 from files_tools import PAGE, file_of, flip, repairs, settle
 from handlers import HANDLER, handled, outcome_in
+from kits.page_reads import REFUSED, SETTINGS, TABLE, answer, keep_busy, never_wrong
 from plant_tools import PATIENCE
 from story import LOSSLESS
-from test_pg_reads import REFUSED, SETTINGS, TABLE, answer, keep_busy, never_wrong
 
 from lab import wait_for
 

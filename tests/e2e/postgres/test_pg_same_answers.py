@@ -6,9 +6,9 @@ from collections.abc import Callable
 from typing import Any
 
 import pytest
+from kits.standbys import first_answer, on_plant
 from plant_extras import LOCALE, add_locale, as_extension, compile_library
 from plant_tools import PATIENCE, Writer, answer, assert_mirrored, copy_run, reload, wait_for_answer
-from psycopg.conninfo import conninfo_to_dict
 
 from lab import Historian, Lab, Mirror, wait_for
 
@@ -29,19 +29,6 @@ GRANTS = (
     "GRANT pg_read_all_settings, pg_stat_scan_tables TO pgdiode; "
     "GRANT EXECUTE ON FUNCTION pg_show_all_file_settings() TO pgdiode"
 )
-
-
-def on_plant(h: Historian, query: str) -> Any:
-    login = conninfo_to_dict(h.mirrors[0].dsn)
-    return answer(h.primary, query, user=login["user"], password=login["password"])
-
-
-def first_answer(mirror: Mirror, query: str) -> Any:
-    """Asks without a pause, so as to be the first reader that it lets in."""
-    deadline = time.monotonic() + PATIENCE
-    while (found := answer(mirror, f"SELECT ({query})")) is None:
-        assert time.monotonic() < deadline
-    return found
 
 
 def wait_until_closed(mirror: Mirror, *phrases: str) -> None:

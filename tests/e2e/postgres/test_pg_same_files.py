@@ -7,9 +7,9 @@ from pathlib import Path
 
 import psycopg
 import pytest
+from kits.standbys import first_answer, on_plant, own_copy
 from plant_extras import LOCALE, add_locale
 from plant_tools import PATIENCE, answer, wait_for_answer
-from test_pg_same_answers import first_answer, on_plant
 
 from lab import wait_for
 
@@ -34,17 +34,6 @@ def installed(primary):
     system = re.search("--with-system-tzdata=([^']+)", facts["CONFIGURE"])
     share = Path(facts["SHAREDIR"])
     return Path(system[1]) if system else share / "timezone", share / "tsearch_data"
-
-
-def own_copy(daemon, directory, monkeypatch):
-    """From its next start, the daemon alone sees the returned copy in place of `directory`."""
-    copy = daemon.home / f"own-{directory.name}"
-    shutil.copytree(directory, copy, symlinks=True)
-    as_user = f"unshare --map-user={daemon.site.uid} --map-group={daemon.site.uid}"
-    enter = f'mount --bind {copy} {directory} && exec {as_user} "$@"'
-    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", enter, "sh", *daemon.command()]
-    monkeypatch.setattr(daemon, "command", lambda: command)
-    return copy
 
 
 def set_rules(zones, name, last):

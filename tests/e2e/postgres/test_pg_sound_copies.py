@@ -24,6 +24,7 @@ from files_tools import (
     settle,
     wait_for_right_answer,
 )
+from kits.page_reads import map_of, on_the_stopped_plant
 from plant_tools import PATIENCE, Background, assert_mirrored, wait_for_answer, write_wal
 from relay import Relay
 from story import position
@@ -173,13 +174,6 @@ def test_a_database_that_is_made_during_the_copy_is_no_damage(create_lab, add_ta
     assert "restarting the standby" not in mirror.log()
 
 
-def on_the_stopped_plant(primary, change):
-    primary.stop()
-    change()
-    primary.start()
-    primary.wait_until_ready()
-
-
 def table_whose_second_file_is_read_first(primary):
     """Its first file is a hole but for one row, and its second has 32 MB. Returns its name and that file."""
     for n in range(100):  # The order of a directory's files is the file system's choice.
@@ -235,10 +229,6 @@ def test_a_table_that_goes_between_the_readings_of_its_files_is_no_damage(create
     finally:
         process.resume()
     assert_sound(h)
-
-
-def map_of(table):
-    return table.with_name(f"{table.name}_vm")
 
 
 def one_is_open(mirrors):

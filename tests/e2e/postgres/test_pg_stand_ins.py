@@ -9,9 +9,9 @@ import subprocess
 import psycopg
 import pytest
 from files_tools import as_superuser, builds, file_of, overwrite, pgdata, settle
+from kits.damage import set_full_page_writes
 from plant_tools import PATIENCE, answer, assert_mirrored, wait_for_answer
 from steps import ended, filler, lsn_number, replayed
-from test_doubted_page_that_changes import set_full_page_writes
 
 from lab import soak_restarts, wait_for
 from lab.daemon import end, identify

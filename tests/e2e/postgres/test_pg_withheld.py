@@ -16,11 +16,10 @@ from files_tools import (
     settle,
 )
 from forged_pages import forge_first_page
+from kits.damage import IN_DOUBT, SCRUB_OFTEN, warned
+from kits.page_reads import SETTINGS, answer, evict, hides_an_error, map_of, on_the_stopped_plant
 from plant_tools import PATIENCE
 from story import send_a_copy, wait_for_copy
-from test_pg_reads import SETTINGS, answer, evict, hides_an_error
-from test_pg_sound_copies import map_of, on_the_stopped_plant
-from test_proof import IN_DOUBT, SCRUB_OFTEN, warned
 
 from lab import wait_for
 

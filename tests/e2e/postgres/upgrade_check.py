@@ -12,12 +12,12 @@ import shutil
 
 import pytest
 from burnt_plant import Fire
+from kits.admission import add_readers, begin_audit, has_ended, wait_for_end
 from plant_tools import PATIENCE, Reader, Writer, assert_mirrored, copy_run, rebuild, wait_for_answer
 from restore_tools import restore, wait_until_kept
 from site_services import move_to_a_site_file
 from steps import pgdiode, serving
 from story import during, let_run, send_a_copy, under_load
-from test_pg_admission import add_readers, begin_audit, has_ended, wait_for_end
 
 from lab import Node, compare
 from lab.hub import Hub

@@ -9,10 +9,9 @@ import os
 import shutil
 
 import pytest
+from kits.reseeds import outlast_the_spool, replaced, restore, start_for_a_fork, wait_for_break
 from steps import within
 from story import commit, newest_row
-from test_fork_inside_a_gap import outlast_the_spool, restore, start, wait_for_break
-from test_unordered_passing import replaced
 from verdict import promise
 
 from lab import plant, wait_for
@@ -34,7 +33,7 @@ def test_an_upgraded_mirror_keeps_rows_that_the_plant_then_loses(new_lab, monkey
         return copy if old and name == "pgdiode" else new
 
     monkeypatch.setattr(Site, "program", old_program)
-    h, mirror, _, row = start(new_lab, sender={"spool.quota_mb": 32})
+    h, mirror, _, row = start_for_a_fork(new_lab, sender={"spool.quota_mb": 32})
     h.proxy.cut()
     commit(h)
     outlast_the_spool(h)

@@ -1,10 +1,10 @@
 """`pgdiode reseed --cancel` keeps the database, whenever it says so."""
 
 import pytest
+from kits.procedures import giving
 from small_labs import FOR_COMMANDS, bring_up
 from steps import filler, within
 from story import commit, wait_for_cause, wait_for_row
-from test_commands_that_overlap import giving
 from verdict import promise
 
 

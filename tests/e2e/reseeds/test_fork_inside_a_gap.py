@@ -1,35 +1,20 @@
 """With at_a_gap = "reseed", a mirror keeps rows that the plant has lost, even with no WAL to compare."""
 
 import pytest
-from small_labs import FOR_COPIES, bring_up
-from steps import add_standby, back_up, lsn_number, noise, state, within
-from story import commit, newest_row, wait_for_cause, wait_for_row
-from test_unordered_passing import assert_an_order_moves_it_on, replaced
+from kits.reseeds import (
+    assert_an_order_moves_it_on,
+    outlast_the_spool,
+    replaced,
+    restore,
+    start_for_a_fork,
+    wait_for_break,
+)
+from steps import state, within
+from story import newest_row, wait_for_cause, wait_for_row
 from verdict import promise
 
 from lab import copies, plant
 from lab.plant import PATIENCE
-
-
-def start(new_lab, **config):
-    """Gives a standby that lacks the mirror's last row, as does the primary's backup."""
-    lab = new_lab(FOR_COPIES, config={"mirror": {"at_a_gap": "reseed"}, **config})
-    h = lab.historian
-    commit(h)
-    standby = add_standby(lab)
-    bring_up(lab)
-    copies.wait_until_sent(h)
-    back_up(h.primary, "backup")
-    standby.catch_up()
-    standby.stop()
-    row = commit(h)
-    wait_for_row(h.mirrors[0], row)
-    return h, h.mirrors[0], standby, row
-
-
-def wait_for_break(h, kind):
-    h.sender.wait_until(lambda s: kind in s.get("last_break", {}).get("reason", ""), "break", PATIENCE)
-    copies.wait_until_sent(h)
 
 
 def assert_kept_until_an_order(h, mirror, row, cause):
@@ -48,7 +33,7 @@ def assert_kept_until_an_order(h, mirror, row, cause):
 
 
 def test_a_failover_to_a_standby_that_was_behind_with_an_empty_sender(new_lab):
-    h, mirror, standby, row = start(new_lab)
+    h, mirror, standby, row = start_for_a_fork(new_lab)
     h.sender.kill()
     h.primary.kill()
     h.sender.wipe()
@@ -58,24 +43,10 @@ def test_a_failover_to_a_standby_that_was_behind_with_an_empty_sender(new_lab):
     assert_kept_until_an_order(h, mirror, row, "gap")
 
 
-def restore(primary):
-    primary.kill()
-    primary.wipe()
-    (primary.home / "backup").rename(primary.home / "data")
-    plant.start(primary)
-    plant.recycle_wal(primary)
-
-
-def outlast_the_spool(h):
-    noise(h, 48)
-    end = lsn_number(h.primary.lsn())
-    h.sender.wait_until(lambda s: lsn_number(s["plant"].get("shipped_lsn", "0/0")) >= end, "ship", PATIENCE)
-
-
 @pytest.mark.parametrize("pending", [False, True], ids=["live", "reseed_pending"])
 def test_a_restore_on_the_same_timeline(new_lab, pending):
     """The mirror may already be waiting for a copy, at a true gap."""
-    h, mirror, _, row = start(new_lab, sender={"spool.quota_mb": 32})
+    h, mirror, _, row = start_for_a_fork(new_lab, sender={"spool.quota_mb": 32})
     if pending:
         h.proxy.cut()
         outlast_the_spool(h)
@@ -94,7 +65,7 @@ def test_a_restore_on_the_same_timeline(new_lab, pending):
 
 @pytest.mark.parametrize("emptied", [False, True], ids=["same_sender", "empty_sender"])
 def test_a_known_fork_outlasts_a_later_gap_and_a_restart(new_lab, emptied):
-    h, mirror, standby, row = start(new_lab)
+    h, mirror, standby, row = start_for_a_fork(new_lab)
     h.primary.kill()
     standby.promote()
     wait_for_cause(mirror, "halted", "fork")
@@ -112,7 +83,7 @@ def test_a_known_fork_outlasts_a_later_gap_and_a_restart(new_lab, emptied):
 
 
 def test_a_fork_from_a_run_that_the_mirror_never_got(new_lab):
-    h, mirror, standby, row = start(new_lab, sender={"spool.quota_mb": 32})
+    h, mirror, standby, row = start_for_a_fork(new_lab, sender={"spool.quota_mb": 32})
     h.proxy.cut()
     h.sender.stop()
     h.sender.start()

@@ -2,11 +2,11 @@
 
 import pytest
 from files_tools import builds
+from kits.damage import lose_wal
 from restore_tools import KEEPS_PAST, now, past_answer, wait_until_kept
 from small_labs import FOR_COPIES, bring_up
 from steps import noise, serving
 from story import commit, during, newest_row, send_a_copy, wait_for_cause, wait_for_row
-from test_outvoted_at_a_gap import lose_wal
 from verdict import promise
 
 from lab import wait_for

@@ -1,9 +1,9 @@
 """A reseed that was ordered at a gap ends when that heals, even if the primary is down then."""
 
 import pytest
+from kits.procedures import SMALL, carry, outlast_the_spool
 from steps import brief, within
 from story import commit, send_a_copy, wait_for_cause, wait_for_row, wait_until_held
-from test_operator_procedures import SMALL, carry, outlast_the_spool
 from verdict import promise
 
 REPLACED = "the new database replaces the old one"

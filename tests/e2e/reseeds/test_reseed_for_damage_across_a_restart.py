@@ -4,9 +4,9 @@ from functools import partial
 
 import pytest
 from files_tools import file_of, flip, settle
+from kits.reseeds import replaced, start
 from steps import within
 from story import LOSSLESS, commit, position, wait_for_cause, wait_for_copy, wait_for_row, write
-from test_unordered_passing import replaced, start
 from verdict import promise
 
 from lab import plant, wait_for

@@ -4,8 +4,8 @@ from functools import partial
 
 import pytest
 from files_tools import file_of, flip, settle
+from kits.reseeds import assert_kept, replaced, start
 from story import LOSSLESS, commit, position, wait_for_cause, wait_for_copy, wait_for_row, write
-from test_unordered_passing import assert_kept, replaced, start
 
 from lab import plant, wait_for
 from lab.disk import Snapshot

@@ -1,9 +1,9 @@
 """A reseed that was ordered to pass a gap does not pass a later fork."""
 
 import pytest
+from kits.procedures import SMALL, carry, outlast_the_spool
 from steps import brief, within
 from story import commit, newest_row, wait_for_copy, wait_for_row, write
-from test_operator_procedures import SMALL, carry, outlast_the_spool
 from verdict import promise
 
 from lab import plant, wait_for

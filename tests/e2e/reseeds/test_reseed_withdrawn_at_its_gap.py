@@ -3,6 +3,7 @@
 import time
 
 import pytest
+from kits.procedures import SMALL, carry, outlast_the_spool
 from steps import brief, serving, within
 from story import (
     commit,
@@ -15,7 +16,6 @@ from story import (
     wait_until_sent,
     write,
 )
-from test_operator_procedures import SMALL, carry, outlast_the_spool
 from verdict import promise
 
 from lab import plant, wait_for

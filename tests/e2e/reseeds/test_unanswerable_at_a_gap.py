@@ -2,11 +2,10 @@
 
 import pytest
 from files_tools import DAMAGE, builds
+from kits.damage import SCRUB_OFTEN, lose_wal
+from kits.unproven_pages import lose_a_row, start
 from steps import brief, within
 from story import wait_for_cause
-from test_outvoted_at_a_gap import lose_wal
-from test_proof import SCRUB_OFTEN
-from test_unproven_pages import lose_a_row, start
 from verdict import promise
 
 

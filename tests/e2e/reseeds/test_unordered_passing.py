@@ -2,38 +2,12 @@
 
 import pytest
 from files_tools import DAMAGE, file_of, flip, settle
-from small_labs import FOR_COPIES, bring_up
-from steps import brief, serving
+from kits.damage import lose_wal
+from kits.reseeds import REPLACED, assert_an_order_moves_it_on, assert_kept, start
 from story import commit, newest_row, wait_for_cause, wait_for_copy, wait_for_row, write
-from test_outvoted_at_a_gap import lose_wal
-from verdict import promise
 
 from lab import plant, wait_for
 from lab.disk import Snapshot
-
-REPLACED = ("replaces the old one", "patches the database")
-
-
-def start(new_lab, config=None):
-    lab = new_lab(FOR_COPIES, config=config or {})
-    h = lab.historian
-    h.primary.sql("CREATE TABLE t AS SELECT generate_series(1, 1000) n")
-    bring_up(lab)
-    wait_for_copy(h)
-    wait_for_row(h.mirrors[0], commit(h))
-    return h, h.mirrors[0]
-
-
-def replaced(mirror):
-    return any(words in mirror.log() for words in REPLACED)
-
-
-def assert_kept(mirror):
-    def ready():
-        return "is ready, but" in mirror.status().get("building", {}).get("doing", "")
-
-    wait_for(lambda: replaced(mirror) or ready(), "the next database", 120)
-    promise(not replaced(mirror), str(brief(mirror)))
 
 
 def order_early(h, mirror):
@@ -42,12 +16,6 @@ def order_early(h, mirror):
     mirror.run("reseed")
     mirror.stop()
     h.receivers[0].start()
-
-
-def assert_an_order_moves_it_on(h, mirror):
-    mirror.run("reseed")
-    wait_for(lambda: replaced(mirror) and serving(mirror), "the reseed", 120)
-    wait_for_row(mirror, commit(h))
 
 
 @pytest.mark.parametrize("cure", ["copy", "patch"])

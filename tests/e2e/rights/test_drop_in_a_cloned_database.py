@@ -1,10 +1,9 @@
 """A database that is made from a template has the template's OIDs."""
 
 import pytest
+from kits.rights import ALICE, audited, replay_held
 from small_labs import bring_up
 from steps import ask, within
-from test_rights_acted_on_late import audited, replay_held
-from test_rights_not_seen import ALICE
 from verdict import promise
 
 from lab import wait_for

@@ -3,9 +3,9 @@
 import time
 
 import pytest
+from kits.rights import ADD_ALICE, ALICE
 from small_labs import FOR_READERS, bring_up
 from steps import ask, ended, within
-from test_rights_not_seen import ADD_ALICE, ALICE
 from verdict import promise
 
 from lab import wait_for

@@ -4,8 +4,8 @@ import contextlib
 
 import psycopg
 import pytest
+from kits.audits import BEGIN, start
 from story import during
-from test_readers_the_guard_misses import BEGIN, start
 from verdict import promise
 
 POLICY = "CREATE POLICY by_site ON meters USING (site IN (SELECT id FROM sites))"

@@ -3,11 +3,9 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from kits.rights import ALICE, WAITING, WITNESSES, audited, replay_held
 from small_labs import bring_up
 from steps import add_standby, ask, within
-from test_revocation_visible_late import WAITING, WITNESSES
-from test_rights_acted_on_late import audited, replay_held
-from test_rights_not_seen import ALICE
 from verdict import promise
 
 from lab import wait_for

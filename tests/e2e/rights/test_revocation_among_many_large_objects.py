@@ -1,13 +1,12 @@
 """The search for large objects' new owners, and the rest after it, delay no other revocation."""
 
 import pytest
+from kits.rights import reads, run
 from steps import time_until
-from test_rights_lost_behind_an_audit import held, reads, run
 from verdict import promise
 
 from lab.plant import PATIENCE
 
-__all__ = ["held"]
 
 A_FEW_SECONDS = 5
 

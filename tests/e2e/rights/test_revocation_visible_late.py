@@ -2,16 +2,12 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+from kits.rights import ALICE, WAITING, WITNESSES, audited, replay_held
 from small_labs import bring_up
 from steps import add_standby, ask, within
-from test_rights_acted_on_late import audited, replay_held
-from test_rights_not_seen import ALICE
 from verdict import promise
 
 from lab import wait_for
-
-WITNESSES = ["bob", "carol", "dave"]
-WAITING = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename <> 'pgdiode'"
 
 
 def test_a_revocation_counts_behind_an_audit_once_the_plant_shows_it(new_lab):

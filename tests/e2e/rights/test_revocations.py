@@ -6,6 +6,7 @@ import resource
 import time
 
 import psycopg
+from kits.rights import ALICE_AT_A_GAP, halt_at_a_gap
 from small_labs import FOR_READERS, FOR_SHORTAGES, bring_up
 from steps import add_readings, ask, set_limit, within
 from story import wait_until_held
@@ -13,7 +14,6 @@ from verdict import promise
 
 from lab import LabError, wait_for
 from lab.plant import drop_slot, recycle_wal
-
 
 PATIENCE = 90
 NOISE = "SELECT string_agg(sha512(random()::text::bytea), '') FROM generate_series(1, 16384)"
@@ -59,7 +59,6 @@ def test_revocations_count_behind_an_audit_after_an_outage_has_healed(new_lab):
 
 
 WAYS = {"closed": "ALLOW_CONNECTIONS false", "limited": "CONNECTION LIMIT 0"}
-ALICE = {"user": "alice", "password": "secret"}
 
 
 def test_a_database_that_the_plant_closes_is_closed_behind_an_audit(new_lab):
@@ -76,7 +75,7 @@ def test_a_database_that_the_plant_closes_is_closed_behind_an_audit(new_lab):
     plant, mirror = h.primary, h.mirrors[0]
 
     def open_ones(server):
-        return [name for name in WAYS if ask(server, dbname=name, **ALICE)[0]]
+        return [name for name in WAYS if ask(server, dbname=name, **ALICE_AT_A_GAP)[0]]
 
     assert within(30, lambda: open_ones(mirror) == list(WAYS))
     audit = mirror.connect()
@@ -107,14 +106,14 @@ def test_a_restart_at_a_gap_does_not_let_a_dropped_reader_back_in(new_lab):
     recycle_wal(h.primary)
     h.sender.start()
     mirror.wait_for_state("halted", timeout=120)
-    assert ask(mirror, **ALICE)[0] == 100
+    assert ask(mirror, **ALICE_AT_A_GAP)[0] == 100
     h.primary.sql("DROP ROLE alice")
-    assert within(60, lambda: not ask(mirror, **ALICE)[0])
+    assert within(60, lambda: not ask(mirror, **ALICE_AT_A_GAP)[0])
     mirror.stop()
     mirror.start()
     answered, deadline = [], time.monotonic() + 25
     while time.monotonic() < deadline:
-        if ask(mirror, **ALICE)[0]:
+        if ask(mirror, **ALICE_AT_A_GAP)[0]:
             answered.append(time.monotonic())
         time.sleep(0.1)
     assert ask(mirror)[0] == 100
@@ -123,33 +122,18 @@ def test_a_restart_at_a_gap_does_not_let_a_dropped_reader_back_in(new_lab):
     promise(not answered, saw)
 
 
-def halt_at_a_gap(new_lab, lost_sql):
-    lab = new_lab(FOR_READERS)
-    h = lab.historian
-    add_readings(h)
-    h.primary.sql("CREATE USER alice PASSWORD 'secret' IN ROLE pgdiode_readers")
-    bring_up(lab)
-    h.sender.stop()
-    drop_slot(h.primary)
-    h.primary.sql(lost_sql)
-    recycle_wal(h.primary)
-    h.sender.start()
-    h.mirrors[0].wait_for_state("halted", timeout=120)
-    return h
-
-
 def test_a_restart_with_no_receiver_does_not_let_a_revoked_reader_back_in(new_lab):
     h = halt_at_a_gap(new_lab, "SELECT 1")
     mirror = h.mirrors[0]
-    assert ask(mirror, **ALICE)[0] == 100
+    assert ask(mirror, **ALICE_AT_A_GAP)[0] == 100
     h.primary.sql("ALTER ROLE alice PASSWORD 'new'")
-    assert within(60, lambda: not ask(mirror, **ALICE)[0])
+    assert within(60, lambda: not ask(mirror, **ALICE_AT_A_GAP)[0])
     for receiver in h.receivers:
         receiver.stop()
     mirror.stop()
     mirror.start()
     assert within(60, lambda: ask(mirror)[0] == 100)
-    promise(not ask(mirror, **ALICE)[0], "whether the old password works again")
+    promise(not ask(mirror, **ALICE_AT_A_GAP)[0], "whether the old password works again")
 
 
 def test_a_databases_owner_does_not_pass_the_guard_through_pg_database_owner(new_lab):

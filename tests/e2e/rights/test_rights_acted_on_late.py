@@ -5,29 +5,12 @@ import time
 
 import psycopg
 import pytest
+from kits.rights import ADD_ALICE, ALICE, audited, replay_held
 from small_labs import FOR_READERS, bring_up
-from steps import add_readings, ask, ended, within
-from test_rights_not_seen import ADD_ALICE, ALICE
+from steps import ask, ended, within
 from verdict import promise
 
 from lab import wait_for
-
-
-def audited(new_lab, statements=""):
-    lab = new_lab(FOR_READERS, mirrors=0, audit_mirrors=1)
-    add_readings(lab.historian)
-    lab.historian.primary.sql(f"{ADD_ALICE}; {statements}")
-    return lab
-
-
-@contextlib.contextmanager
-def replay_held(h):
-    with contextlib.closing(h.mirrors[0].connect()) as audit:
-        audit.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM readings")
-        h.primary.sql("TRUNCATE readings")
-        time.sleep(3)
-        yield
-
 
 TENANTS = """
 CREATE TABLE bills AS SELECT 'north' AS tenant;

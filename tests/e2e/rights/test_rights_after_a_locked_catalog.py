@@ -4,9 +4,9 @@ import contextlib
 import time
 
 import pytest
+from kits.audits import BEGIN
 from small_labs import FOR_READERS, bring_up
 from steps import ask, ended, within
-from test_readers_the_guard_misses import BEGIN
 from verdict import promise
 
 TABLES = "CREATE TABLE other (n int); CREATE TABLE old (n int); CREATE TABLE meters AS SELECT 1 AS n"

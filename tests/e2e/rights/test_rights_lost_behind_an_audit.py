@@ -3,35 +3,17 @@
 import contextlib
 
 import pytest
-from small_labs import FOR_READERS, bring_up
+from kits.rights import DETACH, HIDE, ONLY_VIEW, VIEW, postgres_from, reads, run
 from steps import ask, ended, within
-from test_rights_not_seen import postgres_from
 from verdict import promise
 
 from lab import wait_for
 from lab.plant import PATIENCE
 
-# Each case has a reader and a schema of its own name, which @ stands for.
-MEMOS = """
-CREATE USER @ PASSWORD '@' IN ROLE pgdiode_readers;
-CREATE ROLE @_group;
-CREATE SCHEMA @; GRANT USAGE ON SCHEMA @ TO @;
-CREATE TABLE memos (level int, note text) PARTITION BY LIST (level);
-CREATE TABLE open_memos PARTITION OF memos FOR VALUES IN (1);
-CREATE TABLE secret_memos PARTITION OF memos FOR VALUES IN (3);
-CREATE TABLE old_memos PARTITION OF memos FOR VALUES IN (0);
-INSERT INTO memos VALUES (1, 'open'), (3, 'secret');
-REVOKE ALL ON ALL TABLES IN SCHEMA @ FROM pgdiode_readers;
-GRANT SELECT (level, note) ON memos TO @;
-"""
 POLICY = "ALTER TABLE memos ENABLE ROW LEVEL SECURITY; CREATE POLICY cleared ON memos USING"
-VIEW = "CREATE OR REPLACE VIEW memos AS SELECT level, note FROM all_memos"
 INNER_VIEW = VIEW.replace("VIEW memos", "VIEW inner_memos")
-HIDE = "REVOKE ALL ON memos FROM @; ALTER TABLE memos RENAME TO all_memos"
-ONLY_VIEW = "REVOKE ALL ON ALL TABLES IN SCHEMA @ FROM pgdiode_readers; GRANT SELECT ON memos TO @"
 CLEARANCE = "CREATE OR REPLACE FUNCTION @_level() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN {}; END'"
 DEFINER = "CREATE OR REPLACE FUNCTION listed() RETURNS SETOF @_rows SECURITY DEFINER BEGIN ATOMIC {}; END"
-DETACH = "ALTER TABLE memos DETACH PARTITION"
 JOIN = "GRANT @_group TO @"
 
 LOSSES = {
@@ -94,36 +76,6 @@ HARMLESS = {
     "included": (f"{POLICY} (level = 3 OR pg_has_role('@_group', 'MEMBER'))", JOIN),
     "unread_setting": (f"{POLICY} (true)", "ALTER DATABASE postgres SET app.release = 2"),
 }
-
-
-def reads(server, name):
-    return ask(server, "SELECT max(note) FROM memos", user=name, password=name)[0] == "secret"
-
-
-def run(h, name, commands):
-    with h.primary.connect() as plant:
-        plant.execute(f"SET search_path = @; {commands}".replace("@", name))
-
-
-@pytest.fixture
-def held(new_lab, cleanup):
-    """Gives a historian whose only mirror lets each reader read its secret, and replays no more."""
-
-    def start(setups, **options):
-        lab = new_lab(FOR_READERS, mirrors=0, audit_mirrors=1, **options)
-        h, mirror = lab.historian, lab.historian.mirrors[0]
-        h.primary.sql("CREATE TABLE audited (n int)")
-        for name, setup in setups.items():
-            run(h, name, MEMOS + setup)
-        bring_up(lab)
-        audit = cleanup.enter_context(contextlib.closing(mirror.connect()))
-        audit.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE audited")
-        h.primary.sql("ALTER TABLE audited ADD later int")
-        mirror.wait_until(lambda status: status["state"] != "live", "wait for the audit", PATIENCE)
-        wait_for(lambda: all(reads(mirror, name) for name in setups), "all to read", PATIENCE)
-        return h, mirror, audit
-
-    return start
 
 
 @pytest.mark.parametrize("major", [None, 18])

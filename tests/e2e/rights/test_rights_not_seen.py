@@ -1,25 +1,12 @@
 """Rights that a mirror misjudges: a membership that gives none, and functions that reach its files."""
 
 import contextlib
-import os
-import subprocess
-from pathlib import Path
 
 import psycopg
 import pytest
+from kits.rights import ADD_ALICE, ALICE, postgres_from
 from story import during
 from verdict import promise
-
-ALICE = {"user": "alice", "password": "secret"}
-ADD_ALICE = "CREATE USER alice PASSWORD 'secret' IN ROLE pgdiode_readers"
-
-
-def postgres_from(major):
-    for bin_dir in filter(None, os.environ.get("PGDIODE_PG_BINS", "").split(":")):
-        version = subprocess.check_output([Path(bin_dir, "postgres"), "--version"], text=True)
-        if int(version.split()[2].split(".")[0]) >= major:
-            return bin_dir
-    pytest.skip(f"needs PostgreSQL {major} or later in PGDIODE_PG_BINS")
 
 
 def ask(database, query):

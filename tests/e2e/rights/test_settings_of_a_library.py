@@ -1,9 +1,8 @@
 """A library's settings have a dot in their names, like those that policies read, but hide no rows."""
 
+from kits.rights import ALICE, audited, replay_held
 from small_labs import bring_up
 from steps import ask, within
-from test_rights_acted_on_late import audited, replay_held
-from test_rights_not_seen import ALICE
 from verdict import promise
 
 from lab import wait_for

@@ -6,8 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from kits.audits import BEGIN, start
 from steps import brief, missed, within
-from test_readers_the_guard_misses import BEGIN, start
 from verdict import promise
 
 TABLES = """CREATE TABLE t AS SELECT 1 n; CREATE TABLE u AS SELECT 1 n;

@@ -3,9 +3,9 @@
 import contextlib
 
 import pytest
+from kits.audits import BEGIN
+from kits.rights import postgres_from
 from steps import ended, within
-from test_readers_the_guard_misses import BEGIN
-from test_rights_not_seen import postgres_from
 from verdict import promise
 
 from lab import wait_for

@@ -5,8 +5,8 @@ import os
 import signal
 
 import pytest
+from kits.audits import BEGIN, start
 from steps import ask, ended, within
-from test_readers_the_guard_misses import BEGIN, start
 from verdict import promise
 
 from lab import wait_for

@@ -1,9 +1,9 @@
 """A command that returns rows is bound to a named portal, and FETCH runs it."""
 
 import pytest
+from kits.clients import bind
 from small_labs import FOR_READERS, bring_up
 from steps import add_readings, records
-from test_records_for_auditors import bind
 from verdict import promise
 
 from lab import wait_for

@@ -8,11 +8,11 @@ import psutil
 import psycopg
 import pytest
 from certificates import issue, present
+from kits.pgbouncer import Bouncer
 from psycopg.conninfo import make_conninfo
 from recorder import Recorder
 from small_labs import FOR_READERS, FOR_RECORDER, bring_up
 from steps import add_readings, ask, ended, within
-from test_serving import Bouncer
 from verdict import promise
 
 from lab.front import SPREADS, Balancer, Port

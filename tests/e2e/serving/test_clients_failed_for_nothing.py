@@ -7,24 +7,14 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from small_labs import FOR_READERS, bring_up
+from kits.clients import PATIENCE, TABLES, start
 from steps import missed, repeating, within
 from story import during
 from verdict import promise
 
 from lab import wait_for
 
-
-PATIENCE = 120
 AUDIT = {"mirrors": 0, "audit_mirrors": 1}
-TABLES = "CREATE TABLE staging (n int); CREATE TABLE tags (n int)"
-
-
-def start(new_lab, schema, **options):
-    lab = new_lab(FOR_READERS, primary_settings={"autovacuum": "off"}, **options)
-    lab.historian.primary.sql(schema)
-    bring_up(lab)
-    return lab, lab.historian, lab.historian.mirrors[0]
 
 
 @contextmanager

@@ -5,8 +5,8 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from kits.audits import start
 from steps import brief, lsn_number, within
-from test_readers_the_guard_misses import start
 from verdict import promise
 
 from lab import wait_for

@@ -10,9 +10,9 @@ import struct
 import subprocess
 from pathlib import Path
 
+from kits.clients import PATIENCE, TABLES, start
 from psycopg.conninfo import conninfo_to_dict
 from steps import ask, missed
-from test_clients_failed_for_nothing import PATIENCE, TABLES, start
 
 from lab import wait_for
 from lab.front import Balancer, sql_port, wait_to_reach

@@ -6,11 +6,11 @@ import time
 from pathlib import Path
 
 import psycopg
+from kits.clients import KEEPERS
+from kits.rights import ALICE, postgres_from
+from kits.zone_files import fact, own_copy
 from small_labs import FOR_READERS, bring_up
 from steps import add_readings, ask, brief, ended, missed, within
-from test_forced_drop_beside_kept_rows import KEEPERS
-from test_rights_not_seen import ALICE, postgres_from
-from test_zone_files import fact, own_copy
 from verdict import promise
 
 from lab import wait_for

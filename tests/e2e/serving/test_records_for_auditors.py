@@ -1,8 +1,8 @@
 """The readers' log has each login and each statement's text, however they come."""
 
 import contextlib
-import ctypes
 
+from kits.clients import bind
 from small_labs import FOR_READERS, bring_up
 from steps import add_readings, ask, records, within
 from verdict import promise
@@ -35,16 +35,6 @@ def test_logins_on_a_full_log_disk_are_recorded_after_a_restart(new_lab, disks):
         return sum('"event":"login"' in line and '"role":"ann"' in line for line in whole)
 
     promise(within(PATIENCE, lambda: recorded() == admitted), f"{recorded()} records of {admitted} logins")
-
-
-def bind(session, name):
-    """Binds a prepared statement to a portal of the same name, which libpq cannot do."""
-    libpq = ctypes.CDLL("libpq.so.5")
-    libpq.PQgetssl.restype = ctypes.c_void_p
-    tls = libpq.PQgetssl(ctypes.c_void_p(session.pgconn.pgconn_ptr))
-    body = (name + b"\0") * 2 + bytes(6)
-    message = b"B" + (len(body) + 4).to_bytes(4, "big") + body
-    assert libpq.SSL_write(ctypes.c_void_p(tls), message, len(message)) == len(message)
 
 
 def test_the_log_has_the_text_of_a_statement_that_the_protocol_prepared_and_sql_ran(new_lab):

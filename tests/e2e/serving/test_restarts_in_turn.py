@@ -5,15 +5,11 @@ import shutil
 import subprocess
 from pathlib import Path
 
+from kits.clients import one_is_open
 from small_labs import FOR_READERS, bring_up
 from steps import add_readings, serving
 
 from lab import wait_for
-
-
-def one_is_open(mirrors):
-    """Twice round, since one may open and another close between two questions."""
-    return any(mirror.answers() for mirror in [*mirrors, *mirrors])
 
 
 def install_postgresql(bin_dir, root):

@@ -4,9 +4,9 @@ import contextlib
 import time
 
 import pytest
+from kits.audits import start
 from steps import repeating
 from story import during
-from test_readers_the_guard_misses import start
 from verdict import promise
 
 from lab import wait_for

@@ -3,9 +3,9 @@
 import time
 
 import pytest
+from kits.audits import start
 from steps import brief, repeating
 from story import during
-from test_readers_the_guard_misses import start
 from verdict import promise
 
 

@@ -4,14 +4,12 @@ import time
 
 import psycopg
 import pytest
+from kits.pgbouncer import DAY, count, move_to_tokyo
 from steps import within
-from test_login_settings_through_pgbouncer import DAY, bounced_site, count, move_to_tokyo
 from verdict import promise
 
 from lab import plant
 from lab.plant import PATIENCE
-
-__all__ = ["bounced_site"]
 
 
 @pytest.mark.long

@@ -3,9 +3,9 @@
 import shutil
 
 import pytest
+from kits.zone_files import NAMES, outcome, own_copy, zone_directory
 from steps import brief, serving, within
 from story import during
-from test_zone_files import NAMES, outcome, own_copy, zone_directory
 from verdict import promise
 
 from lab import wait_for

@@ -1,19 +1,17 @@
 """A locale differs between the two machines, though its version is the same."""
 
 import shutil
-from pathlib import Path
 
 import pytest
+from kits.rights import postgres_from
+from kits.zone_files import LOCALES, own_directory
 from steps import ask
-from test_rights_not_seen import postgres_from
-from test_zone_files import own_directory
 
 from lab import wait_for
 from lab.plant import PATIENCE
 
 pytestmark = pytest.mark.cold
 
-LOCALES = Path("/usr/lib/locale")
 ORDER = "SELECT string_agg(name, ' ' ORDER BY name) FROM tags"
 DATABASES = {
     "by_default": ("LOCALE 'de_DE.UTF-8'", "", '"default"'),

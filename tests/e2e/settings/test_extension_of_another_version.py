@@ -6,9 +6,9 @@ from pathlib import Path
 
 import pytest
 from handlers import HANDLER, handled, outcome_in
+from kits.zone_files import fact, own_copy
 from restore_tools import KEEPS_PAST, restore, wait_until_kept
 from small_labs import bring_up
-from test_zone_files import fact, own_copy
 
 from lab import wait_for
 from lab.plant import PATIENCE

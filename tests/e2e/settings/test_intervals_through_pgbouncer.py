@@ -4,10 +4,10 @@ import datetime
 
 import pytest
 from certificates import issue, present
+from kits.pgbouncer import Bouncer
 from psycopg.conninfo import make_conninfo
 from small_labs import FOR_READERS, bring_up
 from steps import within
-from test_serving import Bouncer
 from verdict import promise
 
 from lab import wait_for

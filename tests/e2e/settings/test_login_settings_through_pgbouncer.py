@@ -5,56 +5,19 @@ They must still outlast a RESET, or a change on the plant, or else the session m
 
 import time
 
-import psycopg
 import pytest
-from certificates import issue, present
-from psycopg.conninfo import make_conninfo
-from small_labs import FOR_READERS, bring_up
-from steps import ask, repeating, restart_cleanly, within
-from test_serving import Bouncer
+from kits.pgbouncer import (
+    DAY,
+    bounced_site,
+    count,
+    move_to_tokyo,
+    rows_before_the_refreshers_next_look,
+)  # noqa: F401
+from steps import ask, repeating, within
 from verdict import promise
 
 from lab import plant, wait_for
-from lab.front import Balancer, Port
 from lab.plant import PATIENCE
-
-DAY = "SELECT count(*) FROM hours WHERE at < '2026-01-02'"
-
-
-@pytest.fixture
-def bounced_site(new_lab, cleanup):
-    lab = new_lab(FOR_READERS, primary_settings={"timezone": "UTC"})
-    h, mirror = lab.historian, lab.historian.mirrors[0]
-    authority = issue(lab.site, "authority")
-    north = issue(lab.site, "north", authority)
-    present(mirror, north)
-    h.primary.sql(
-        """CREATE USER corporate PASSWORD 'CHANGE_ME' IN ROLE pgdiode_readers;
-        CREATE TABLE hours AS
-          SELECT generate_series(timestamptz '2026-01-01 UTC', '2026-01-03 UTC', '1 hour') AS at"""
-    )
-    bring_up(lab)
-    ports = cleanup.enter_context(Balancer(h))
-    bouncer = Bouncer(ports, north, authority)
-    bouncer.start()
-    cleanup.callback(bouncer.stop)
-    corporate = Port(make_conninfo(mirror.dsn, user="nobody", password="right", dbname="north"), bouncer.port)
-    corporate.bouncer, corporate.refreshers = bouncer, bouncer.refreshers
-    wait_for(corporate.answers, "PgBouncer to answer", PATIENCE)
-    return h, ports, corporate
-
-
-def count(session):
-    """None stands for a refusal."""
-    try:
-        return session.execute(DAY, prepare=False).fetchone()[0]
-    except psycopg.Error:
-        return None
-
-
-def move_to_tokyo(h, corporate):
-    plant.reload(h.primary, timezone="Asia/Tokyo")
-    wait_for(lambda: ask(corporate, DAY)[0] == 15, "new sessions to have the new zone", PATIENCE)
 
 
 def test_a_session_that_was_opened_early_and_not_used_does_not_keep_the_old_time_zone(bounced_site):
@@ -100,20 +63,6 @@ def test_first_sets_that_are_spelled_as_pgbouncers_do_not_outlast_a_reset(bounce
         session.execute(f"SET TimeZone='Asia/Dubai';SET {other};")
         session.execute("RESET ALL")
         assert count(session) == 24
-
-
-def rows_before_the_refreshers_next_look(h, corporate, **login):
-    for refresher in corporate.refreshers:
-        refresher.kill()
-    plant.reload(h.primary, timezone="Asia/Tokyo")
-    restart_cleanly(h.mirrors[0])
-    wait_for(lambda: ask(h.mirrors[0], DAY)[0] == 15, "the mirror to have the new zone", PATIENCE)
-
-    def outcome():
-        rows, error = ask(corporate, DAY, **login)
-        return rows or ("might not be as on the plant" in str(error) and "refused")
-
-    return within(15, outcome)
 
 
 def test_a_mirror_that_has_just_started_refuses_the_pools_old_zone(bounced_site):

@@ -5,10 +5,10 @@ from contextlib import closing
 
 import pytest
 from handlers import HANDLER, handled, outcome_in
+from kits.rights import postgres_from
+from kits.zone_files import own_copy, zone_directory
 from small_labs import bring_up
 from steps import ask
-from test_rights_not_seen import postgres_from
-from test_zone_files import own_copy, zone_directory
 
 from lab import plant, wait_for
 from lab.plant import PATIENCE

@@ -4,8 +4,8 @@ import contextlib
 
 import psycopg
 import pytest
+from kits.audits import BEGIN, start
 from steps import ended
-from test_readers_the_guard_misses import BEGIN, start
 from verdict import promise
 
 from lab import wait_for

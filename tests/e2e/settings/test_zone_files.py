@@ -8,45 +8,13 @@ from pathlib import Path
 import psycopg
 import pytest
 from handlers import HANDLER, handled, outcome_in
+from kits.zone_files import NAMES, fact, outcome, own_copy, zone_directory
 from steps import within
 from verdict import promise
 
 from lab import wait_for
 
 pytestmark = pytest.mark.cold
-
-
-def own_copy(daemon, directory, monkeypatch):
-    """From its next start, the daemon alone sees the returned copy in place of `directory`."""
-    return shutil.copytree(directory, own_directory(daemon, directory, monkeypatch), symlinks=True)
-
-
-def own_directory(daemon, directory, monkeypatch):
-    """As `own_copy`, but the caller makes the returned directory."""
-    copy = daemon.home / f"own-{directory.name}"
-    as_user = f"unshare --map-user={daemon.site.uid} --map-group={daemon.site.uid}"
-    enter = f'mount --bind {copy} {directory} && exec {as_user} "$@"'
-    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", enter, "sh", *daemon.command()]
-    monkeypatch.setattr(daemon, "command", lambda: command)
-    return copy
-
-
-def fact(primary, name):
-    return primary.value("SELECT setting FROM pg_config WHERE name = %s", name)
-
-
-def zone_directory(primary):
-    system = re.search("--with-system-tzdata=([^']+)", fact(primary, "CONFIGURE"))
-    return Path(system[1]) if system else Path(fact(primary, "SHAREDIR"), "timezone")
-
-
-def outcome(node, query, **login):
-    """The rows of a new session, or the words of its error."""
-    try:
-        with node.connect(**login) as session:
-            return session.execute(query).fetchall()
-    except psycopg.DatabaseError as error:
-        return str(error)
 
 
 def judge(lab, query):
@@ -88,9 +56,6 @@ def test_a_zone_whose_name_is_also_a_rule_is_the_plants(create_lab, monkeypatch,
         h.primary.configure({"timezone": "EST5EDT"})
         h.primary.restart()
     judge(lab, "SELECT (timestamptz '2006-03-20 12:00+00' AT TIME ZONE 'EST5EDT')::text")
-
-
-NAMES = "SELECT name, abbrev, utc_offset FROM pg_timezone_names ORDER BY 1"
 
 
 def test_no_zone_is_silently_missing_or_read_as_a_rule(create_lab, monkeypatch):

@@ -4,8 +4,8 @@ import shutil
 from pathlib import Path
 
 import pytest
+from kits.zone_files import fact, outcome, own_copy, zone_directory
 from steps import within
-from test_zone_files import fact, outcome, own_copy, zone_directory
 from verdict import promise
 
 pytestmark = pytest.mark.cold

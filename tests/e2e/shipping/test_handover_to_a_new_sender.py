@@ -1,39 +1,12 @@
 """WAL that only the spare holds is repaired."""
 
+from kits.copies import bring_back, hand_over_to_an_empty_spare, send_a_copy_from
 from small_labs import FOR_LINK, bring_up
 from steps import brief, serving, shows, within
 from story import commit
-from test_copies_that_are_owed import base_copy
 from verdict import promise
 
-from lab import wait_for
 from lab.plant import PATIENCE
-
-
-def hand_over_to_an_empty_spare(h, old, new):
-    lost = h.primary.lsn()
-    for _ in range(4):
-        commit(h)
-        h.primary.sql("SELECT pg_switch_wal()")
-    passed = "SELECT bool_and(restart_lsn > %s::pg_lsn) FROM pg_replication_slots"
-    wait_for(lambda: h.primary.value(passed, lost), "the slots to move on", PATIENCE)
-    new.stop()
-    new.wipe()
-    new.start()
-    h.wait_for_spare(PATIENCE)
-    old.stop()
-    new.wait_for_state("live", timeout=PATIENCE)
-
-
-def send_a_copy_from(new):
-    before = base_copy(new)["run"]
-    new.run("resend", "--copy")
-    wait_for(lambda: (c := base_copy(new))["run"] != before and not c["owed"], "the copy to leave", PATIENCE)
-
-
-def bring_back(old):
-    old.start()
-    wait_for(lambda: "this one is the spare" in old.log().rpartition("stopping")[2], "its return", PATIENCE)
 
 
 def test_a_cut_heals_though_the_sender_that_works_began_during_it(new_lab):

@@ -8,8 +8,8 @@ import subprocess
 import tomllib
 
 import pytest
+from kits.links import running
 from steps import missed, repeating
-from test_linktest import running
 from verdict import promise
 
 from lab.build import program

@@ -1,9 +1,9 @@
 """A receiver hears its multicast group on whichever port has the route to it now."""
 
 import pytest
+from kits.links import Machine
 from small_labs import FOR_PLANT
 from steps import brief, serving, within
-from test_one_way_port import Machine
 from verdict import promise
 
 from lab import wait_for

@@ -1,9 +1,9 @@
 """A snapshot of a sender's memory holds no key that would seal anything new."""
 
 import pytest
+from kits.links import SESSION
 from small_labs import FOR_COMMANDS, bring_up
 from story import commit, wait_for_row
-from test_forgery import SESSION
 from verdict import promise
 
 from lab import wait_for

@@ -1,10 +1,10 @@
 """One historian's synchronous standby is 5 s behind, and another historian has the same sender process."""
 
 import pytest
+from kits.plant_network import Relay
 from psycopg.conninfo import make_conninfo
 from small_labs import FOR_PLANT, bring_up
 from steps import add_standby, brief, repeating, within
-from test_slow_plant_network import Relay
 from verdict import promise
 
 

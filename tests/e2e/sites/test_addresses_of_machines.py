@@ -1,14 +1,10 @@
 """An address or a name in the site file leads to the machine that was meant."""
 
-import contextlib
-
 import pytest
-from guided_site import get
+from kits.fleet_page import on_the_page
 from small_site import APPLY, BALANCER, FLEET, HUB, MIRROR, ORDINARY, STRICT, read, wait_to_read
 from steps import within
 from verdict import promise
-
-from lab import wait_for
 
 pytestmark = pytest.mark.long
 
@@ -19,16 +15,6 @@ ON_LOOPBACK = 'status_listen = "127.0.0.1:25001"\n'
 def set_hosts(site, lines):
     for machine in (site.a, site.b):
         machine.write("/etc/hosts", f"127.0.0.1 localhost\n{lines}")
-
-
-def on_the_page():
-    """North, as the fleet page has it."""
-
-    def historians():
-        with contextlib.suppress(OSError):
-            return get("http://10.1.0.11:6170/status")["historians"]
-
-    return wait_for(historians, "the fleet page", 120, interval=0.3)[0]
 
 
 def test_a_balancer_refuses_a_file_that_puts_another_machines_status_on_loopback(site):

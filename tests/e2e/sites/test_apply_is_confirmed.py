@@ -5,69 +5,13 @@ import socket
 import pytest
 from certificates import issue
 from hub.corporate_servers import Directory
-from site_services import FOLLOW_FROM_THE_FILE, SiteService
-from small_labs import FOR_COMMANDS, bring_up
+from kits.site_changes import MIRROR, RECEIVER, OneMachine
+from small_labs import FOR_COMMANDS
 from steps import ask, pgdiode, within
 from story import commit, newest_row
 from verdict import promise
 
-from lab import ports, toml, wait_for
-
-MIRROR = "historian.h1.mirror.on.m1."
-RECEIVER = "historian.h1.receiver.on.m1."
-
-
-class OneMachine:
-    """A lab's receiver, mirror and hub, under a site file that lets alice and bob in."""
-
-    def __init__(self, lab, cleanup):
-        self.lab, self.h, self.file = lab, lab.historian, lab.site.home / "site.toml"
-        (self.receiver,), (self.mirror,), (self.hub,) = self.h.receivers, self.h.mirrors, lab.hubs
-        self.settings = {
-            "key_dir": str(self.h.key_file("mirror").parent),
-            "machine.m1.address": "127.0.0.1",
-            "historian.h1.number": 1,
-            "historian.h1.database": "postgres",
-            "hub.machines": ["m1"],
-            "hub.person": [self.hub.person("alice"), self.hub.person("bob")],
-            "hub.sql_dir": str(self.hub.home / "sql"),
-        }
-        self.without_bob = {"hub.person": [self.hub.person("alice")]}
-        for kind, node in (("receiver", self.receiver), ("mirror", self.mirror)):
-            self.settings[f"{kind}.machines"] = ["m1"]
-            for key in node.config().keys() - FOLLOW_FROM_THE_FILE:
-                self.settings[f"historian.h1.{kind}.on.m1.{key}"] = node.config()[key]
-        for key in self.hub.config().keys() - {"key_dir", "historian", "person", "sql_dir"}:
-            self.settings[f"hub.{key}"] = self.hub.config()[key]
-        bring_up(lab)
-        for node in (self.hub, self.mirror, self.receiver):
-            node.stop()
-        self.service = SiteService(lab.site, "m1", cleanup.enter_context(ports.claim()))
-        self.service.directory.mkdir()
-        cleanup.callback(lambda: (print(self.service.log_tail(60)), self.service.stop(120)))
-        self.write({})
-        self.start()
-
-    def write(self, change):
-        self.file.write_text(toml.dumps(self.settings | change))
-        self.lab.site.hand_over(self.file)
-
-    def apply(self, change):
-        self.write(change)
-        where = ["--config", self.file, "--state-dir", self.service.home / "data", "--machine", "m1"]
-        return pgdiode(self.lab, "site", "apply", *where, check=False)
-
-    def refuses(self, change, words):
-        done = self.apply(change)
-        promise(done.returncode == 1 and words in done.stderr, f"{change}: {done.stdout}{done.stderr}")
-
-    def admits(self, person):
-        return ask(self.hub, "SELECT 1", user=person, connect_timeout=60)[0] == 1
-
-    def start(self):
-        self.service.start()
-        wait_for(lambda: self.admits("alice"), "the hub", 180)
-        wait_for(lambda: self.mirror.status().get("state") == "live", "the mirror", 180)
+from lab import ports, wait_for
 
 
 @pytest.fixture

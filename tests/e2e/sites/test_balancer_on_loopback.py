@@ -1,9 +1,9 @@
 """A balancer serves only its own machine, as for a PgBouncer there, and the fleet page runs on another."""
 
 import pytest
+from kits.fleet_page import on_the_page
 from small_site import FLEET, STRICT, wait_to_read
 from steps import within
-from test_addresses_of_machines import on_the_page
 from verdict import promise
 
 pytestmark = pytest.mark.long

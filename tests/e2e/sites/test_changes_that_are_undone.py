@@ -4,31 +4,16 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 
 from guided_site import SITE_FILE
+from kits.site_changes import BOTH, apply_without_corp_b, start_with_bob
 from small_site import APPLY, HUB, KEYS, MIRROR, read, wait_to_read
 from steps import within
 from verdict import promise
 
 from lab import wait_for
 
-BOTH = ["corp-a", "corp-b"]
-
-
-def start_with_bob(site):
-    bob = site.person("bob")
-    site.start(site.hub() + bob, receivers=BOTH)
-    site.a.run(site.enrol("north"))
-    wait_to_read(HUB, "SELECT true", user="bob")
-    return bob
-
 
 def bob_is_refused():
     return "bob" in str(read(HUB, "SELECT true", user="bob"))
-
-
-def apply_without_corp_b(site):
-    site.a.run("rm /run/machines/10.1.0.12")
-    assert "corp-b" in site.a.attempt(APPLY).stdout
-    site.a.run("ln -s corp-b /run/machines/10.1.0.12")
 
 
 def test_a_machine_that_missed_a_removal_does_not_undo_it(site):

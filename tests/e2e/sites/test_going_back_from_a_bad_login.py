@@ -1,9 +1,9 @@
 """Who may log in on a machine that has gone back to its last good file."""
 
 import pytest
+from kits.site_changes import MIRROR, OneMachine
 from small_labs import FOR_COMMANDS
 from steps import ask, within
-from test_apply_is_confirmed import MIRROR, OneMachine
 from verdict import promise
 
 _MISTAKES = {

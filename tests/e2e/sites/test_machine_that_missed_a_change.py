@@ -2,8 +2,8 @@
 
 import pytest
 from guided_site import SITE_FILE
+from kits.site_changes import BOTH, apply_without_corp_b, start_with_bob
 from small_site import APPLY, HUB, wait_to_read
-from test_changes_that_are_undone import BOTH, apply_without_corp_b, start_with_bob
 from verdict import promise
 
 

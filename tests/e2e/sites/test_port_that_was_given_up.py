@@ -1,8 +1,8 @@
 """A program whose settings are the same does not restart for a port that it gave up in an earlier apply."""
 
 import pytest
+from kits.site_changes import RECEIVER, OneMachine
 from small_labs import FOR_COMMANDS
-from test_apply_is_confirmed import RECEIVER, OneMachine
 from verdict import promise
 
 from lab import ports, wait_for

@@ -1,9 +1,9 @@
 """What a machine does with a file that brings one person back and removes another."""
 
 import pytest
+from kits.site_changes import OneMachine
 from small_labs import FOR_COMMANDS
 from steps import within
-from test_apply_is_confirmed import OneMachine
 from verdict import open_bug, promise
 
 

@@ -4,7 +4,7 @@ import contextlib
 
 import psycopg
 import pytest
-from test_readers_the_guard_misses import let_replay, start
+from kits.audits import let_replay, start
 from verdict import promise
 
 # The index has one leaf, on which tag 2 comes last. Its rows have pages of the table to themselves.

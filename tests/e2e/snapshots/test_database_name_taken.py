@@ -4,9 +4,9 @@ from contextlib import closing
 
 import psycopg
 import pytest
+from kits.sessions import LATEST, PATIENCE, open_sessions, with_works
 from small_labs import bring_up
-from steps import within
-from test_database_changed_under_a_session import LATEST, PATIENCE, insist, open_sessions, with_works
+from steps import insist, within
 
 from lab import wait_for
 

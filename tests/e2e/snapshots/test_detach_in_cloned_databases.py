@@ -4,8 +4,8 @@ import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from kits.audits import BEGIN, count, start
 from steps import ask
-from test_readers_the_guard_misses import BEGIN, count, start
 from verdict import promise
 
 from lab import wait_for

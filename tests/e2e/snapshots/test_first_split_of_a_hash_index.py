@@ -3,7 +3,7 @@
 import contextlib
 
 import pytest
-from test_readers_the_guard_misses import BEGIN, count, let_replay, start
+from kits.audits import BEGIN, count, let_replay, start
 from verdict import promise
 
 # Pages with room are not pruned, which would be a conflict.

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
-from test_readers_the_guard_misses import BEGIN, count, let_replay, start
+from kits.audits import BEGIN, count, let_replay, start
 from verdict import promise
 
 from lab import wait_for

@@ -4,26 +4,17 @@ import contextlib
 
 import psycopg
 import pytest
+from kits.audits import BY_INDEX, INDEXED_TABLES
 from story import during
 from verdict import promise
 
-# Pages with room are not pruned, which would be a conflict.
-TABLES = """
-CREATE TABLE other (n int);
-CREATE TABLE ranged (at int, copy int) WITH (fillfactor = 50);
-CREATE INDEX by_range ON ranged USING brin (at) WITH (pages_per_range = 4);
-INSERT INTO ranged SELECT i, i FROM generate_series(1, 20000) i;
-CREATE TABLE hashed (key int, copy int) WITH (fillfactor = 50);
-CREATE INDEX ON hashed USING hash (key);
-INSERT INTO hashed SELECT i, i FROM generate_series(1, 100) i"""
-BY_INDEX = "SET enable_seqscan = off"
 CASES = [("live", True), ("audit", True), ("live", False)]
 
 
 def counts_after(start_lab, role, commands, query):
     """What a report that began before the plant's commands gets, or None if it fails."""
     h = start_lab(
-        lambda h: h.primary.sql(TABLES),
+        lambda h: h.primary.sql(INDEXED_TABLES),
         receivers=1,
         mirrors=int(role == "live"),
         audit_mirrors=int(role == "audit"),

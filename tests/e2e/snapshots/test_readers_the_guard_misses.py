@@ -4,50 +4,11 @@ import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import psycopg
 import pytest
-from story import during
+from kits.audits import BEGIN, BUILD, COUNT, DELETE, TABLES, count, let_replay, start
 from verdict import promise
 
 from lab import wait_for
-
-TABLES = """
-CREATE TABLE other (n int);
-CREATE TABLE meters (id int) WITH (fillfactor = 50);
-INSERT INTO meters SELECT generate_series(1, 20000);
-ANALYZE meters"""
-BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ"
-DELETE = "DELETE FROM meters WHERE id <= 40"
-BUILD = "CREATE INDEX ON meters (id)"
-COUNT = "SELECT count(*) FROM meters WHERE id BETWEEN 1 AND 100"
-
-
-def start(start_lab, sql, role="live", **options):
-    h = start_lab(
-        lambda h: h.primary.sql(sql),
-        receivers=1,
-        mirrors=int(role == "live"),
-        audit_mirrors=int(role == "audit"),
-        primary_settings={"autovacuum": "off"},
-        **options,
-    ).historian
-    return h, h.mirrors[0]
-
-
-def let_replay(h):
-    """Until the mirror has replayed all that the plant has written, or has had the time to."""
-    h.primary.sql("SELECT pg_logical_emit_message(true, 'test', '')")
-    lsn = h.primary.lsn()
-    for _ in during(5):
-        if h.mirrors[0].has_replayed(lsn):
-            return
-
-
-def count(report, query):
-    try:
-        return report.execute(query).fetchone()[0]
-    except psycopg.OperationalError:
-        return None
 
 
 @pytest.mark.parametrize("role, tracked", [("live", "off"), ("audit", "off"), ("live", "on")])

@@ -4,7 +4,7 @@ import contextlib
 import subprocess
 
 import pytest
-from test_readers_the_guard_misses import BEGIN, BUILD, COUNT, DELETE, TABLES, count, let_replay, start
+from kits.audits import BEGIN, BUILD, COUNT, DELETE, TABLES, count, let_replay, start
 from verdict import promise
 
 MIGRATION = "ALTER TABLE meters OWNER TO collector;\nREINDEX TABLE meters;\n"

@@ -3,7 +3,7 @@
 import subprocess
 
 import pytest
-from test_readers_the_guard_misses import TABLES, let_replay, start
+from kits.audits import TABLES, let_replay, start
 from verdict import promise
 
 from lab import wait_for

@@ -3,7 +3,7 @@
 import contextlib
 
 import pytest
-from test_readers_the_guard_misses import BEGIN, count, start
+from kits.audits import BEGIN, count, start
 from verdict import promise
 
 ROLES = "SELECT count(*) FROM pg_roles WHERE rolname LIKE 'shift%'"

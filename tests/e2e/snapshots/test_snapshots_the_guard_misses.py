@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from test_readers_the_guard_misses import BEGIN, BUILD, COUNT, DELETE, TABLES, count, let_replay, start
+from kits.audits import BEGIN, BUILD, COUNT, DELETE, TABLES, count, let_replay, start
 from verdict import promise
 
 from lab import wait_for

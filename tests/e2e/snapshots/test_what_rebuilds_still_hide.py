@@ -3,8 +3,7 @@
 import contextlib
 
 import pytest
-from test_indexes_that_forget import BY_INDEX, TABLES
-from test_readers_the_guard_misses import BEGIN, count, start
+from kits.audits import BEGIN, BY_INDEX, INDEXED_TABLES, count, start
 from verdict import promise
 
 
@@ -12,7 +11,7 @@ from verdict import promise
 def test_a_report_keeps_the_rows_of_a_long_purge(create_lab, began):
     lab = create_lab(receivers=1, primary_settings={"autovacuum": "off"})
     h = lab.historian
-    h.primary.sql(TABLES)
+    h.primary.sql(INDEXED_TABLES)
     delete = "BEGIN; DELETE FROM ranged WHERE at > 19960; SELECT pg_switch_wal()"
     with h.primary.connect() as purge:
         if began != "later":
