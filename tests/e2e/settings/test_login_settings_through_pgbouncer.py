@@ -8,7 +8,6 @@ import time
 import pytest
 from kits.pgbouncer import (
     DAY,
-    bounced_site,
     count,
     move_to_tokyo,
     rows_before_the_refreshers_next_look,
