@@ -11,7 +11,7 @@ from kits.pgbouncer import (
     count,
     move_to_tokyo,
     rows_before_the_refreshers_next_look,
-)  # noqa: F401
+)
 from steps import ask, repeating, within
 from verdict import promise
 
