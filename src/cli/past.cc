@@ -1,7 +1,7 @@
 #include "cli/vault_options.h"
-#include "mirror/node/vault_keeper.h"
 #include "ops/node/control.h"
 #include "ops/node/data_dir.h"
+#include "past/keeper/vault_keeper.h"
 
 namespace pgdiode {
 namespace {

@@ -11,8 +11,8 @@
 #include "mirror/node/real_machine.h"
 #include "mirror/node/shared_memory.h"
 #include "mirror/node/transfers.h"
-#include "mirror/node/vault_keeper.h"
 #include "ops/status/freshest.h"
+#include "past/keeper/vault_keeper.h"
 
 namespace pgdiode {
 namespace {

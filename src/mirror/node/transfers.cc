@@ -1,7 +1,7 @@
 #include "mirror/node/transfers.h"
 
+#include "mirror/lending/standby_backup.h"
 #include "mirror/node/repairs.h"
-#include "mirror/node/standby_backup.h"
 #include "mirror/node/transfer_thread.h"
 #include "mirror/seeder.h"
 #include "mirror/succession.h"

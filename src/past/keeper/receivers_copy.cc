@@ -1,4 +1,4 @@
-#include "mirror/node/receivers_copy.h"
+#include "past/keeper/receivers_copy.h"
 
 namespace pgdiode {
 

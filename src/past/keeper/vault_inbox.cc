@@ -1,7 +1,7 @@
-#include "mirror/node/vault_inbox.h"
+#include "past/keeper/vault_inbox.h"
 
-#include "mirror/node/receivers_copy.h"
 #include "mirror/seed_order.h"
+#include "past/keeper/receivers_copy.h"
 
 namespace pgdiode {
 namespace {

@@ -1,4 +1,4 @@
-#include "mirror/node/archive_feed.h"
+#include "mirror/lending/archive_feed.h"
 
 #include "link/channel/client.h"
 

@@ -1,4 +1,4 @@
-#include "mirror/node/vault_scrub_notes.h"
+#include "past/keeper/vault_scrub_notes.h"
 
 #include "base/text/json.h"
 

@@ -1,4 +1,4 @@
-#include "mirror/node/standby_backup.h"
+#include "mirror/lending/standby_backup.h"
 
 #include <regex>
 

@@ -1,9 +1,9 @@
-#include "mirror/node/vault_snapshot.h"
+#include "past/keeper/vault_snapshot.h"
 
 #include <boost/range/adaptor/reversed.hpp>
 
 #include "base/units.h"
-#include "mirror/node/standby_backup.h"
+#include "mirror/lending/standby_backup.h"
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
 #include "pagestore/control_file.h"

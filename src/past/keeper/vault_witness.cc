@@ -1,4 +1,4 @@
-#include "mirror/node/vault_witness.h"
+#include "past/keeper/vault_witness.h"
 
 #include <fmt/format.h>
 

@@ -1,9 +1,9 @@
-#include "mirror/node/vault_recorder.h"
+#include "past/keeper/vault_recorder.h"
 
 #include "mirror/halts.h"
-#include "mirror/node/receivers_copy.h"
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
+#include "past/keeper/receivers_copy.h"
 #include "past/vault/period_wal.h"
 #include "standby/process/pgdata.h"
 

@@ -4,9 +4,9 @@
 #include <deque>
 
 #include "link/channel/client.h"
-#include "mirror/node/vault_inbox.h"
 #include "mirror/sources.h"
 #include "ops/node/config.h"
+#include "past/keeper/vault_inbox.h"
 #include "past/vault/signed_copy.h"
 
 namespace pgdiode {

@@ -1,4 +1,4 @@
-#include "mirror/node/vault_sums.h"
+#include "past/keeper/vault_sums.h"
 
 #include <fmt/format.h>
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "mirror/node/archive_feed.h"
-#include "mirror/node/vault_inbox.h"
+#include "mirror/lending/archive_feed.h"
 #include "mirror/replica.h"
 #include "mirror/sender_runs.h"
+#include "past/keeper/vault_inbox.h"
 #include "past/vault/wal_writer.h"
 
 namespace pgdiode {

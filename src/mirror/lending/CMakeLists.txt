@@ -1,0 +1,1 @@
+pgdiode_library(mirror_lending USES mirror node)
