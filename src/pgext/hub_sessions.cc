@@ -1,10 +1,13 @@
 #include "pgext/hub_sessions.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "pgext/compat/logins.h"
 #include "pgext/reader_log.h"
+#include "pgext/refusals.h"
 #include "pgext/shared/shim.h"
+#include "pgext/strict_sessions.h"
 
 extern "C" {
 #include <catalog/pg_policy.h>
@@ -14,8 +17,11 @@ extern "C" {
 namespace pgdiode {
 namespace {
 
+bool serves_route = false;  // This session does.
+
 // What a hub says in its startup packet.
 struct HubRequest {
+  const char* kind;
   uint32_t key_id;
   const char* role;
   const char* person;
@@ -25,11 +31,11 @@ struct HubRequest {
 // Takes it off the front of the packet's options.
 HubRequest TakeHubRequest(Port& port) {
   using Word = std::array<char, 2 * NAMEDATALEN>;
-  std::array<Word, 4> words{};
+  std::array<Word, 5> words{};
   int length = 0;
   if (port.cmdline_options == nullptr ||
       sscanf(port.cmdline_options, kHubOptionsToScan, words[0].data(), words[1].data(), words[2].data(),
-             words[3].data(), &length) != 4)
+             words[3].data(), words[4].data(), &length) != 5)
     ereport(FATAL, errcode(ERRCODE_PROTOCOL_VIOLATION), errmsg_internal("this is not the login of a hub"));
   port.cmdline_options += length;
   const auto decode = [](const Word& word) {
@@ -37,8 +43,8 @@ HubRequest TakeHubRequest(Port& port) {
     hex_decode(word.data(), strlen(word.data()), text);
     return text;
   };
-  return {static_cast<uint32_t>(strtoul(words[0].data(), nullptr, 16)), decode(words[1]), decode(words[2]),
-          decode(words[3])};
+  return {pstrdup(words[0].data()), static_cast<uint32_t>(strtoul(words[1].data(), nullptr, 16)),
+          decode(words[2]), decode(words[3]), decode(words[4])};
 }
 
 // What `ask` makes of the mirror's HubAccess. It may be called on a mixture of two, and then again.
@@ -80,6 +86,34 @@ void CheckRoleForHub(Port& port) {
   if (port.hba->auth_method != uaSCRAM) refuse("this mirror does not admit that role to this database");
   // It fails if the password has expired or has been removed.
   if (LogDetail why = nullptr; get_role_password(port.user_name, &why) == nullptr) refuse(why);
+}
+
+// The hub chooses among a historian's mirrors by these, and so need not run a statement in the person's
+// session.
+void ReportStateAtLogin(XactEvent event, void* /*argument*/) {
+  static bool reported = false;
+  if (event != XACT_EVENT_PRE_COMMIT || std::exchange(reported, true)) return;
+  const auto report = [](const char* name, const char* value) {
+    StringInfoData message;
+    pq_beginmessage(&message, 'S');
+    pq_send_ascii_string(&message, name);
+    pq_send_ascii_string(&message, value);
+    pq_endmessage(&message);
+  };
+  for (const char* name : {"pgdiode.state", "pgdiode.reason"})
+    report(name, GetConfigOptionByName(name, nullptr, false));
+  report(kReplayedParameter, psprintf(UINT64_FORMAT, GetXLogReplayRecPtr(nullptr)));
+}
+
+void BeginRoute(const char* kind) {
+  serves_route = true;
+  if (strstr(kind, kStrictRoute) != nullptr && !MakeSessionStrict()) {
+    ereport(FATAL, errcode(ERRCODE_CANNOT_CONNECT_NOW),
+            errmsg_internal("this mirror's data may be over 5 s old, which a strict session does not allow"));
+  }
+  if (strstr(kind, kLoggedRoute) != nullptr)
+    SetConfigOption("pgdiode.log_readers", "statements", PGC_SIGHUP, PGC_S_OVERRIDE);
+  RegisterXactCallback(ReportStateAtLogin, nullptr);
 }
 
 // The process of the session that `process` works for.
@@ -131,6 +165,11 @@ std::optional<uint32_t> AuthenticateHub(Port& port) {
   NotePersonAtHub(request.person, request.address);
   CheckRoleForHub(port);
   NoteAuthenticated(port);
+  if (strcmp(request.kind, kScanSession) == 0) {
+    MarkRefusalsForHub();
+  } else {
+    BeginRoute(request.kind);
+  }
   // These would show the queries to all who share the role.
   for (const auto& [name, off] : {std::pair{"pg_stat_statements.track", "none"},
                                   {"pg_qualstats.enabled", "off"},
@@ -145,7 +184,7 @@ bool IsHubKeyInForce(uint32_t id) { return FindHubKey(id).has_value(); }
 
 void RefuseNewerPolicies(List* range_table) {
   if (!IsolationUsesXactSnapshot() || !ActiveSnapshotSet() || BulletinOfMirror() == nullptr ||
-      !WorksForHub(MyProc))
+      !WorksForHub(MyProc) || serves_route || IsParallelWorker())
     return;
   for (int index = 0; index < list_length(range_table); ++index) {
     const Oid table = list_nth_node(RangeTblEntry, range_table, index)->relid;

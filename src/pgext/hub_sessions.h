@@ -14,7 +14,7 @@ std::optional<uint32_t> AuthenticateHub(Port& port);
 
 bool IsHubKeyInForce(uint32_t id);
 
-// A hub's REPEATABLE READ transaction stands for one statement, so this fails it if a table's policies are
+// A scan's REPEATABLE READ transaction stands for one statement, so this fails it if a table's policies are
 // not those of its snapshot. The hub finds other redefinitions by itself, but SQL cannot see a new policy.
 void RefuseNewerPolicies(List* range_table);
 

@@ -13,6 +13,11 @@ namespace {
 enum class StrictMark { kUnknown, kAbsent, kBegun, kTaken };
 StrictMark strict_mark = StrictMark::kUnknown;
 
+bool IsFreshEnough() {
+  const BulletinPage* const bulletin = BulletinOfMirror();
+  return bulletin != nullptr && UptimeNs() < bulletin->strict_until;
+}
+
 }  // namespace
 
 // The shim's recv() calls this, so it uses recvfrom().
@@ -33,10 +38,14 @@ bool TakeStrictMark(int socket) {
   return true;
 }
 
+bool MakeSessionStrict() {
+  strict_mark = StrictMark::kTaken;
+  return IsFreshEnough();
+}
+
 void EndStrictSessionIfOld(int socket, ssize_t received) {
   if (strict_mark != StrictMark::kTaken || received <= 0 || socket != MyProcPort->sock) return;
-  const BulletinPage* const bulletin = BulletinOfMirror();
-  if (bulletin != nullptr && UptimeNs() < bulletin->strict_until) return;
+  if (IsFreshEnough()) return;
   // No error can be sent from within OpenSSL's read. The server acts on the signal before it runs a command.
   if (raise(SIGTERM) != 0) shutdown(socket, SHUT_RDWR);
 }

@@ -9,6 +9,8 @@ namespace pgdiode {
 
 // Takes that line from the start of the client's stream. Returns false while it needs more bytes.
 bool TakeStrictMark(int socket);
+// Gives this session the same promise, for a hub's route. Returns false if the data is too old now.
+bool MakeSessionStrict();
 // Ends a strict session that has sent something while the data is too old. That is before any snapshot is
 // taken for it.
 void EndStrictSessionIfOld(int socket, ssize_t received);

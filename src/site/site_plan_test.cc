@@ -94,7 +94,8 @@ TEST(SitePlanTest, AHubHasTheHistoriansThatRunAndEachMirrorAdmitsOnlyItsOwnRoles
       retired = true
       [hub]
       machines = "c"
-      mapping = [{role = "secret", historians = ["h2"]}, {role = "all"}])")
+      mapping = [{role = "secret", historians = ["h2"]}, {role = "all", direct = true}]
+      group = [{name = "panels", settings = {pgdiode.allow_stale = true}}])")
                             .value();
   EXPECT_THAT(ValuesOf(plan, Kinds().audit_mirror, 0).Words("hub.roles"), ElementsAre("all"));
   EXPECT_THAT(KeyFilesOf(plan, "c"), ElementsAre("h1.hub.key", "h1.mirror.key"));
@@ -105,7 +106,11 @@ database = "plant"
 mirrors = ["10.1.0.1:23007", "b.example.com:23007"]
 name = "h1"
 [[mapping]]
+direct = true
 role = "all"
+[[group]]
+name = "panels"
+settings = {"pgdiode.allow_stale" = "true"}
 )"));
 }
 

@@ -40,7 +40,7 @@ def verifier_of(password: str) -> str:
 
 
 class Hub(Node, Database):
-    """Its `dsn` is PERSON's. Everybody reads as the lab's reader, unless an earlier mapping fits."""
+    """Its `dsn` is PERSON's. Everybody has the lab's reader and routes, unless an earlier mapping fits."""
 
     def __init__(self, site: Site, name: str, first_port: int, password: str, host: str = Node.host) -> None:
         super().__init__(site, name, first_port, "hub", first_port)
@@ -83,7 +83,7 @@ class Hub(Node, Database):
                 "postgres.shared_buffers_mb": 32,
                 "historian": [self.entry(name, historian) for name, historian in historians.items()],
                 "person": [{"name": PERSON, "password": verifier_of(self._password)}],
-                "mapping": [{"role": READER}],
+                "mapping": [{"role": READER, "direct": True}],
             }
         )
 

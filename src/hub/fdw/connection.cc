@@ -76,6 +76,50 @@ void ReserveSocket() {
           "max_files_per_process and the hub's limit on open files must allow seven for each historian."));
 }
 
+PGconn* BeginLogin(const MirrorAddress& mirror, const Login& login, const HubKey& key,
+                   const SessionRequest& request) {
+  const char* const person = GetUserNameFromId(GetSessionUserId(), false);
+  const char* const options = psprintf(kHubOptionsToPrint, request.kind, key.id, NameInHex(login.role),
+                                       NameInHex(person), NameInHex(AddressOfClient()), request.options);
+  const auto parameters = std::to_array<std::array<const char*, 2>>({
+      {"dbname", mirror.conninfo},  // libpq expands the first dbname, and takes a later one as a name.
+      {"dbname", login.database},
+      {"user", kHubUser},
+      {"password", key.password.data()},
+      {"options", options},
+      // With these two, libpq goes on only if the other end of this very connection has proved that it knows
+      // the key. So the mirror's certificate needs no check.
+      {"sslmode", "require"},
+      {"channel_binding", "require"},
+      {"gssencmode", "disable"},
+      {"client_encoding", request.client_encoding},
+      {"application_name", request.application_name},
+      {nullptr, nullptr},
+  });
+  const auto keywords = NewArray<const char*>(parameters.size());
+  const auto values = NewArray<const char*>(parameters.size());
+  for (size_t i = 0; i < parameters.size(); ++i) {
+    keywords[i] = parameters[i][0];
+    values[i] = parameters[i][1];
+  }
+
+  ReserveSocket();
+  PGconn* const connection = PQconnectStartParams(keywords.data(), values.data(), 1);
+  if (connection == nullptr) {
+    ReleaseExternalFD();
+    ereport(ERROR, errcode(ERRCODE_OUT_OF_MEMORY), errmsg("out of memory"));
+  }
+  PQsetErrorVerbosity(connection, PQERRORS_VERBOSE);  // Only so does a failed login show its SQLSTATE.
+  PQsetNoticeProcessor(
+      connection, [](void*, const char*) {}, nullptr);
+  return connection;
+}
+
+bool IsUnhealthy(const MirrorAddress& mirror) {
+  return *settings.unhealthy_mirrors != '\0' &&
+         strstr(psprintf(" %s ", settings.unhealthy_mirrors), psprintf(" %s ", mirror.label)) != nullptr;
+}
+
 bool Connection::Resume(const MirrorAddress& mirror, const Login& login) {
   idle_until_ms_ = PG_INT64_MAX;  // From here on, the signal handler leaves it alone.
   const bool open = idle_socket_ != -1;
@@ -96,41 +140,10 @@ void Connection::Open(const MirrorAddress& mirror, const Login& login, const Hub
     listed_ = true;
   }
 
-  const char* const person = GetUserNameFromId(GetSessionUserId(), false);
-  const char* const options = psprintf(kHubOptionsToPrint, key.id, NameInHex(login.role), NameInHex(person),
-                                       NameInHex(AddressOfClient()), kSessionOptions);
-  const auto parameters = std::to_array<std::array<const char*, 2>>({
-      {"dbname", mirror.conninfo},  // libpq expands the first dbname, and takes a later one as a name.
-      {"dbname", login.database},
-      {"user", kHubUser},
-      {"password", key.password.data()},
-      {"options", options},
-      // With these two, libpq goes on only if the other end of this very connection has proved that it knows
-      // the key. So the mirror's certificate needs no check.
-      {"sslmode", "require"},
-      {"channel_binding", "require"},
-      {"gssencmode", "disable"},
-      {"client_encoding", GetDatabaseEncodingName()},
-      {"application_name", person},
-      {nullptr, nullptr},
-  });
-  const auto keywords = NewArray<const char*>(parameters.size());
-  const auto values = NewArray<const char*>(parameters.size());
-  for (size_t i = 0; i < parameters.size(); ++i) {
-    keywords[i] = parameters[i][0];
-    values[i] = parameters[i][1];
-  }
-
   identity_ = MemoryContextStrdup(TopMemoryContext, Identity(mirror, login));
-  ReserveSocket();
-  connection_ = PQconnectStartParams(keywords.data(), values.data(), 1);
-  if (connection_ == nullptr) {
-    ReleaseExternalFD();
-    ereport(ERROR, errcode(ERRCODE_OUT_OF_MEMORY), errmsg("out of memory"));
-  }
-  PQsetErrorVerbosity(connection_, PQERRORS_VERBOSE);  // Only so does a failed login show its SQLSTATE.
-  PQsetNoticeProcessor(
-      connection_, [](void*, const char*) {}, nullptr);
+  connection_ = BeginLogin(mirror, login, key,
+                           {kScanSession, kSessionOptions, GetDatabaseEncodingName(),
+                            GetUserNameFromId(GetSessionUserId(), false)});
 }
 
 void Connection::SendCommit() {

@@ -21,6 +21,22 @@ struct Login {
   const char* key_file = "";
 };
 
+// What a session asks of the mirror at its login. A text that is empty is not sent.
+struct SessionRequest {
+  const char* kind;  // See hub_login.h.
+  const char* options;
+  const char* client_encoding = "";
+  const char* application_name = "";
+};
+
+// Begins to log in for the session's user, without waiting. The caller must call ReleaseExternalFD() after
+// PQfinish().
+PGconn* BeginLogin(const MirrorAddress& mirror, const Login& login, const HubKey& key,
+                   const SessionRequest& request);
+
+// Whether the supervisor has found that the mirror does not answer.
+bool IsUnhealthy(const MirrorAddress& mirror);
+
 // It must stay in place for the rest of the session, since a timer's signal handler visits it.
 class Connection {
  public:

@@ -20,11 +20,6 @@ constexpr int kLongestPauseMs = 200;
 // A signal ends poll() at once, unless it comes just before the call.
 constexpr int kPollMs = 10;
 
-bool IsUnhealthy(const MirrorAddress& mirror) {
-  return *settings.unhealthy_mirrors != '\0' &&
-         strstr(psprintf(" %s ", settings.unhealthy_mirrors), psprintf(" %s ", mirror.label)) != nullptr;
-}
-
 // Gets one historian's answer, by as many attempts as it takes.
 class Inquiry {
  public:

@@ -21,19 +21,6 @@ namespace {
 ClientAuthentication_hook_type next_login_hook = nullptr;
 ExecutorCheckPerms_hook_type next_reading_hook = nullptr;
 
-void EndIfLeaseIsOver() {
-  if (MyProcPort == nullptr || MyProcPort->raddr.addr.ss_family == AF_UNIX) return;
-  const int file = BasicOpenFile(kHubLeaseFile, O_RDONLY);
-  if (file < 0) return;
-  int64_t until = 0;
-  const bool leased = read(file, &until, sizeof(until)) == sizeof(until);
-  close(file);
-  if (!leased || UptimeNs() < until) return;
-  ereport(FATAL, errcode(ERRCODE_ADMIN_SHUTDOWN),
-          errmsg("terminating connection because the hub's pgdiode process does not respond"),
-          errdetail("Without it, the server cannot tell who may still read."));
-}
-
 void CheckLeaseAtLogin(Port* client, int status) {
   EndIfLeaseIsOver();
   if (next_login_hook != nullptr) next_login_hook(client, status);
@@ -46,6 +33,19 @@ bool CheckLeaseAtRead(List* range_table, Rest... rest) {
 }
 
 }  // namespace
+
+void EndIfLeaseIsOver() {
+  if (MyProcPort == nullptr || MyProcPort->raddr.addr.ss_family == AF_UNIX) return;
+  const int file = BasicOpenFile(kHubLeaseFile, O_RDONLY);
+  if (file < 0) return;
+  int64_t until = 0;
+  const bool leased = read(file, &until, sizeof(until)) == sizeof(until);
+  close(file);
+  if (!leased || UptimeNs() < until) return;
+  ereport(FATAL, errcode(ERRCODE_ADMIN_SHUTDOWN),
+          errmsg("terminating connection because the hub's pgdiode process does not respond"),
+          errdetail("Without it, the server cannot tell who may still read."));
+}
 
 void InstallLease() {
   next_login_hook = ClientAuthentication_hook;

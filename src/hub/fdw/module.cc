@@ -13,6 +13,7 @@
 #include "hub/fdw/plant_views.h"
 #include "hub/fdw/readings.h"
 #include "hub/fdw/report.h"
+#include "hub/fdw/routes.h"
 #include "hub/fdw/scan.h"
 #include "hub/fdw/settings.h"
 #include "hub/fdw/sql_files.h"
@@ -126,7 +127,8 @@ void RefuseDump(Node* command) {
       !synchronize_seqscans && *namespace_search_path == '\0' && !superuser()) {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
             errmsg("a dump of a hub would lack the rows of the plants' tables"),
-            errhint("Dump each historian from its audit mirror, or use COPY (SELECT ...) TO STDOUT here."));
+            errhint("Dump each historian by its route, as with dbname=NAME.audit, or use COPY (SELECT ...) "
+                    "TO STDOUT here."));
   }
 }
 
@@ -145,7 +147,7 @@ void GuardConfiguration(PlannedStmt* statement, const char* text, bool read_only
   if (IsA(command, AlterRoleSetStmt) && !superuser()) {
     ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
             errmsg("a hub keeps no settings of a person's own"),
-            errhint("Use SET, or give it in the connection's options."));
+            errhint("Use SET or the connection's options, or ask the hub's operator to configure it."));
   }
   if ((IsA(command, DropOwnedStmt) || IsA(command, ReassignOwnedStmt)) && !superuser()) {
     ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
@@ -172,7 +174,8 @@ void _PG_init() {                                          // NOLINT(bugprone-re
   pgdiode::StartReaderLog(STDOUT_FILENO);
   pgdiode::DefineReaderMemory();
   pgdiode::LimitReaderMemory();   // Every process inherits it from the postmaster.
-  pgdiode::hub::InstallLogins();  // It has a setting, and DefineSettings() closes the list.
+  pgdiode::hub::InstallLogins();  // These two have settings, and DefineSettings() closes the list.
+  pgdiode::hub::InstallRoutes();
   pgdiode::hub::DefineSettings();
   pgdiode::hub::InstallJoinPlanner();
   pgdiode::hub::InstallPlantRules();

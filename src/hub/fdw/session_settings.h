@@ -34,8 +34,9 @@ constexpr SettingSet kSearchPath = SettingsNamed({"search_path"});
 
 std::span<config_generic*> EverySetting();
 
-// At the login or by SET. Only role_settings.sql uses ALTER ROLE.
-inline bool IsReaders(GucSource source) { return source >= PGC_S_CLIENT; }
+// At the login, by SET, or by the person's settings in the configuration, which are for one database. Those
+// that role_settings.sql takes from the plants are for all.
+inline bool IsReaders(GucSource source) { return source >= PGC_S_DATABASE_USER; }
 
 // `names` has commas between them.
 SettingSet SettingsIn(const char* names);

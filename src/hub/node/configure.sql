@@ -11,6 +11,60 @@ CREATE TABLE pgdiode_supervisor.roles (name text PRIMARY KEY, login text, verifi
 -- `committed_by` is null until the change has committed.
 CREATE TABLE pgdiode_supervisor.changed_logins (name text, committed_by timestamptz);
 
+-- A routed session runs in the database "@", where it can read only the catalogs that all databases share. So it is
+-- given the servers and its person's routes as settings, which fdw/routes.cc reads.
+CREATE TABLE pgdiode_supervisor.people (name text PRIMARY KEY, settings jsonb, routes jsonb);
+
+CREATE FUNCTION pgdiode_supervisor.as_options(object jsonb) RETURNS text[]
+RETURN ARRAY(SELECT key || '=' || value FROM jsonb_each_text(object));
+
+-- The setting is the person's on the hub and in their routes.
+CREATE PROCEDURE pgdiode_supervisor.give_setting(person text, setting text, value text) LANGUAGE plpgsql AS $$
+DECLARE
+  own_path text := current_setting('search_path');
+  -- A literal would be taken for the name of one schema.
+  how text := CASE setting WHEN 'search_path' THEN 'FROM CURRENT' ELSE '= ' || quote_literal(value) END;
+  command text := format('ALTER ROLE %1$I IN DATABASE %2$I SET %3$I %4$s; ALTER ROLE %1$I IN DATABASE "@" SET %3$I %4$s',
+                         person, current_database(), setting, how);
+BEGIN
+  IF setting = 'search_path' THEN PERFORM set_config(setting, value, true); END IF;
+  EXECUTE command;
+  PERFORM pg_catalog.set_config('search_path', own_path, true);
+EXCEPTION WHEN invalid_parameter_value THEN
+  RAISE 'the settings of "%" are wrong: %', person, SQLERRM;
+END
+$$;
+
+CREATE PROCEDURE pgdiode_supervisor.declare_people(roles jsonb) LANGUAGE plpgsql SET enable_nestloop = off AS $$
+DECLARE
+  settable text[] := ARRAY(SELECT lower(name) FROM pg_settings WHERE context = 'user');
+  r record;
+  setting record;
+BEGIN
+  FOR r IN
+    SELECT name, w.settings, w.routes, w.name IS NOT NULL AS wanted
+    FROM (SELECT * FROM jsonb_populate_recordset(NULL::pgdiode_supervisor.people, roles)
+          WHERE settings <> '{}' OR routes IS NOT NULL) w
+         FULL JOIN pgdiode_supervisor.people p USING (name)
+    WHERE w IS DISTINCT FROM p
+  LOOP
+    DELETE FROM pgdiode_supervisor.people WHERE name = r.name;
+    CONTINUE WHEN to_regrole(quote_ident(r.name)) IS NULL;
+    EXECUTE format('ALTER ROLE %1$I IN DATABASE %2$I RESET ALL; ALTER ROLE %1$I IN DATABASE "@" RESET ALL',
+                   r.name, current_database());
+    CONTINUE WHEN NOT r.wanted;
+    INSERT INTO pgdiode_supervisor.people VALUES (r.name, r.settings, r.routes);
+    EXECUTE format('ALTER ROLE %I IN DATABASE "@" SET pgdiode.routes = %L', r.name, pgdiode_supervisor.as_options(r.routes));
+    FOR setting IN SELECT * FROM jsonb_each_text(r.settings) LOOP
+      IF setting.key <> ALL (settable) THEN
+        RAISE 'the settings of "%" are wrong: "%" is not a setting that a reader may SET', r.name, setting.key;
+      END IF;
+      CALL pgdiode_supervisor.give_setting(r.name, setting.key, setting.value);
+    END LOOP;
+  END LOOP;
+END
+$$;
+
 -- Returns whether the SQL files had given rights to a role that is now gone.
 CREATE FUNCTION pgdiode_supervisor.declare_roles(roles jsonb, memberships jsonb) RETURNS boolean
 LANGUAGE plpgsql SET enable_nestloop = off AS $$
@@ -54,6 +108,7 @@ BEGIN
   LOOP
     EXECUTE format(CASE WHEN r.wanted THEN 'GRANT %I TO %I' ELSE 'REVOKE %I FROM %I' END, r.role, r.member);
   END LOOP;
+  CALL pgdiode_supervisor.declare_people(roles);
   RETURN lost_grantee;
 END
 $$;
@@ -61,11 +116,11 @@ $$;
 CREATE PROCEDURE pgdiode_supervisor.declare_servers(servers jsonb, mappings jsonb) LANGUAGE plpgsql AS $$
 DECLARE
   r record;
+  changed boolean := false;
 BEGIN
   FOR r IN
     SELECT name, wanted, present
-    FROM (SELECT key AS name, ARRAY(SELECT o.key || '=' || o.value FROM jsonb_each_text(s.value) o) AS wanted
-          FROM jsonb_each(servers) s) w
+    FROM (SELECT key AS name, pgdiode_supervisor.as_options(value) AS wanted FROM jsonb_each(servers)) w
          FULL JOIN (SELECT srvname::text AS name, srvoptions AS present
                     FROM pg_foreign_server JOIN pg_foreign_data_wrapper f ON f.oid = srvfdw
                     WHERE fdwname = 'pgdiode' AND srvname <> 'all historians') p USING (name)
@@ -75,7 +130,12 @@ BEGIN
                         WHEN r.present IS NULL THEN 'CREATE SERVER %I FOREIGN DATA WRAPPER pgdiode %s'
                         ELSE 'ALTER SERVER %I %3$s' END,
                    r.name, pgdiode.options_sql(r.wanted, ''), pgdiode.options_sql(r.wanted, 'SET'));
+    changed := true;
   END LOOP;
+  IF changed THEN
+    EXECUTE format('ALTER DATABASE "@" SET pgdiode.route_servers = %L',
+                   ARRAY(SELECT format('%s=%s', key, pgdiode_supervisor.as_options(value)) FROM jsonb_each(servers)));
+  END IF;
 
   FOR r IN
     SELECT DISTINCT role, server, plant_role, umoptions
@@ -94,7 +154,20 @@ BEGIN
 END
 $$;
 
--- Ends the sessions of people who were removed, and those that began before their login changed. Returns their
+-- The routed sessions that a new login would not give. Each shows what it has as its query, in the words of routes.cc.
+-- A session whose statements are not logged must end once they should be.
+CREATE VIEW pgdiode_supervisor.revoked_routes AS
+  SELECT pid FROM pg_stat_activity CROSS JOIN split_part(query, ':', 1) historian
+       LEFT JOIN pgdiode_supervisor.people ON people.name = usename
+       LEFT JOIN (SELECT srvname, option_value AS database FROM pg_foreign_server, pg_options_to_table(srvoptions)
+                  WHERE option_name = 'dbname') s ON srvname = historian,
+       format('role %I in database %I', coalesce(routes ->> historian, routes ->> 'all historians', ''),
+              coalesce(database, '')) granted
+  WHERE datname = '@' AND client_addr IS NOT NULL AND query <> ''
+    AND query <> historian || ': ' || granted || ', logged'
+    AND (query <> historian || ': ' || granted OR current_setting('pgdiode.log_readers') = 'statements');
+
+-- Ends those, the sessions of people who were removed, and those that began before their login changed. Returns their
 -- processes. A login that is under way shows only later, so call this often, and never in the transaction of the change.
 CREATE FUNCTION pgdiode_supervisor.end_revoked_sessions() RETURNS SETOF int
 BEGIN ATOMIC
@@ -105,6 +178,7 @@ BEGIN ATOMIC
     SELECT pid FROM pg_stat_activity JOIN pg_roles r ON r.oid = usesysid
     WHERE NOT rolcanlogin OR EXISTS (
       SELECT FROM pgdiode_supervisor.changed_logins WHERE name = rolname AND backend_start <= committed_by)
+    UNION TABLE pgdiode_supervisor.revoked_routes
   )
   SELECT pid FROM revoked WHERE pg_terminate_backend(pid);
 END;

@@ -59,7 +59,8 @@ std::map<std::string, Person> AllPeople(const People& people, const DirectoryMem
   return all;
 }
 
-// Where the configuration in force gives a person a role that `next` would not give them as they are `after`.
+// Where the configuration in force gives a person a grant that `next` would not give them as they are
+// `after`.
 PeopleAtServers LostMappings(const HubConfig& config, const DirectoryMembers& directory, const People& next,
                              std::map<std::string, Person> after) {
   People accepted = config.people;
@@ -70,8 +71,7 @@ PeopleAtServers LostMappings(const HubConfig& config, const DirectoryMembers& di
     if (person.login == LoginMethod::kNone) continue;
     std::vector<std::string> servers;
     for (const HubHistorian& historian : config.historians) {
-      const std::string_view role = accepted.RoleOf(person, historian.name);
-      if (!role.empty() && role != next.RoleOf(after[name], historian.name))
+      if (!next.RoleOf(after[name], historian.name).Includes(accepted.RoleOf(person, historian.name)))
         servers.push_back(historian.name);
     }
     if (servers.size() == config.historians.size()) servers = {kAllHistorians};
@@ -82,14 +82,35 @@ PeopleAtServers LostMappings(const HubConfig& config, const DirectoryMembers& di
 
 bool RoleDependsOn(const std::set<std::string>& groups, const People& people, Person person,
                    const std::string& historian) {
-  const std::string_view role = people.RoleOf(person, historian);
+  const MappedRole mapped = people.RoleOf(person, historian);
   std::erase_if(person.groups, [&](const std::string& group) { return groups.contains(group); });
-  return people.RoleOf(person, historian) != role ||
+  return people.RoleOf(person, historian) != mapped ||
          std::ranges::any_of(groups, [&](const std::string& group) {
            Person member = person;
            member.groups.push_back(group);
-           return people.RoleOf(member, historian) != role;
+           return people.RoleOf(member, historian) != mapped;
          });
+}
+
+// The role of each of the person's routes, or an empty one if they have none to that historian. A historian
+// that is not named has the entry of kAllHistorians.
+Json RoutesOf(const Person& person, const People& people, const PeopleAtServers& unmapped) {
+  if (std::ranges::none_of(people.mappings, &RoleMapping::direct) ||
+      unmapped.contains({person.name, kAllHistorians}))
+    return {};
+  const auto role_at = [&](const std::string& historian) {
+    const MappedRole mapped = people.RoleOf(person, historian);
+    return mapped.direct ? mapped.role : "";
+  };
+  Json routes = {{kAllHistorians, role_at(kAllHistorians)}};
+  for (const RoleMapping& mapping : people.mappings) {
+    for (const std::string& historian : mapping.historians.value_or(std::vector<std::string>()))
+      routes[historian] = role_at(historian);
+  }
+  for (auto lost = unmapped.lower_bound({person.name, ""});
+       lost != unmapped.end() && lost->first == person.name; ++lost)
+    routes[lost->second] = "";
+  return routes;
 }
 
 // The wrapper's option `mirrors`. A mirror whose name has never had an address is left out.
@@ -127,6 +148,10 @@ Declarations Declare(const HubConfig& config, const DirectoryMembers& directory,
   }
   for (const PeopleGroup& group : config.people.groups) add_group(group.name);
   const std::map<std::string, Person> everybody = AllPeople(config.people, directory, declared.warnings);
+  PeopleAtServers unmapped = config.people.unmapped;
+  // One who was taken out of a group must not fall through to a later mapping.
+  if (!config.people.taken_out.empty())
+    unmapped.merge(LostMappings(config, directory, config.people, everybody));
   for (const auto& [name, person] : everybody) {
     if (person.login == LoginMethod::kNone) {
       add_group(name);  // A mapping or an SQL file may still name the role.
@@ -136,7 +161,9 @@ Declarations Declare(const HubConfig& config, const DirectoryMembers& directory,
     ++declared.people;
     declared.roles.push_back({{"name", name},
                               {"login", LoginMethodName(person.login)},
-                              {"verifier", person.verifier.empty() ? Json() : Json(person.verifier)}});
+                              {"verifier", person.verifier.empty() ? Json() : Json(person.verifier)},
+                              {"settings", config.people.SettingsOf(person)},
+                              {"routes", RoutesOf(person, config.people, unmapped)}});
     grant(LoginRole(person.login), name);
     for (const std::string& group : person.groups) grant(group, name);
   }
@@ -153,10 +180,6 @@ Declarations Declare(const HubConfig& config, const DirectoryMembers& directory,
       grant(group, reader);
     for (const std::string& server : servers) map(group, server, mapping.role);
   }
-  PeopleAtServers unmapped = config.people.unmapped;
-  // One who was taken out of a group must not fall through to a later mapping.
-  if (!config.people.taken_out.empty())
-    unmapped.merge(LostMappings(config, directory, config.people, everybody));
   for (const auto& [person, server] : unmapped) {  // A person's own mapping precedes their groups'.
     if (everybody.contains(person)) map(person, server, "");
   }
@@ -204,9 +227,8 @@ void LeaveOutDoubtful(const HubConfig& config, const DirectoryMembers& before, c
   for (const auto& [name, person] : AllPeople(people, directory, warnings)) {
     const auto was = earlier.find(name);
     for (const HubHistorian& historian : config.historians) {
-      const std::string_view role = people.RoleOf(person, historian.name);
-      const bool gains =
-          !role.empty() && (was == earlier.end() || role != people.RoleOf(was->second, historian.name));
+      const MappedRole had = was == earlier.end() ? MappedRole() : people.RoleOf(was->second, historian.name);
+      const bool gains = !had.Includes(people.RoleOf(person, historian.name));
       if (gains && RoleDependsOn(unsure, people, person, historian.name)) doubtful.insert(name);
     }
   }

@@ -15,7 +15,7 @@ std::string LoginRole(LoginMethod method);
 
 // The arguments of the functions in configure.sql.
 struct Declarations {
-  Json roles = Json::array();           // {name, login, verifier}. A group's login is null.
+  Json roles = Json::array();           // {name, login, verifier, settings, routes}. A group has only a name.
   Json memberships = Json::array();     // {role, member}
   Json mappings = Json::array();        // {role, server, plant_role}. An empty one maps to no role.
   std::map<std::string, Json> servers;  // Each historian's options.

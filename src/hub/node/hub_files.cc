@@ -68,6 +68,7 @@ std::string Settings(const HubConfig& config) {
   set("log_line_prefix", "[%p] %q%u@%d ");
   set("log_min_error_statement", "panic");
   set("pgdiode.node", config.name);
+  set("pgdiode.database", config.database);
   set("pgdiode.log_readers", config.log_readers);
   if (config.log_readers == "statements") set("log_statement", "all");  // For sessions that are open already.
   set("pgdiode.reader_memory", ReaderMemoryMb(config.reader_memory_mb));
@@ -78,8 +79,9 @@ std::string Settings(const HubConfig& config) {
 
 std::string Logins(const HubConfig& config) {
   std::string text = "local all all trust\n";
+  // The wrapper takes any database's name but the hub's own for a route.
   const auto admit = [&](const char* connection, const std::string& who, const std::string& method) {
-    text += fmt::format("{} {} {} all {}\n", connection, QuoteForHba(config.database), who, method);
+    text += fmt::format("{} all {} all {}\n", connection, who, method);
   };
   const auto users_of = [](LoginMethod method) { return '+' + LoginRole(method); };
   const People& people = config.people;

@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "hub/fdw/routes.h"
 #include "hub/node/carried.h"
 #include "hub/node/declarations.h"
 #include "standby/process/conf_files.h"
@@ -91,6 +92,9 @@ Result<> HubServer::Initialize(const HubConfig& config, const HubFiles& files,
   TRY(Start());
 
   Connection first = TRY(Connect("template1"));
+  TRY(first.Query(fmt::format(
+      R"(ALTER DATABASE template0 ALLOW_CONNECTIONS true; ALTER DATABASE template0 RENAME TO "{}")",
+      hub::kRoutesDatabase)));
   if (database_ != "postgres")
     TRY(first.Query(TRY(
         first.QueryValue("SELECT format('ALTER DATABASE postgres RENAME TO %I', $1::text)", {database_}))));

@@ -66,6 +66,8 @@ const SettingList& PersonSettingList() {
        "How the person logs in. The last shuts them out"},
       {"password", Text{}, Unset{"required for that login"}, "What `pgdiode password` prints"},
       {"groups", Words{}, Unset{}, "The person's groups"},
+      {"settings", setting::Table{}, Unset{},
+       "[What the person's sessions begin with](people.md#give-them-settings). These precede their groups'"},
   };
   return settings;
 }
@@ -77,6 +79,8 @@ const SettingList& GroupSettingList() {
        "Everybody in the directory whom this matches is a member, and may log in"},
       {"login", Choice{{"ldap", "kerberos", "certificate"}}, "ldap",
        "How those people log in. A person's first group decides"},
+      {"settings", setting::Table{}, Unset{},
+       "As for a person, for each member. Of a person's groups, the first that has a setting decides"},
   };
   return settings;
 }
@@ -87,6 +91,8 @@ const SettingList& MappingSettingList() {
        "The plants' role that these people read as. The mirrors must list it in `hub.roles`"},
       {"for", Words{}, Unset{"everybody"}, "People and groups"},
       {"historians", Words{}, Unset{"all"}, "Where it applies"},
+      {"direct", setting::Flag{}, Unset{"`false`"},
+       "These people may also run any SQL as that role, in [a routed session](routes.md)"},
   };
   return settings;
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <regex>
 
 #include "base/owned.h"
@@ -109,17 +110,28 @@ class PeopleReader {
     return method;
   }
 
+  // Only the server can tell whether it knows a name and takes a value.
+  SessionSettings Settings(const std::string& table, const ConfigValues& values) {
+    SessionSettings settings;
+    for (const auto& [name, value] : values.Table("settings")) {
+      if (!settings.emplace(boost::to_lower_copy(name), value).second)
+        file_.Complain(table + "settings", "has " + Quoted(name) + " twice");
+    }
+    return settings;
+  }
+
   void ReadGroup(const std::string& table, const ConfigValues& values) {
     PeopleGroup& group =
         people_.groups.emplace_back(PeopleGroup{NewName(table, values), values.Text("ldap_filter")});
+    group.settings = Settings(table, values);
     if (group.ldap_filter.empty()) return;
     if (!people_.ldap) file_.Complain(table + "ldap_filter", "needs the table [ldap]");
     group.login = Method(table, values);
   }
 
   void ReadPerson(const std::string& table, const ConfigValues& values) {
-    Person& person = people_.listed.emplace_back(
-        Person{NewName(table, values), Method(table, values), {}, values.Words("groups")});
+    Person& person = people_.listed.emplace_back(Person{
+        NewName(table, values), Method(table, values), {}, values.Words("groups"), Settings(table, values)});
     if (person.login == LoginMethod::kPassword) {
       person.verifier = values.Text("password");
       if (!IsScramVerifier(person.verifier))
@@ -135,6 +147,7 @@ class PeopleReader {
 
   void ReadMapping(const std::string& table, const ConfigValues& values) {
     RoleMapping& mapping = people_.mappings.emplace_back(RoleMapping{values.Text("role")});
+    mapping.direct = values.Flag("direct");
     if (values.Has("historians")) mapping.historians = values.Words("historians");
     if (!values.Has("for")) return;
     for (const std::string& name : mapping.readers.emplace(values.Words("for"))) {
@@ -164,15 +177,24 @@ std::string People::CatalogRole(const std::string& historian) const {
   return role;
 }
 
-std::string_view People::RoleOf(const Person& person, const std::string& historian) const {
+MappedRole People::RoleOf(const Person& person, const std::string& historian) const {
   const auto is_theirs = [&](const std::string& reader) {
     return reader == person.name || std::ranges::count(person.groups, reader) > 0;
   };
   for (const RoleMapping& mapping : mappings) {
     if ((!mapping.readers || std::ranges::any_of(*mapping.readers, is_theirs)) && mapping.Covers(historian))
-      return mapping.role;
+      return {mapping.role, mapping.direct};
   }
   return {};
+}
+
+SessionSettings People::SettingsOf(const Person& person) const {
+  SessionSettings settings = person.settings;
+  for (const std::string& name : person.groups) {
+    const auto group = std::ranges::find(groups, name, &PeopleGroup::name);
+    if (group != groups.end()) settings.insert(group->settings.begin(), group->settings.end());
+  }
+  return settings;
 }
 
 void People::ShutOutAs(const People& next) {

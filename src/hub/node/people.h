@@ -14,25 +14,42 @@ enum class LoginMethod { kPassword, kLdap, kKerberos, kCertificate, kNone };
 // As the configuration writes it.
 const char* LoginMethodName(LoginMethod method);
 
+// Of PostgreSQL, by their names in lower case.
+using SessionSettings = std::map<std::string, std::string>;
+
 struct Person {
   std::string name;
   LoginMethod login = LoginMethod::kNone;
   std::string verifier;  // SCRAM's, for kPassword.
   std::vector<std::string> groups;
+  SessionSettings settings;
 };
 
 struct PeopleGroup {
   std::string name;
   std::string ldap_filter;  // Unless it is empty, the directory's matching entries are members too.
   LoginMethod login = LoginMethod::kLdap;  // Of those members.
+  SessionSettings settings;
 };
 
 struct RoleMapping {
   std::string role;                                    // A plant's.
   std::optional<std::vector<std::string>> readers;     // People and groups. Unset: everybody.
   std::optional<std::vector<std::string>> historians;  // Unset: all.
+  bool direct = false;
 
   bool Covers(const std::string& historian) const;
+};
+
+// What a mapping gives a person at a historian.
+struct MappedRole {
+  std::string_view role;  // Empty if no mapping fits.
+  bool direct = false;    // They may send SQL of their own to the mirrors.
+
+  bool Includes(const MappedRole& other) const {
+    return other.role.empty() || (role == other.role && (direct || !other.direct));
+  }
+  bool operator==(const MappedRole&) const = default;
 };
 
 struct LdapConfig {
@@ -70,8 +87,9 @@ struct People {
 
   // The role as which the hub reads that historian's catalog: that of the last mapping there. Empty if none.
   std::string CatalogRole(const std::string& historian) const;
-  // The role as which that person reads there. Empty if none.
-  std::string_view RoleOf(const Person& person, const std::string& historian) const;
+  MappedRole RoleOf(const Person& person, const std::string& historian) const;
+  // The person's own, and then their groups'.
+  SessionSettings SettingsOf(const Person& person) const;
   // Takes up from `next` only what ends sessions: removed people, memberships and directory groups, and new
   // passwords. Every role stays, since an SQL file may name it.
   void ShutOutAs(const People& next);

@@ -14,10 +14,21 @@ namespace pgdiode {
 inline constexpr const char* kHubUser = "pg_hub_________________________________________________________";
 static_assert(std::string_view(kHubUser).size() == 63);
 
-// The packet's `options` begin with the ID of the channel key, and then the role, the person and the person's
-// address. Each of those three is at most 63 bytes, in hexadecimal. PostgreSQL's own options follow.
-inline constexpr const char* kHubOptionsToPrint = "hub %08x %s %s %s %s";
-inline constexpr const char* kHubOptionsToScan = "hub %8[0-9a-f] %126[0-9a-f] %126[0-9a-f] %126[0-9a-f] %n";
+// The packet's `options` begin with a word for the kind of session, the ID of the channel key, and then the
+// role, the person and the person's address. Each of those three is at most 63 bytes, in hexadecimal.
+// PostgreSQL's own options follow.
+inline constexpr const char* kHubOptionsToPrint = "%s %08x %s %s %s %s";
+inline constexpr const char* kHubOptionsToScan =
+    "%126[a-z,] %8[0-9a-f] %126[0-9a-f] %126[0-9a-f] %126[0-9a-f] %n";
+
+// The kinds of session. The hub writes the statements of the first, and the person those of a route.
+inline constexpr const char* kScanSession = "hub";
+inline constexpr const char* kRoutedSession = "route";
+// A route's word may go on with these: it has the strict port's promise; the mirror must log its statements.
+inline constexpr const char* kStrictRoute = ",strict";
+inline constexpr const char* kLoggedRoute = ",logged";
+// At a route's login, the mirror reports this as a parameter, with pgdiode.state and pgdiode.reason.
+inline constexpr const char* kReplayedParameter = "pgdiode.replayed";  // The WAL position, in decimal.
 
 // The comment on that user's line of pg_hba.conf while the file admits no reader.
 inline constexpr const char* kClosedComment = " # closed";

@@ -141,9 +141,10 @@ def test_people_keep_nothing_on_a_hub_and_cannot_touch_each_other(hub):
                 alice.execute(statement)
         with fails("53200", "out of memory"):
             alice.execute("SELECT length(repeat('x', 300 << 20))")
-    for login in ({"sslmode": "disable"}, {"dbname": "template1"}):
-        with refused("no pg_hba.conf entry"):
-            hub.session(**login)
+    with refused("no pg_hba.conf entry"):
+        hub.session(sslmode="disable")
+    with refused('database "template1" does not exist'):
+        hub.session(dbname="template1")
     for name in ("pgdiode", "stranger"):
         with refused("password authentication failed"):
             hub.session(name)

@@ -1,0 +1,155 @@
+#include "hub/fdw/route_login.h"
+
+#include <algorithm>
+
+#include "hub/fdw/liveness.h"
+#include "pgext/reader_log.h"
+#include "pgext/shared/hub_login.h"
+
+extern "C" {
+#include <common/hashfn.h>
+#include <storage/fd.h>
+}
+
+namespace pgdiode::hub {
+namespace {
+
+// A mirror that is frozen is given up much sooner, so this is for one that many logins keep busy.
+constexpr int kRouteLoginLimitMs = 30'000;
+
+// A session on a mirror, or why there is none.
+struct Entry {
+  const char* Parameter(const char* name) const {
+    const char* const value = PQparameterStatus(session, name);
+    return value != nullptr ? value : "";
+  }
+  uint64 Replayed() const { return strtou64(Parameter(kReplayedParameter), nullptr, 10); }
+
+  void Close() {
+    if (session == nullptr) return;
+    PQfinish(std::exchange(session, nullptr));
+    ReleaseExternalFD();
+  }
+
+  PGconn* session = nullptr;
+  int sqlstate = 0;  // Of the mirror's own error, if it sent one.
+  const char* message = nullptr;
+  const char* detail = nullptr;
+  const char* hint = nullptr;
+};
+
+const char* RestOfLine(const char* text) { return pnstrdup(text, strcspn(text, "\n")); }
+
+// libpq gives the error of a login only as text, such as "... FATAL:  28000: why\nHINT:  cure\n".
+Entry ReadLoginError(const char* text) {
+  const auto field = [&](const char* label) {
+    const char* const found = strstr(text, label);
+    return found != nullptr ? RestOfLine(found + strlen(label)) : nullptr;
+  };
+  if (strstr(text, kHubUser) != nullptr)
+    return {.message = "it is not a mirror whose configuration has hub.roles"};
+  std::array<char, 6> code{};
+  int length = 0;
+  const char* const error = field(":  ");
+  if (error == nullptr || sscanf(error, "%5[0-9A-Z]: %n", code.data(), &length) != 1 ||
+      length != sizeof "28000:")
+    return {.message = RestOfLine(text)};
+  return {nullptr, MAKE_SQLSTATE(code[0], code[1], code[2], code[3], code[4]), error + length,
+          field("\nDETAIL:  "), field("\nHINT:  ")};
+}
+
+// Returns why it gave up, or null once the login has succeeded or failed.
+const char* AwaitLogin(PGconn* session) {
+  constexpr int kCheckEveryMs = 100;
+  const int64 deadline_ms = MonotonicMs() + kRouteLoginLimitMs;
+  Liveness liveness;
+  liveness.Heard();
+  const char* trouble = nullptr;
+  for (int16 wanted = POLLOUT;
+       trouble == nullptr && PQstatus(session) != CONNECTION_OK && PQstatus(session) != CONNECTION_BAD;) {
+    std::array<pollfd, 2> sockets{{{PQsocket(session), wanted}, liveness.Wanted()}};
+    const int64 polled_at_ms = MonotonicMs();
+    const int ready = poll(sockets.data(), sockets.size(), kCheckEveryMs);
+    CHECK_FOR_INTERRUPTS();
+    if (ready < 0) continue;
+    if (sockets[0].revents != 0) {
+      wanted = PQconnectPoll(session) == PGRES_POLLING_READING ? POLLIN : POLLOUT;
+      liveness.Heard();
+    } else if (!liveness.Check(sockets[0].fd, sockets[1].revents, polled_at_ms)) {
+      trouble = psprintf("no sign of life for %d ms", Liveness::kSilenceLimitMs);
+    } else if (polled_at_ms > deadline_ms) {
+      trouble = psprintf("the login took over %d ms", kRouteLoginLimitMs);
+    }
+  }
+  liveness.EndProbe();
+  return trouble;
+}
+
+Entry Enter(const Route& route, const MirrorAddress& mirror) {
+  const SessionRequest request{
+      psprintf("%s%s%s", kRoutedSession, route.strict ? kStrictRoute : "", route.logged ? kLoggedRoute : ""),
+      route.options};
+  Entry failure{.message = "the hub has no key for this historian"};
+  // While a key is being rotated, the mirror may have only an older one.
+  for (int tried = 0; const std::optional<HubKey> key = ReadHubKey(route.login.key_file, tried); ++tried) {
+    Entry entry{BeginLogin(mirror, route.login, *key, request)};
+    const char* const trouble = AwaitLogin(entry.session);
+    if (PQstatus(entry.session) == CONNECTION_OK) return entry;
+    failure = trouble != nullptr ? Entry{.message = trouble} : ReadLoginError(PQerrorMessage(entry.session));
+    entry.Close();
+    if (failure.sqlstate != ERRCODE_INVALID_PASSWORD) break;
+  }
+  return failure;
+}
+
+// People spread over the mirrors, and each has their own order. So the sessions of a parallel pg_dump, which
+// share a snapshot, reach one mirror.
+std::span<const MirrorAddress*> InOrderOfChoice(const List* mirrors) {
+  const auto ordered = NewArray<const MirrorAddress*>(list_length(mirrors));
+  size_t count = 0;
+  for (const MirrorAddress* mirror : Each<MirrorAddress>(mirrors)) ordered[count++] = mirror;
+  const char* const person = GetUserNameFromId(GetSessionUserId(), false);
+  std::ranges::sort(ordered, {}, [&](const MirrorAddress* mirror) {
+    const char* const pair = psprintf("%s %s %s", person, AddressOfClient(), mirror->label);
+    return std::pair(IsUnhealthy(*mirror), string_hash(pair, strlen(pair) + 1));
+  });
+  return ordered;
+}
+
+[[noreturn]] void RefuseRoute(const Route& route, const Entry& failure) {
+  const char* const kind = route.audit ? "audit" : "live";
+  if (failure.sqlstate != 0) {
+    ereport(FATAL, errcode(failure.sqlstate), errmsg("%s", failure.message),
+            failure.detail != nullptr ? errdetail("%s", failure.detail) : 0,
+            failure.hint != nullptr ? errhint("%s", failure.hint) : 0);
+  }
+  ereport(FATAL, errcode(ERRCODE_CANNOT_CONNECT_NOW),
+          failure.message == nullptr ? errmsg("historian \"%s\" has no %s mirror", route.historian, kind)
+                                     : errmsg("no %s mirror of historian \"%s\" can be reached: %s", kind,
+                                              route.historian, failure.message));
+}
+
+}  // namespace
+
+PGconn* LogInForRoute(const Route& route) {
+  Entry freshest;
+  Entry failure;
+  for (const MirrorAddress* mirror : InOrderOfChoice(route.mirrors)) {
+    Entry entry = Enter(route, *mirror);
+    if (entry.session == nullptr) {
+      if (failure.sqlstate == 0) failure = entry;
+      continue;
+    }
+    const bool will_do = route.audit || route.strict || IsOneOf(entry.Parameter("pgdiode.state"), {"live"});
+    if (will_do || freshest.session == nullptr || entry.Replayed() > freshest.Replayed())
+      std::swap(entry, freshest);
+    entry.Close();
+    if (will_do) return freshest.session;
+  }
+  if (freshest.session == nullptr) RefuseRoute(route, failure);
+  ereport(WARNING, errmsg("historian \"%s\" is %s: %s", route.historian, freshest.Parameter("pgdiode.state"),
+                          freshest.Parameter("pgdiode.reason")));
+  return freshest.session;
+}
+
+}  // namespace pgdiode::hub

@@ -1,0 +1,22 @@
+// Chooses the mirror of a routed session, and logs in to it.
+#pragma once
+
+#include "hub/fdw/connection.h"
+
+namespace pgdiode::hub {
+
+struct Route {
+  const char* historian = nullptr;
+  bool strict = false;
+  bool audit = false;
+  bool logged = false;  // The mirror must log its statements.
+  const List* mirrors = NIL;
+  Login login;
+  const char* options = "";
+};
+
+// Returns an idle session on a mirror that is live, or else on the freshest, with a warning. Any audit mirror
+// will do. If no mirror admits it, this ends the process with a mirror's own error.
+PGconn* LogInForRoute(const Route& route);
+
+}  // namespace pgdiode::hub

@@ -1,0 +1,12 @@
+// Copies bytes between a routed session's client and its mirror.
+#pragma once
+
+#include "hub/fdw/server.h"
+
+namespace pgdiode::hub {
+
+// Ends the client's login with the mirror's parameters, and relays until either side or the hub ends the
+// session. `mirror` must be idle, and libpq reads nothing more from it.
+[[noreturn]] void Relay(PGconn* mirror);
+
+}  // namespace pgdiode::hub

@@ -1,0 +1,180 @@
+#include "hub/fdw/routes.h"
+
+#include <utility>
+
+#include "hub/fdw/route_login.h"
+#include "hub/fdw/route_relay.h"
+#include "hub/fdw/session_settings.h"
+
+#undef ENABLE_GSS  // As in pgext/compat/server.h.
+
+extern "C" {
+#include <access/reloptions.h>
+#include <access/xact.h>
+#include <libpq/auth.h>
+#include <libpq/libpq.h>
+#include <utils/backend_status.h>
+#include <utils/fmgroids.h>
+}
+
+namespace pgdiode::hub {
+namespace {
+
+struct {
+  // The supervisor's settings. configure.sql gives the last two, as arrays of "historian=...".
+  char* hubs_database = nullptr;
+  char* servers = nullptr;  // The options of each historian's foreign server.
+  char* roles = nullptr;    // The role of each of this person's routes.
+
+  ClientAuthentication_hook_type next_login_hook = nullptr;
+  const PQcommMethods* plain_methods = nullptr;
+
+  // Of this session.
+  const char* clients_options = nullptr;
+  PGconn* mirror = nullptr;
+} routing;
+
+List* OptionsIn(const char* literal) {
+  return untransformRelOptions(OidInputFunctionCall(F_ARRAY_IN, pstrdup(literal), TEXTOID, -1));
+}
+
+// Adds one word to the `options` of a login.
+void AddOptionWord(StringInfo options, const char* word) {
+  for (; *word != '\0'; ++word) {
+    if (isspace(static_cast<unsigned char>(*word)) != 0 || *word == '\\') appendStringInfoChar(options, '\\');
+    appendStringInfoChar(options, *word);
+  }
+  appendStringInfoChar(options, ' ');
+}
+
+void AddOption(StringInfo options, const char* name, const char* value) {
+  AddOptionWord(options, psprintf("-c%s=%s", name, value));
+}
+
+// The settings of the client's login are for the mirror to judge, so the hub's server does not get them.
+const char* TakeClientsOptions(Port& client) {
+  StringInfo options = makeStringInfo();
+  if (const char* text = std::exchange(client.cmdline_options, nullptr)) {
+    const auto words = NewArray<char*>(strlen(text) + 1);
+    int count = 0;
+    pg_split_opts(words.data(), &count, text);
+    for (const char* word : words.first(count)) AddOptionWord(options, word);
+  }
+  const List* const pairs = std::exchange(client.guc_options, NIL);
+  for (int i = 0; i + 1 < list_length(pairs); i += 2)
+    AddOption(options, As<char>(list_nth(pairs, i)), As<char>(list_nth(pairs, i + 1)));
+  return MemoryContextStrdup(TopMemoryContext, options->data);
+}
+
+// A later option overrides an earlier one.
+const char* OptionsForMirror() {
+  StringInfo options = makeStringInfo();
+  AddOption(options, "client_connection_check_interval", "100");  // So a query ends with its session.
+  AddOption(options, "application_name", MyProcPort->user_name);
+  for (const config_generic* setting : EverySetting()) {
+    if (setting->source == PGC_S_DATABASE_USER && !std::string_view(setting->name).starts_with("pgdiode."))
+      AddOption(options, setting->name, GetConfigOption(setting->name, false, false));
+  }
+  appendStringInfoString(options, routing.clients_options);
+  return options->data;
+}
+
+// `name` is a historian's, perhaps with ".PORT" or "@TIME" after it.
+Route FindRoute(const char* name) {
+  // PostgreSQL has cut a longer name to this length, and so might have dropped ".strict".
+  if (strlen(name) >= NAMEDATALEN - 1)
+    ereport(FATAL, errcode(ERRCODE_NAME_TOO_LONG),
+            errmsg("a route's name may have at most %d bytes", NAMEDATALEN - 2));
+  Route route{.historian = pnstrdup(name, strcspn(name, ".@"))};
+  const char* const rest = name + strlen(route.historian);
+  const char* const server = TextOption(OptionsIn(routing.servers), route.historian);
+  if (server == nullptr) {
+    ereport(FATAL, errcode(ERRCODE_UNDEFINED_DATABASE), errmsg("database \"%s\" does not exist", name),
+            errhint("Give \"%s\" for all historians, or one historian's name, in its letter case.",
+                    routing.hubs_database));
+  }
+  if (strchr(rest, '@') != nullptr) {
+    ereport(FATAL, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("a hub cannot route a session to a past moment, as \"%s\" asks", name),
+            errhint("Ask an operator to run \"pgdiode restore\"."));
+  }
+  route.strict = pg_strcasecmp(rest, ".strict") == 0;
+  route.audit = pg_strcasecmp(rest, ".audit") == 0;
+  if (*rest != '\0' && !route.strict && !route.audit && pg_strcasecmp(rest, ".ordinary") != 0) {
+    ereport(FATAL, errcode(ERRCODE_UNDEFINED_DATABASE), errmsg("database \"%s\" does not exist", name),
+            errhint("Only \".ordinary\", \".strict\" or \".audit\" may follow a historian's name."));
+  }
+
+  const List* const roles = OptionsIn(routing.roles);
+  const char* role = TextOption(roles, route.historian);
+  if (role == nullptr) role = TextOption(roles, "all historians");
+  if (role == nullptr || *role == '\0') {
+    ereport(FATAL, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+            errmsg("\"%s\" has no route to historian \"%s\"", MyProcPort->user_name, route.historian),
+            errhint("The first mapping that fits the person there must have \"direct = true\"."));
+  }
+  const List* const options = OptionsIn(server);
+  route.mirrors = MirrorsOption(options, route.audit ? "audit_mirrors" : "mirrors");
+  route.login = {role, TextOption(options, "dbname"), TextOption(options, "key_file")};
+  return route;
+}
+
+// The login's transaction ends after all of PostgreSQL's checks, when the person's settings apply and the
+// session is in pg_stat_activity. The newest callback runs first, so a refusal here is not logged as a login.
+void OpenRouteAtLogin(XactEvent event, void* /*argument*/) {
+  if (event != XACT_EVENT_PRE_COMMIT || routing.mirror != nullptr) return;
+  Route route = FindRoute(MyProcPort->database_name);
+  // The hub never reads the statements, so the mirror logs them in its place.
+  route.logged = IsOneOf(GetConfigOption("pgdiode.log_readers", false, false), {"statements"});
+  route.options = OptionsForMirror();
+  // configure.sql ends the session once the configuration no longer gives these words.
+  pgstat_report_activity(
+      STATE_IDLE,
+      psprintf("%s: role %s in database %s%s", route.historian, quote_identifier(route.login.role),
+               quote_identifier(route.login.database), route.logged ? ", logged" : ""));
+  routing.mirror = LogInForRoute(route);
+}
+
+// Holds back the hub's own parameters, and takes over at the first ReadyForQuery.
+int PutMessageOfLogin(char type, const char* bytes, size_t length) {
+  if (type == 'S') return 0;
+  if (type != 'Z') return routing.plain_methods->putmessage(type, bytes, length);
+  PqCommMethods = routing.plain_methods;
+  Relay(routing.mirror);
+}
+
+void DivertRoutedLogin(Port* client, int status) {
+  if (routing.next_login_hook != nullptr) routing.next_login_hook(client, status);
+  if (status != STATUS_OK || client->laddr.addr.ss_family == AF_UNIX ||
+      strcmp(client->database_name, routing.hubs_database) == 0)
+    return;
+  ExitOnAnyError = true;  // This process must never go on to run the client's SQL itself.
+  // The logs keep the name that the client gave, and InitPostgres() gets the other.
+  char* const opened = client->database_name;
+  client->database_name = MemoryContextStrdup(TopMemoryContext, opened);
+  strlcpy(opened, kRoutesDatabase, strlen(opened) + 1);
+  routing.clients_options = TakeClientsOptions(*client);
+  RegisterXactCallback(OpenRouteAtLogin, nullptr);
+
+  static PQcommMethods methods;
+  routing.plain_methods = PqCommMethods;
+  methods = *PqCommMethods;
+  methods.putmessage = PutMessageOfLogin;
+  PqCommMethods = &methods;
+}
+
+}  // namespace
+
+void InstallRoutes() {
+  const auto define = [](const char* name, const char* description, char** value, const char* initial,
+                         GucContext context) {
+    DefineCustomStringVariable(name, description, nullptr, value, initial, context, GUC_NO_SHOW_ALL, nullptr,
+                               nullptr, nullptr);
+  };
+  define("pgdiode.database", "The database whose name is no route.", &routing.hubs_database, "", PGC_SIGHUP);
+  define("pgdiode.route_servers", "Each historian's options.", &routing.servers, "{}", PGC_SUSET);
+  define("pgdiode.routes", "The role of each of a person's routes.", &routing.roles, "{}", PGC_SUSET);
+  routing.next_login_hook = std::exchange(ClientAuthentication_hook, DivertRoutedLogin);
+}
+
+}  // namespace pgdiode::hub
