@@ -161,6 +161,7 @@ Result<RightsReport> RightsSurvey::Read(const ChangedRelations& changed) {
   const std::set<int64_t> locked = TRY(LockedDatabases(sql));
   Duration waited = kUntilVisible;
   searching_ = {};
+  read_whole_ = false;
   RightsReport found;
   std::map<Oid, Database> current;
   std::set<Oid> outlined;
@@ -184,6 +185,7 @@ Result<RightsReport> RightsSurvey::Read(const ChangedRelations& changed) {
           row[1] == first[1] ? ReadInside(sql, oid, database) : Enter(oid, row[1], sql, database);
       if (read) {
         found.merge(*read);
+        read_whole_ |= database.relations.contains(kAnyRelation);
         if (!database.relations.contains(kAnyRelation)) partly_read[oid] = database.relations;
         database = {.changed = false,
                     .relations = {},

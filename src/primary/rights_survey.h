@@ -22,6 +22,7 @@ class RightsSurvey {
   const RightsReport& known() const { return known_; }
   int major_version() const { return major_version_; }  // 0 before the first reading.
   Duration cost() const { return cost_; }               // How long the plant worked on the last reading.
+  bool read_whole() const { return read_whole_; }       // Whether that read all of a database's relations.
   // The transactions that were in progress as the last reading began, so that it may have missed them.
   // 0 is among them if one was prepared.
   const std::set<int64_t>& in_progress() const { return in_progress_; }
@@ -61,6 +62,7 @@ class RightsSurvey {
   std::map<Securable, Instant> new_views_;  // When each was first seen, until its name is reported.
   std::set<int64_t> in_progress_;
   bool repeating_ = false;
+  bool read_whole_ = false;
   Duration cost_{};
   Duration searching_{};  // Among large objects, in this reading.
   int major_version_ = 0;

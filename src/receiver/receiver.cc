@@ -56,6 +56,7 @@ Receiver::Receiver(Disk& disk, ReceiverSettings settings, std::unique_ptr<Spool>
       openers_{PacketOpener(link_key), PacketOpener(link_key)},
       reassembler_(std::move(reassembler)),
       unblender_(std::move(unblender)),
+      express_(ExpressStore(verifier, now)),
       space_(settings_.quota),
       room_(settings_.quota),
       maintained_at_(now),
@@ -175,6 +176,10 @@ void Receiver::TakePacket(const Packet& packet, Instant at, WallTime wall, Count
     const std::lock_guard lock(mutex_);
     counted.bad_frame += beacons_.Offer(packet.payload, at, wall) == BeaconTracker::Outcome::kForged;
     fibre_heard_ = at;
+    return;
+  }
+  if (packet.type == PacketType::kExpress) {
+    counted.bad_frame += !express_.With([&](ExpressStore& store) { return store.Add(packet, at); });
     return;
   }
   if (packet.type == PacketType::kBlend || packet.type == PacketType::kRecipe)
@@ -511,12 +516,17 @@ std::vector<MirrorPlace> Receiver::Mirrors(const Interval& wal, Instant now) con
   return mirrors_.For(wal, now);
 }
 
+bool Receiver::FibreIsSilent(Instant now) const {
+  const std::lock_guard lock(mutex_);
+  return !fibre_heard_ || now - *fibre_heard_ > kFibreSilence;
+}
+
 std::vector<FetchRequest> Receiver::Wanted(const Catalog& peer, Instant now, WallTime wall) {
   std::unique_lock lock(mutex_);
   peer.OfferBeacons(beacons_, now, wall);
   const RunId live = beacons_.latest() ? beacons_.latest()->beacon.run : 0;
-  const bool silent = !fibre_heard_ || now - *fibre_heard_ > kFibreSilence;
   lock.unlock();
+  const bool silent = FibreIsSilent(now);
 
   std::vector<RunSummary> runs = peer.runs;
   std::sort(runs.begin(), runs.end(), [&](const RunSummary& a, const RunSummary& b) {

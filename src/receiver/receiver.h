@@ -4,6 +4,7 @@
 #include "link/channel/messages.h"
 #include "link/plants/roll_file.h"
 #include "link/spool/space_limit.h"
+#include "receiver/express_store.h"
 #include "receiver/frame_gatherer.h"
 #include "receiver/known_mirrors.h"
 #include "receiver/link_meter.h"
@@ -68,6 +69,8 @@ class Receiver {
   enum class Origin { kPeer, kMedia };
   Result<> Store(const std::vector<Frame>& frames, Origin origin);
   Upstreams& upstreams() { return upstreams_; }
+  Guarded<ExpressStore>& express() { return express_; }
+  bool FibreIsSilent(Instant now) const;
 
   // The next six are for an Import.
   // Keeps the WAL, once stored, for the mirrors that have yet to read it. For a while the spool may also grow
@@ -154,6 +157,7 @@ class Receiver {
   Guarded<FrameGatherer> gatherer_;  // Taken before `reassembler_`.
   Guarded<Reassembler> reassembler_;
   Guarded<Unblender> unblender_;
+  Guarded<ExpressStore> express_;
   Guarded<Counters> counters_;
   std::array<Guarded<LinkMeter>, 2> meters_;
   Troubles troubles_;

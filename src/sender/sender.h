@@ -36,6 +36,7 @@ class Sender {
   Transmitter& transmitter() { return transmitter_; }
   const Shipyard& yard() const { return yard_; }
   Ledger ledger() const { return board_.Get().ledger; }
+  const LinkBudget& budget() const { return settings_.budget; }
   Troubles& troubles() { return troubles_; }
 
   // Without `its_turn`, a copy that would merely pay does not fall due.

@@ -4,6 +4,7 @@
 
 #include "base/datagrams.h"
 #include "base/thread.h"
+#include "sender/express_queue.h"
 #include "sender/frame_queue.h"
 #include "sender/memory_budget.h"
 #include "sender/pacer.h"
@@ -16,10 +17,10 @@ namespace pgdiode {
 enum class Claim { kLive, kSpareWave, kBackground, kNone };
 constexpr size_t kClaims = static_cast<size_t>(Claim::kNone);
 
-// Makes one historian's packets, in this order: beacons; booked waves without which a live frame cannot be
-// rebuilt; new live frames, within the planner's window; their second, early and third whole waves, which
-// matter only after a burst; repair and base copies. But a second wave waits a second at most, and repair and
-// copies each keep a small share whatever the load. A Link decides when. Thread-safe.
+// Makes one historian's packets, in this order: beacons; express reports; booked waves without which a live
+// frame cannot be rebuilt; new live frames, within the planner's window; their second, early and third whole
+// waves, which matter only after a burst; repair and base copies. But a second wave waits a second at most,
+// and repair and copies each keep a small share whatever the load. A Link decides when. Thread-safe.
 class Transmitter {
  public:
   using Fresh = std::function<uint64_t()>;  // As FreshNumber().
@@ -36,6 +37,8 @@ class Transmitter {
   // A frame that is in the spool. Each lane sends its frames in order, but a backfill's are only repaired.
   void Enqueue(const Frame& frame, Instant now);
   void SendBeacon(Bytes beacon);
+  // The caller holds these to a small share of the link.
+  void SendExpress(std::vector<ExpressSymbol> symbols);
   // While muted, it keeps to its schedule, but makes no packets and counts none.
   void Mute(bool muted) { Of(Lane::kLog).repairer.Mute(muted_ = muted); }
 
@@ -125,7 +128,7 @@ class Transmitter {
     Flow repair;
   };
   struct Choice {
-    Flow* flow = nullptr;  // None for a beacon.
+    Flow* flow = nullptr;  // None for a beacon or an express report.
     Claim claim = Claim::kNone;
   };
 
@@ -138,6 +141,7 @@ class Transmitter {
   void Admit(Lane which, Instant now);
   bool PassFrames(Instant now);
   void NoteLeaving(LaneState& lane, const FrameSpot& frame, Instant now);
+  Packet PeekUrgent() const;
   size_t Emit(Flow* flow, Instant now, Datagrams& out);
   void Rebook(Flow& flow, WaveBlock block, Instant now);
   void CoverStall(WaveBlock& block, Instant now) const;
@@ -168,6 +172,7 @@ class Transmitter {
   PacketSealer sealer_;
   Instant asked_at_;
   Bytes beacon_;
+  std::deque<ExpressSymbol> express_;
   std::array<LaneState, 2> lanes_;
   Flow second_waves_;
   Flow early_waves_;

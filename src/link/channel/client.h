@@ -16,6 +16,9 @@ class ReceiverClient {
   Result<std::vector<Frame>> Fetch(const FetchRequest& request) { return ParseFrames(TRY(Ask(request))); }
   Result<Bytes> Digest(const DigestRequest& request) { return Ask(request); }
   Result<Bytes> History() { return Ask(HistoryRequest{}); }
+  Result<ExpressReply> Express(const ExpressRequest& request) {
+    return ExpressReply::Parse(TRY(Ask(request)));
+  }
 
  private:
   Result<Bytes> Ask(const Request& request) {

@@ -18,7 +18,8 @@ enum RequestType : uint8_t {
   kImport = 8,
   kSeed = 9,
   kPresence = 10,
-  kHistory = 11
+  kHistory = 11,
+  kExpress = 12
 };
 
 void WriteTestimony(ByteWriter& out, const std::optional<Testimony>& testimony) {
@@ -122,6 +123,9 @@ Bytes EncodeRequest(const Request& request) {
     out.U8(kPresence);
   } else if (std::holds_alternative<HistoryRequest>(request)) {
     out.U8(kHistory);
+  } else if (const auto* express = std::get_if<ExpressRequest>(&request)) {
+    out.U8(kExpress);
+    out.U64(express->after);
   } else {
     out.U8(std::holds_alternative<SeedRequest>(request) ? kSeed : kUpkeep);
   }
@@ -169,6 +173,9 @@ Result<Request> ParseRequest(ByteView bytes) {
     case kHistory:
       request = HistoryRequest{};
       break;
+    case kExpress:
+      request = ExpressRequest{in.U64()};
+      break;
     case kMoveOn:
       request = MoveOnRequest{};
       break;
@@ -187,6 +194,22 @@ Result<Request> ParseRequest(ByteView bytes) {
   }
   if (!request || !in.ok()) return Fail("a request is malformed");
   return std::move(*request);
+}
+
+Bytes ExpressReply::Encode() const {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.U64(cursor);
+  for (const Bytes& report : reports) out.Sized(report);
+  return bytes;
+}
+
+Result<ExpressReply> ExpressReply::Parse(ByteView bytes) {
+  ByteReader in(bytes);
+  ExpressReply reply{in.U64()};
+  while (in.ok() && !in.rest().empty()) ByteWriter(reply.reports.emplace_back()).Raw(in.Sized());
+  if (!in.ok()) return Fail("a list of express reports is cut short");
+  return reply;
 }
 
 Bytes Upkeep::Encode() const {

@@ -102,8 +102,21 @@ struct MoveOnRequest {};
 // Asks a mirror for its Branch, or a receiver for the runs that it has heard, the last heard last.
 struct HistoryRequest {};
 
+// Asks a receiver for the express reports that it has taken since an earlier reply.
+struct ExpressRequest {
+  uint64_t after = 0;  // That reply's cursor, or 0.
+};
+
+struct ExpressReply {
+  uint64_t cursor = 0;
+  std::vector<Bytes> reports;  // As signed.
+
+  Bytes Encode() const;
+  static Result<ExpressReply> Parse(ByteView bytes);
+};
+
 using Request = std::variant<DescribeRequest, FetchRequest, ImportRequest, SeedRequest, DigestRequest,
-                             UpkeepRequest, PresenceRequest, MoveOnRequest, HistoryRequest>;
+                             UpkeepRequest, PresenceRequest, MoveOnRequest, HistoryRequest, ExpressRequest>;
 
 Bytes EncodeRequest(const Request& request);
 Result<Request> ParseRequest(ByteView bytes);

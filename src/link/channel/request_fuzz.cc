@@ -17,6 +17,7 @@ void Examine(ByteView bytes) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   Examine({data, size});
   if (const auto runs = ParseRunIds({data, size})) CHECK(EncodeRunIds(*runs) == Copy({data, size}));
+  if (const auto reply = ExpressReply::Parse({data, size})) CHECK(reply->Encode() == Copy({data, size}));
   // Frames have checksums, so a reply with them is made by editing a sound one.
   static const Frame sound = TestRun().Next(1);
   Bytes frame = Copy(sound.bytes());

@@ -38,6 +38,8 @@ bool WellFormed(const Packet& packet, size_t payload_size) {
              packet.id < kMaxReedSolomonSymbols;
     case PacketType::kRecipe:
       return holds_symbol;
+    case PacketType::kExpress:
+      return holds_symbol && packet.id < packet.range.count;
     case PacketType::kFountain:
     case PacketType::kBlend:
       return holds_symbol && packet.id >= packet.range.count && packet.id <= kMaxRaptorQId;

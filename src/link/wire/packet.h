@@ -18,6 +18,7 @@ enum class PacketType : uint8_t {
   kFountain = 3,  // A RaptorQ repair symbol for the range.
   kBlend = 4,     // The same for a blend, which the range names: see recipe.h.
   kRecipe = 5,    // What that blend is made of.
+  kExpress = 6,   // A source symbol of an express report, which the range names: see express_report.h.
 };
 
 struct Packet {

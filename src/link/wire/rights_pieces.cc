@@ -56,6 +56,19 @@ std::deque<Bytes> CutIntoPieces(const RightsReport& report) {
   return pieces;
 }
 
+Bytes JoinPieces(const RightsReport& report) {
+  Bytes bytes;
+  for (const Bytes& piece : CutIntoPieces(report)) ByteWriter(bytes).Sized(piece);
+  return bytes;
+}
+
+std::optional<RightsReport> ParseJoinedPieces(ByteView bytes) {
+  RightsAssembler assembler;
+  std::optional<RightsReport> report;
+  for (ByteReader in(bytes); !report && in.ok() && !in.rest().empty();) report = assembler.Add(in.Sized());
+  return report;
+}
+
 std::optional<RightsReport> RightsAssembler::Add(ByteView piece) {
   ByteReader in(piece);
   const uint8_t version = in.U8();

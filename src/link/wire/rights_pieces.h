@@ -15,6 +15,10 @@ inline constexpr size_t kMaxRightsPiece = 16'000;
 
 std::deque<Bytes> CutIntoPieces(const RightsReport& report);
 
+// All the pieces, each sized, and the reverse.
+Bytes JoinPieces(const RightsReport& report);
+std::optional<RightsReport> ParseJoinedPieces(ByteView bytes);
+
 // Puts reports together again. One that lacks a piece is dropped.
 class RightsAssembler {
  public:

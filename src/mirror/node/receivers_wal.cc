@@ -23,14 +23,16 @@ struct ScoutingClient {
 
 ReceiversWal::ReceiversWal(const MirrorConfig& config, const Sources& sources, uint64_t system_id, Path notes,
                            const std::stop_token& stop)
-    : sources_(sources), system_id_(system_id), reader_(config.keys.verifier), notes_(std::move(notes)) {
+    : sources_(sources),
+      system_id_(system_id),
+      reader_(config.keys.verifier),
+      express_(config, sources, system_id, stop),
+      notes_(std::move(notes)) {
   for (const Endpoint& receiver : config.receivers)
     reader_.AddReceiver(std::make_shared<ScoutingClient>(receiver, config, stop));
   // What a missing or damaged file held is found again, if a receiver has it.
   const std::string text = RealDisk().ReadFile(notes_).value_or("");
-  for (ByteReader in(AsBytes(text)); in.ok() && !in.rest().empty();) {
-    if (std::optional<RightsReport> report = assembler_.Add(in.Sized())) rights_ = std::move(*report);
-  }
+  rights_ = ParseJoinedPieces(AsBytes(text)).value_or(RightsReport());
   saved_ = std::make_shared<RightsReport>(rights_);
   saver_ = StartThread("revocations", [this](const std::stop_token& end) {
     while (Sleep(200ms, end)) {
@@ -48,9 +50,7 @@ ReceiversWal::~ReceiversWal() {
 bool ReceiversWal::Save() {
   const std::shared_ptr<const RightsReport> wanted = wanted_.Get();
   if (!wanted || wanted == saved_) return true;
-  Bytes bytes;
-  for (const Bytes& piece : CutIntoPieces(*wanted)) ByteWriter(bytes).Sized(piece);
-  if (*wanted == *saved_ || RealDisk().ReplaceFile(notes_, AsText(bytes))) saved_ = wanted;
+  if (*wanted == *saved_ || RealDisk().ReplaceFile(notes_, AsText(JoinPieces(*wanted)))) saved_ = wanted;
   return saved_ == wanted;
 }
 

@@ -3,6 +3,7 @@
 #include "base/disk.h"
 #include "base/thread.h"
 #include "link/wire/rights_pieces.h"
+#include "mirror/node/express_reader.h"
 #include "mirror/sources.h"
 #include "mirror/wal_reader.h"
 #include "ops/node/config.h"
@@ -20,6 +21,7 @@ class ReceiversWal final : public WalAhead {
   Result<Intervals> Survey() override;
   std::optional<WalFeed::Chunk> ReadFrom(Lsn from) override;
   RightsReport TakeRights() override { return std::exchange(rights_, {}); }
+  std::vector<RightsReport> TakeExpressReports(Lsn replayed) override { return express_.Fetch(replayed); }
   void Remember(const RightsReport& found) override {
     wanted_.Set(std::make_shared<RightsReport>(found));
     changed_.Notify();
@@ -36,6 +38,7 @@ class ReceiversWal final : public WalAhead {
   const Sources& sources_;
   const uint64_t system_id_;
   WalReader reader_;
+  ExpressReader express_;
   std::map<RunId, Lsn> run_limits_;  // Of each run in a survey: from where on the plant has abandoned it.
   RightsAssembler assembler_;
   RightsReport rights_;

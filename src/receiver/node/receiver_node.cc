@@ -232,6 +232,11 @@ class ReceiverNode final : public Node {
     }
     if (std::holds_alternative<HistoryRequest>(request))
       return channel.Send(EncodeRunIds(receiver_->HeardRuns()));
+    if (const auto* express = std::get_if<ExpressRequest>(&request)) {
+      return channel.Send(receiver_->express()
+                              .With([&](const ExpressStore& store) { return store.Answer(*express); })
+                              .Encode());
+    }
     const auto* fetch = std::get_if<FetchRequest>(&request);
     if (!fetch) return Fail("this is a receiver, not a mirror", "list it under channel.receivers");
     for (const Instant deadline = Now() + std::min(fetch->wait, kLongestWait);;) {
@@ -261,12 +266,24 @@ class ReceiverNode final : public Node {
     ReceiverClient for_mirrors(peer, *config_.keys.channel, stop);
     Upstreams::Source source(receiver_->upstreams(), peer.Text(),
                              [&](const FetchRequest& request) { return for_mirrors.Fetch(request); });
+    ExpressRequest express;
+    Instant express_due;
     for (Duration pause{}; Sleep(pause, stop);) {
       const auto busy = FillFrom(client, source);
+      if (busy && Now() >= express_due && receiver_->FibreIsSilent(Now()))
+        express_due = Now() + (CopyExpressReports(client, express) ? 500ms : 5s);  // 0.5.1 refuses.
       if (!stop.stop_requested()) receiver_->troubles().Note("peer " + peer.Text(), busy);
       // A peer that has just had something for us may soon have more.
       pause = busy.value_or(false) ? 0s : std::clamp<Duration>(2 * pause, 20ms, Receiver::kPeerInterval);
     }
+  }
+
+  Result<> CopyExpressReports(ReceiverClient& client, ExpressRequest& request) {
+    ExpressReply reply = TRY(client.Express(request));
+    request.after = reply.cursor;
+    for (Bytes& report : reply.reports)
+      receiver_->express().With([&](ExpressStore& store) { store.Add(std::move(report), Now()); });
+    return {};
   }
 
   // Returns whether there may be more to get at once.

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kStillWithWal = 500ms;  // More than a conflict costs on a live mirror.
 constexpr Duration kStillWithout = 3s;     // The plant commits each second, so this mirror may have halted.
 constexpr Duration kPollInterval = 200ms;
+constexpr Duration kIdleInterval = 500ms;
 constexpr Duration kReplayDue = 3s;
 constexpr Duration kReportDue = 5s;
 constexpr Duration kRepairDue = 5s;
@@ -50,6 +51,7 @@ std::shared_ptr<const Revocations> Lookout::Tend(Lsn replayed) {
   const bool stays_behind = std::exchange(behind_, behind) && behind;
   const bool still = now - moved_at_ > (stays_behind ? kStillWithWal : kStillWithout);
   shared_.With([&](Shared& shared) {
+    shared.replayed = replayed;
     bool looking = shared.look_from.has_value();
     if (still || now >= goal_due_) {
       looking = still || (looking && replayed < goal_);
@@ -92,6 +94,7 @@ void Lookout::Run(const OpenWalAhead& open, const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const uint64_t seen = begun_.count();
     const std::optional<Lsn> from = shared_.With([](const Shared& shared) { return shared.look_from; });
+    TakeReports(*wal);
     // With no receiver there is nothing to learn, and the mirror must open all the same.
     const Intervals held = from ? wal->Survey().value_or(Intervals()) : Intervals();
     const bool whole = !from || Read(*wal, held, *from, stop);
@@ -107,7 +110,7 @@ void Lookout::Run(const OpenWalAhead& open, const std::stop_token& stop) {
     });
     const bool ahead = ForgetAbandoned(*wal);
     Save(*wal);
-    begun_.Wait(seen, Now() + (from || ahead ? kPollInterval : 1h), stop);
+    begun_.Wait(seen, Now() + (from || ahead ? kPollInterval : kIdleInterval), stop);
   }
   Save(*wal);
 }
@@ -131,7 +134,7 @@ bool Lookout::Read(WalAhead& wal, const Intervals& held, Lsn from, const std::st
       if (!chunk) break;
       next_ += chunk->bytes.size();
       Scan(*chunk);
-      Note(wal.TakeRights());
+      TakeReports(wal);
       read_ += Interval(chunk->start, next_);
     }
   }
@@ -253,6 +256,13 @@ void Lookout::Note(const CatalogCommit& commit) {
   });
 }
 
+void Lookout::TakeReports(WalAhead& wal) {
+  Note(wal.TakeRights());
+  const Lsn replayed = shared_.With([](const Shared& shared) { return shared.replayed; });
+  if (replayed == 0) return;
+  for (RightsReport& report : wal.TakeExpressReports(replayed)) Note(std::move(report));
+}
+
 void Lookout::Note(RightsReport report) {
   if (report.empty()) return;
   shared_.With([&](Shared& shared) {
@@ -268,7 +278,7 @@ void Lookout::Note(RightsReport report) {
       }
       Holders& known = shared.found.rights[securable];
       if (holders.at >= known.at) std::swap(known, holders);
-      if (holders.at > shared.look_from.value_or(0)) known.KeepDroppedColumns(holders);
+      if (holders.at > shared.replayed) known.KeepDroppedColumns(holders);
     }
     shared.changed = true;
   });

@@ -27,6 +27,7 @@ struct Revocations {
 
 // Reads on in the plant's WAL while replay stands still, so that no revocation has to wait for it, and once
 // at the start, so that none is forgotten. What it cannot have stays owed, and is read when it comes.
+// While replay lags for any reason, it also takes the sender's express reports.
 class Lookout {
  public:
   // `replayable` is what the standby is fed from. `open` may be empty, and then nothing is ever found.
@@ -38,8 +39,9 @@ class Lookout {
  private:
   struct Shared {
     std::optional<Lsn> look_from;  // Unset while replay keeps up.
-    Lsn position = 0;              // The furthest read.
-    Lsn reported = 0;              // The end of the latest whole report.
+    Lsn replayed = 0;
+    Lsn position = 0;  // The furthest read.
+    Lsn reported = 0;  // The end of the latest whole report.
     Revocations found;
     bool changed = false;
     std::shared_ptr<const Revocations> unsaved;
@@ -55,6 +57,7 @@ class Lookout {
   bool ForgetAbandoned(WalAhead& wal);
   void Save(WalAhead& wal);
   void BeginAt(Lsn lsn);
+  void TakeReports(WalAhead& wal);
   void Note(RightsReport report);
   void Scan(const WalFeed::Chunk& chunk);
   void Note(const WalRecord& record, ByteView whole);

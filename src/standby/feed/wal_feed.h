@@ -55,6 +55,8 @@ class WalAhead {
   virtual std::optional<WalFeed::Chunk> ReadFrom(Lsn from) = 0;
   // What the sender has reported along with the chunks since the last call.
   virtual RightsReport TakeRights() = 0;
+  // What it has reported outside the log since the last call, if `replayed` lags behind the plant.
+  virtual std::vector<RightsReport> TakeExpressReports(Lsn /*replayed*/) { return {}; }
   // Keeps what was found for the next start, whose first TakeRights() has it. It never waits for the disk.
   virtual void Remember(const RightsReport& /*found*/) {}
   // Where the plant's WAL ends, if it is known to have said so after `since`.
