@@ -38,6 +38,8 @@ def pytest_collection_modifyitems(config, items):
     for item in items:
         if item.get_closest_marker("long"):
             item.add_marker(pytest.mark.skip("takes minutes, so it needs --long"))
+        elif any(mark.kwargs.get("strict") is False for mark in item.iter_markers("xfail")):
+            item.add_marker(pytest.mark.skip("shows a race and cannot fail, so it needs --long"))
 
 
 @pytest.fixture

@@ -11,6 +11,8 @@ import psutil
 import pytest
 from xdist.scheduler import LoadScheduling  # type: ignore[import]
 
+from . import cpu_account
+
 _DURATIONS = Path(__file__).with_name("durations.txt")
 _LISTED_FROM_S = 20
 _BYTES_PER_WORKER = 3 << 30
@@ -122,6 +124,8 @@ class Controller:
         self._seconds: dict[str, float] = collections.defaultdict(float)
         self._timed: set[str] = set()
         self._failed: set[str] = set()
+        self._unjudged: dict[str, str] = {}  # With why.
+        self._long = 0
 
     def pytest_xdist_make_scheduler(self, config: pytest.Config, log: object) -> LongestFirst:
         return LongestFirst(config, log, self._reports / "plan.json")
@@ -147,6 +151,13 @@ class Controller:
             self._timed.add(report.nodeid)
         if report.failed:
             self._failed.add(report.nodeid)
+        elif report.passed and hasattr(report, "wasxfail"):
+            self._unjudged[report.nodeid] = "its open bug did not show"
+        elif report.skipped and isinstance(report.longrepr, tuple):
+            if "needs --long" in (why := report.longrepr[2].removeprefix("Skipped: ").strip()):
+                self._long += 1
+            else:
+                self._unjudged[report.nodeid] = " ".join(why.split())[-200:]
 
     def pytest_sessionfinish(self) -> None:
         slowest = sorted(self._seconds.items(), key=lambda each: -each[1])
@@ -167,6 +178,8 @@ class Controller:
             for kind, each in kinds.items()
         ]
         lines += [f"{seconds:6.0f} s {test}" for test, seconds in slowest[:10]]
+        lines += [f"{self._long} long tests were left to --full"] * (self._long > 0)
+        lines += [f"NO VERDICT: {test}: {why}" for test, why in sorted(self._unjudged.items())]
         lines += [f"FAILED: {test}" for test in sorted(self._failed)]
         (self._reports / "summary.txt").write_text("".join(f"{line}\n" for line in lines))
 
@@ -195,6 +208,15 @@ def pytest_cmdline_main(config: pytest.Config) -> Any:
         config.option.reports.mkdir(parents=True, exist_ok=True)
         config.pluginmanager.register(Controller(layout, config.option.reports))
     yield
+
+
+@pytest.hookimpl(hookwrapper=True)  # type: ignore[misc]
+def pytest_runtest_protocol(item: pytest.Item) -> Any:
+    directory = cpu_account.directory_of(item.nodeid)
+    cpu_account.mark_children(directory)
+    before = sum(os.times()[:4])  # This worker's, and that of the children that it has reaped.
+    yield
+    cpu_account.charge(item.config.option.reports, directory, sum(os.times()[:4]) - before)
 
 
 @pytest.hookimpl(tryfirst=True)  # type: ignore[misc]

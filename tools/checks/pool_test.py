@@ -1,4 +1,5 @@
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -53,13 +54,29 @@ def test_timed(): pass
     assert (tmp_path / "summary.txt").read_text().endswith("FAILED: test_sample.py::test_case[3]\n")
 
 
+def test_the_summary_names_each_test_that_gave_no_verdict(tmp_path):
+    tests = """
+def test_race(): pytest.skip("the race was missed")
+@pytest.mark.xfail(strict=False)
+def test_bug(): pass
+@pytest.mark.xfail
+def test_shown(): assert False
+"""
+    assert run_pool(tmp_path, tests, workers=1).returncode == 0
+    assert (tmp_path / "summary.txt").read_text().splitlines()[-2:] == [
+        "NO VERDICT: test_sample.py::test_bug: its open bug did not show",
+        "NO VERDICT: test_sample.py::test_race: the race was missed",
+    ]
+
+
 def start_run(directory, **scripts):
     (directory / "scripts").mkdir()
     for name, text in scripts.items():
         (directory / "scripts" / name).write_text(f"#!/bin/sh\n{text}\n")
         (directory / "scripts" / name).chmod(0o755)
-    command = [sys.executable, CHECKOUT / "tools/checks/run.py"]
-    return subprocess.Popen(command, cwd=directory, stdout=subprocess.PIPE, text=True)
+    command = [sys.executable, "-m", "checks.run"]
+    environment = {**os.environ, "PYTHONPATH": str(CHECKOUT / "tools")}
+    return subprocess.Popen(command, cwd=directory, env=environment, stdout=subprocess.PIPE, text=True)
 
 
 def test_a_failed_stage_hides_no_other(tmp_path):
@@ -77,3 +94,18 @@ def test_an_interrupt_ends_even_an_orphan_in_a_session_of_its_own(tmp_path):
     os.kill(run.pid, signal.SIGINT)
     assert run.wait() == 130
     assert not any(process.is_running() for process in started)
+
+
+def test_an_orphans_time_counts_for_the_directory_of_its_test(tmp_path):
+    orphan = """
+import os, time
+from checks import cpu_account
+cpu_account.mark_children(cpu_account.directory_of("tests/e2e/hub/test_a.py::test_b"))
+if os.fork() == 0:
+    while time.process_time() < 1: pass
+    open("pid", "w").write(str(os.getpid()))
+"""
+    (tmp_path / "orphan.py").write_text(orphan)
+    until_reaped = "until [ -s pid ] && [ ! -e /proc/$(cat pid) ]; do sleep 0.1; done; false"
+    run = start_run(tmp_path, install=f"{sys.executable} orphan.py", build=until_reaped, lint="true")
+    assert re.search(r"\n +1 of +\d+ CPU s tests/e2e/hub/\n", run.communicate()[0])

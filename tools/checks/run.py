@@ -13,6 +13,8 @@ from pathlib import Path
 
 import psutil
 
+from checks import cpu_account
+
 _PR_SET_CHILD_SUBREAPER = 36
 _GRACE_S = 30  # How long interrupted tests may take to remove their labs.
 _REPORTS = Path("build/checks")
@@ -61,11 +63,17 @@ def run_side_by_side(stages: list[Stage]) -> None:
     began = time.monotonic()
     running = {stage.start(): stage for stage in stages}
     while running:
-        pid, status, usage = os.wait4(-1, 0)  # This reaps adopted orphans too.
+        ended = os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)  # Adopted orphans come here too.
+        assert ended
+        directory = cpu_account.directory_of_process(ended.si_pid)
+        pid, status, usage = os.wait4(ended.si_pid, 0)
         if stage := running.pop(pid, None):
             stage.passed = status == 0
             stage.seconds = time.monotonic() - began
-            stage.cpu_seconds = usage.ru_utime + usage.ru_stime
+            stage.cpu_seconds += usage.ru_utime + usage.ru_stime
+        elif directory:
+            cpu_account.charge(_REPORTS, directory, usage.ru_utime + usage.ru_stime)
+            stages[-1].cpu_seconds += usage.ru_utime + usage.ru_stime  # The tests.
     for stage in stages:
         if stage.background_log:
             print(f"== {stage.name} said:\n{stage.background_log.read_text() or 'nothing'}", flush=True)
@@ -92,6 +100,7 @@ def report(stages: list[Stage], seconds: float) -> None:
     for stage in stages:
         print(f"{stage.name:8} {stage.seconds:6.0f} s {stage.cpu_seconds:7.0f} CPU s")
     print(f"{'in all':8} {seconds:6.0f} s on {len(os.sched_getaffinity(0))} cores")
+    print(cpu_account.table(_REPORTS), end="")
     with contextlib.suppress(FileNotFoundError):
         print((_REPORTS / "summary.txt").read_text(), end="")
     failed = [stage.name for stage in stages if not stage.passed]

@@ -64,7 +64,7 @@ def test_a_statement_finds_the_rows_of_its_snapshot(start_lab, role, prepared):
 
         try:
             ((found, expected),) = session.execute(query).fetchall()
-        except psycopg.OperationalError as error:
+        except psycopg.errors.SerializationFailure as error:
             promise(True, f"the query failed: {error}")
         else:
             promise(found == expected, f"it counts {found} meters, where its own snapshot has {expected}")
