@@ -5,8 +5,9 @@ namespace {
 
 std::optional<ClassRow> RowOf(HeapTuple tuple) {
   if (tuple == nullptr) return std::nullopt;
-  return ClassRow{HeapTupleHeaderGetRawXmin(tuple->t_data),
-                  reinterpret_cast<Form_pg_class>(GETSTRUCT(tuple))->relfilenode};
+  const auto* const row = reinterpret_cast<Form_pg_class>(GETSTRUCT(tuple));
+  return ClassRow{HeapTupleHeaderGetRawXmin(tuple->t_data), row->relfilenode,
+                  row->relkind == RELKIND_RELATION && row->relpersistence == RELPERSISTENCE_PERMANENT};
 }
 
 }  // namespace

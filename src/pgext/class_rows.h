@@ -1,4 +1,4 @@
-// Reads a relation's row in pg_class, for stale_snapshots.cc.
+// Reads a relation's row in pg_class, as it is now and as a snapshot has it.
 #pragma once
 
 #include <optional>
@@ -10,6 +10,7 @@ namespace pgdiode {
 struct ClassRow {
   TransactionId xmin;
   Oid relfilenode;
+  bool is_plain_table;  // It is logged, and may be a partition.
 };
 
 // From the catalog cache.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "pgext/compat/logins.h"
+#include "pgext/moved_rows.h"
 #include "pgext/reader_log.h"
 #include "pgext/refusals.h"
 #include "pgext/shared/shim.h"
@@ -182,10 +183,11 @@ std::optional<uint32_t> AuthenticateHub(Port& port) {
 
 bool IsHubKeyInForce(uint32_t id) { return FindHubKey(id).has_value(); }
 
-void RefuseNewerPolicies(List* range_table) {
+void RefusePlanNewerThanStatement(List* range_table) {
   if (!IsolationUsesXactSnapshot() || !ActiveSnapshotSet() || BulletinOfMirror() == nullptr ||
       !WorksForHub(MyProc) || serves_route || IsParallelWorker())
     return;
+  RefuseMovedRows(range_table);
   for (int index = 0; index < list_length(range_table); ++index) {
     const Oid table = list_nth_node(RangeTblEntry, range_table, index)->relid;
     if (check_enable_rls(table, InvalidOid, /*noError=*/true) == RLS_NONE ||

@@ -15,8 +15,8 @@ std::optional<uint32_t> AuthenticateHub(Port& port);
 bool IsHubKeyInForce(uint32_t id);
 
 // A scan's REPEATABLE READ transaction stands for one statement, so this fails it if a table's policies are
-// not those of its snapshot. The hub finds other redefinitions by itself, but SQL cannot see a new policy.
-void RefuseNewerPolicies(List* range_table);
+// not those of its snapshot, or as moved_rows.h says. The hub finds the redefinitions that SQL can see.
+void RefusePlanNewerThanStatement(List* range_table);
 
 // For pg_stat_get_activity() and pg_stat_get_backend_activity(). A hub's session sees the query of no other
 // session. Its own is hidden from all but those who may read all statistics.

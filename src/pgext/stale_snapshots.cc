@@ -23,15 +23,9 @@ bool HasOpened(Oid relation) {
          HoldsLock(RelationLockTag(InvalidOid, relation), AccessShareLock);
 }
 
-bool Sees(TransactionId commit) {
-  // One that seems to be in the future is from before the IDs wrapped around.
-  return !XidInMVCCSnapshot(commit, GetActiveSnapshot()) ||
-         static_cast<int32>(commit - ReadNextTransactionId()) >= 0;
-}
-
 bool IsTooOld(const Entry& entry) {
-  return !Sees(entry.must_see) ||
-         (began_after < entry.safe_from && (entry.author == 0 || !Sees(entry.author)));
+  return !SnapshotSees(entry.must_see) ||
+         (began_after < entry.safe_from && (entry.author == 0 || !SnapshotSees(entry.author)));
 }
 
 // The planner opens every index of a table. The count may include the session's last few transactions.
@@ -80,7 +74,7 @@ bool LocksOutWriters(const Entry& entry, Oid table) {
 bool BeganAfterWritersWereLockedOut(const Entry& entry, Oid table) {
   return AnyEntrySince(entry.after, [&](const Entry& part) {
     return part.after == entry.after && part.locked_from != 0 && part.locked_from <= began_after &&
-           Sees(part.locked_after) && LocksOutWriters(part, table);
+           SnapshotSees(part.locked_after) && LocksOutWriters(part, table);
   });
 }
 
@@ -114,7 +108,7 @@ bool MissesRebuild(auto uses) {
     Entry entry;
     if (!board->rebuilds.Read(number - 1, entry)) return true;
     if (entry.after > replayed) continue;
-    if (entry.after <= began_after && Sees(entry.latest)) return false;
+    if (entry.after <= began_after && SnapshotSees(entry.latest)) return false;
     if ((entry.database == 0 || entry.database == MyDatabaseId) && IsTooOld(entry) &&
         (entry.relation == 0 || uses(entry)))
       return true;
@@ -126,11 +120,11 @@ bool MissesRebuild(auto uses) {
 // tell from any other. So this compares the table's file with the one that the snapshot has for it.
 bool HasNewerFile(Oid relation) {
   const std::optional<ClassRow> now = CurrentClassRow(relation);
-  if (!now || Sees(now->xmin) || get_rel_relkind(relation) == RELKIND_SEQUENCE)
+  if (!now || SnapshotSees(now->xmin) || get_rel_relkind(relation) == RELKIND_SEQUENCE)
     return false;  // A sequence has no past.
   const std::optional<ClassRow> then = SnapshotClassRow(relation);
   // Either the relation is newer than the snapshot, or a rebuild of pg_class has left out its older row.
-  if (!then || !Sees(then->xmin))
+  if (!then || !SnapshotSees(then->xmin))
     return MissesRebuild([](const Entry& entry) { return entry.relation == RelationRelationId; });
   if (then->relfilenode == now->relfilenode) return false;
   // The entries of a commit that only made copies say by themselves which snapshots are too old.
@@ -156,6 +150,12 @@ void Check(bool (*uses)(const Entry&)) {
 }
 
 }  // namespace
+
+bool SnapshotSees(TransactionId commit) {
+  // One that seems to be in the future is from before the IDs wrapped around.
+  return !XidInMVCCSnapshot(commit, GetActiveSnapshot()) ||
+         static_cast<int32>(commit - ReadNextTransactionId()) >= 0;
+}
 
 void CheckRangeTable(List* range_table) {
   Check(NeedsOlderFile);

@@ -14,6 +14,9 @@ inline XLogRecPtr began_after = kNoReader;
 // Call as a reader's session reads a command outside a transaction.
 void NoteTransactionMayBegin();
 
+// Whether the active snapshot shows what that transaction has committed.
+bool SnapshotSees(TransactionId commit);
+
 // Each of these raises an error if the statement could give another answer than the plant.
 void CheckRangeTable(List* range_table);
 void CheckStartedQuery();  // Only then has a stored plan locked its indexes.

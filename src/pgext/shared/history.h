@@ -45,7 +45,6 @@ struct ServedHistory {
     return text;
   }
 
-  // A mirror of 0.5.0 shows none.
   bool known() const { return legs[0].run != 0; }
 
   // Whether it is proven to be the same as `seen` up to `position`, given that it reaches that far.
