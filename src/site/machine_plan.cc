@@ -186,7 +186,9 @@ SitePrograms ProgramsOf(const SitePlan& plan, const std::string& machine, const 
     if (service.machine->name != machine) continue;
     const Path file = FileOf(service);
     if (service.kind == &Kinds().hub) {
-      programs["hub"] = {pgdiode("hub", file), {{file, NodeFile(service)}}, service.values.Toml()};
+      ConfigValues at_start = service.values;
+      for (const char* key : {"may_lack", "retired_historians"}) at_start.Unset(key);  // A reload does these.
+      programs["hub"] = {pgdiode("hub", file), {{file, NodeFile(service)}}, at_start.Toml()};
       programs["hub"].has_people = plan.has_people;
       Locate(service, programs["hub"]);
     } else if (!plan.ToFleet().members.empty()) {

@@ -102,7 +102,9 @@ void SiteHubTables::AddTo(SiteService& hub, const std::vector<SiteHistorian>& hi
   if (mappings_.empty())
     file_.ComplainOfTable("hub", "needs a [[hub.mapping]]", "name the plants' role that people read as");
   std::set<std::string> served;
+  std::vector<std::string> retired = hub.values.Words("retired_historians");
   for (const SiteHistorian& historian : historians) {
+    if (historian.retired()) retired.push_back(historian.name);
     const std::vector<const SiteService*> live = historian.Of(Kinds().mirror);
     if (live.empty() || RolesAt(historian.name).empty()) continue;
     Table table{"[[historian]]", "historian." + historian.name, ConfigValues(HubHistorianSettingList())};
@@ -110,10 +112,12 @@ void SiteHubTables::AddTo(SiteService& hub, const std::vector<SiteHistorian>& hi
     table.values.Set("database", historian.database);
     table.values.Set("mirrors", ReaderAddresses(live));
     table.values.Set("audit_mirrors", ReaderAddresses(historian.Of(Kinds().audit_mirror)));
+    if (!historian.may_lack.empty()) table.values.Set("may_lack", historian.may_lack);
     Append(table, hub);
     served.insert(historian.name);
     hub.key_files.push_back(historian.name + ".hub.key");
   }
+  if (!retired.empty()) hub.values.Set("retired_historians", retired);
   for (Table mapping : mappings_) {
     if (mapping.values.Has("historians")) {
       std::vector<std::string> names = mapping.values.Words("historians");

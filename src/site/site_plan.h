@@ -51,6 +51,7 @@ struct SiteHistorian {
   std::string name;
   int number = 0;
   std::string database;
+  std::vector<std::string> may_lack;
   std::vector<SiteService> services;  // By kind, and then by the machine's name.
 
   bool retired() const { return services.empty(); }

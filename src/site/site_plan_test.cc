@@ -114,6 +114,20 @@ settings = {"pgdiode.allow_stale" = "true"}
 )"));
 }
 
+TEST(SitePlanTest, AHubLearnsOfRetiredHistoriansAndWhatPlantsMayLackWithoutARestart) {
+  const auto hub_with = [](const std::string& first, const std::string& last) {
+    const SitePlan plan =
+        Parse(first + "\n[hub]\nmachines = 'c'\nmapping = [{role = 'all'}]\n" + last).value();
+    return ProgramsOf(plan, "c", "/state").at("hub");
+  };
+  const SiteProgram hub =
+      hub_with("may_lack = ['solar']", "may_lack = ['sqlt_*']\n[historian.h2]\nnumber = 8\nretired = true");
+  for (const char* line :
+       {R"(may_lack = ["solar"])", R"(may_lack = ["sqlt_*"])", R"(retired_historians = ["h2"])"})
+    EXPECT_THAT(hub.files.at("hub/hub.toml"), testing::HasSubstr(line));
+  EXPECT_EQ(hub.fixed, hub_with("", "").fixed);
+}
+
 TEST(SitePlanTest, AMistakeIsNamedWithItsLine) {
   for (
       const auto& [more, problem] : std::map<std::string, std::string>{

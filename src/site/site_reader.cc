@@ -238,7 +238,8 @@ class SiteReader {
     const std::string table = "historian." + name;
     if (name.size() > 63) file_.ComplainOfTable(table, "has a name of more than 63 characters");
     const ConfigValues values = ConfigValues::ReadTable(file_, HistorianSettingList(), table);
-    SiteHistorian historian{name, static_cast<int>(values.Whole("number")), values.Text("database")};
+    SiteHistorian historian{name, static_cast<int>(values.Whole("number")), values.Text("database"),
+                            values.Words("may_lack")};
     if (historian.database.empty())
       file_.Complain(table + ".database", "is empty", "name the plant's database, or leave this line out");
     if (const auto [first, added] = historian_by_number_.emplace(historian.number, name); !added) {

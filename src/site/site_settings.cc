@@ -35,6 +35,9 @@ const SettingList& HistorianSettingList() {
       {"number", setting::Whole{1, 1000}, Required{},
        "Its own number, which gives its [ports](#ports). Never change it"},
       {"database", Text{}, "historian", "The plant's database that [a hub](#a-hub) shows"},
+      {"may_lack", Words{}, Unset{},
+       "[Tables and columns](hub.md#when-plants-have-different-tables) that a hub does not expect it to "
+       "have"},
       {"retired", setting::Flag{}, Unset{"`false`"},
        "Nothing runs for it, and no other historian gets its ports"},
   };

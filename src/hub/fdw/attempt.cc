@@ -19,14 +19,14 @@ constexpr int64 kCommitDisorderUs = 1'000'000;
 constexpr const char* kStateSql =
     "SELECT pg_catalog.current_setting('pgdiode.state'), pg_catalog.current_setting('pgdiode.reason'), "
     "pg_catalog.pg_last_wal_replay_lsn(), pg_catalog.pg_last_xact_replay_timestamp(), "
-    "pg_catalog.current_setting('pgdiode.history', true)";
+    "pg_catalog.current_setting('pgdiode.history', true), pg_catalog.pg_postmaster_start_time()";
 // All historians are asked together, so one plant's locked catalog must not keep the others waiting.
 constexpr const char* kCatalogSettingsSql =
     "pg_catalog.set_config('search_path', 'pg_catalog', true), pg_catalog.set_config('jit', 'off', true), "
     "pg_catalog.set_config('lock_timeout', '1s', true)";
 constexpr const char* kPositionSql =
     "SELECT pg_catalog.pg_last_wal_replay_lsn(), pg_catalog.pg_last_wal_receive_lsn(), "
-    "pg_catalog.pg_last_xact_replay_timestamp(), pg_catalog.current_setting('pgdiode.history', true)";
+    "pg_catalog.pg_last_xact_replay_timestamp(), pg_catalog.current_setting('pgdiode.history')";
 
 // A pg_lsn or a timestamp of the first row. Null is 0.
 uint64 Uint64At(const PGresult* result, int column) {
@@ -158,7 +158,7 @@ void Attempt::Send() {
     answer_.sqlstate = ERRCODE_FDW_ERROR;
     return Fail(Outcome::kError, "an infinite interval needs a plant on PostgreSQL 17 or later");
   }
-  unread_commit_ = connection_->TakeUnreadCommit();
+  unread_rollback_ = connection_->TakeUnreadRollback();
   const char* const state_sql =
       question_->reads_catalog ? psprintf("%s, %s", kStateSql, kCatalogSettingsSql) : kStateSql;
   // The state is flushed by itself, so that no time is spent on a long query whose answer would be rejected.
@@ -166,6 +166,8 @@ void Attempt::Send() {
   const bool sent =
       SendIfIncluded(Step::kState, state_sql) &&
       (Includes(Step::kStateSync) ? PQpipelineSync(to) : PQsendFlushRequest(to)) == 1 &&
+      (!Includes(Step::kLocks) ||
+       (PQsendPrepare(to, "", question_->locks_sql, 0, nullptr) == 1 && PQpipelineSync(to) == 1)) &&
       SendIfIncluded(Step::kBegin, "BEGIN ISOLATION LEVEL REPEATABLE READ") &&
       SendIfIncluded(Step::kSettings, question_->settings.sql) &&
       SendIfIncluded(Step::kSavepoint, "SAVEPOINT scan") && SendDescribe(to, question_->columns_sql) &&
@@ -225,15 +227,18 @@ void Attempt::Receive() {
 bool Attempt::Includes(Step step) const {
   const bool first = question_->EarlierAnswer() == nullptr;
   switch (step) {
-    case Step::kLastCommit:
+    case Step::kLastRollback:
     case Step::kLastSync:
-      return unread_commit_;
+      return unread_rollback_;
     case Step::kState:
     case Step::kPosition:
       return first;
     case Step::kStateSync:
     case Step::kBegin:
       return first && question_->keeps_snapshot;
+    case Step::kLocks:
+    case Step::kLocksSync:
+      return Includes(Step::kBegin) && question_->locks_sql != nullptr;
     case Step::kSettings:
       return question_->settings.sql != nullptr && question_->rows_sql != nullptr;
     case Step::kParse:
@@ -298,6 +303,7 @@ void Attempt::Take(const PGresult* result) {
       return;
     case Step::kLastSync:
     case Step::kStateSync:
+    case Step::kLocksSync:
       return PQresultStatus(result) == PGRES_PIPELINE_SYNC ? NextStep() : FailAsLost();
     case Step::kPosition:
       answer_.position = Uint64At(result, 0);
@@ -313,7 +319,13 @@ void Attempt::Take(const PGresult* result) {
 }
 
 void Attempt::TakeState(const PGresult* result) {
-  if (PQntuples(result) != 1 || PQnfields(result) < 5) return FailAsLost();
+  if (PQntuples(result) != 1 || PQnfields(result) < 6) return FailAsLost();
+  const ServedHistory history = ServedHistory::Parse(PQgetvalue(result, 0, 4));
+  if (!history.known()) {
+    return Fail(Outcome::kUnreachable,
+                "it does not show which history it serves. If it runs pgdiode 0.5.0 or older, upgrade it");
+  }
+  server_start_ = static_cast<TimestampTz>(Uint64At(result, 5));
   answer_.state = pstrdup(PQgetvalue(result, 0, 0));
   answer_.reason = pstrdup(PQgetvalue(result, 0, 1));
   answer_.position = Uint64At(result, 2);
@@ -329,12 +341,14 @@ void Attempt::TakeState(const PGresult* result) {
   const bool is_later = !answer_.data_from.isnull &&
                         DatumGetInt64(answer_.data_from.value) > seen.data_from + kCommitDisorderUs;
   if (question_->IsSurvey() && is_later) return;
-  const bool must_pass = seen.replaying && strcmp(seen.mirror.data(), answer_.mirror) != 0;
+  const bool same_mirror = strcmp(seen.mirror.data(), answer_.mirror) == 0;
+  const bool must_pass = seen.replaying && !same_mirror;
+  // A server replays one history for as long as it runs, through more runs of the sender than it can show.
+  const bool same_server = same_mirror && server_start_ == seen.server_start;
   if (answer_.position < seen.position + (must_pass ? 1 : 0)) {
     Fail(Outcome::kBehind, psprintf("it is at %s, and this session has seen %s%s", LsnText(answer_.position),
                                     must_pass ? "the record after " : "", LsnText(seen.position)));
-  } else if (const ServedHistory history = ServedHistory::Parse(PQgetvalue(result, 0, 4));
-             !question_->IsSurvey() && history.known() && seen.history.known() &&
+  } else if (!question_->IsSurvey() && !same_server && seen.history.known() &&
              !history.Continues(seen.history, seen.position)) {
     answer_.other_history = true;
     Fail(Outcome::kBehind, "its history is not known to continue the one that this session has seen");
@@ -403,6 +417,8 @@ void Attempt::TakeError(const PGresult* result) {
   const char* const code = PQresultErrorField(result, PG_DIAG_SQLSTATE);
   const char* message = PQresultErrorField(result, PG_DIAG_MESSAGE_PRIMARY);
   if (code == nullptr || strlen(code) != 5 || message == nullptr) return FailAsLost();
+  // A missing table or right is for the scan that needs it to report.
+  if (step_ == Step::kLocks && IsOneOf(pnstrdup(code, 2), {"3F", "42"})) return;
   message = pstrdup(message);
   answer_.sqlstate = MAKE_SQLSTATE(code[0], code[1], code[2], code[3], code[4]);
   if (answer_.sqlstate == ERRCODE_INSUFFICIENT_PRIVILEGE) {
@@ -410,6 +426,8 @@ void Attempt::TakeError(const PGresult* result) {
     question_->historian->hides_catalog = true;  // The next attempt makes the coarse check.
     return Fail(Outcome::kInterrupted, message);
   }
+  if (step_ == Step::kParse && question_->missing != nullptr && IsOneOf(code, {"42P01", "42703", "3F000"}))
+    return FailScan(Outcome::kLacking, psprintf("it has no %s", question_->missing));
   // No such table, column or schema, or a column that is no longer composite or an array.
   if (step_ == Step::kParse && IsOneOf(code, {"42P01", "42703", "3F000", "42809", "42804"}))
     return FailScan(Outcome::kChanged, psprintf("%s: %s", question_->table, message));
@@ -431,6 +449,7 @@ void Attempt::Complete() {
     // A mirror that is not live may never get another record, so its siblings need not be beyond it.
     historian->seen = {answer_.position, replaying_ && answer_.outcome == Outcome::kAnswered, last_commit_};
     historian->seen.history = history_;
+    historian->seen.server_start = server_start_;
     strlcpy(historian->seen.mirror.data(), answer_.mirror, historian->seen.mirror.size());
   }
   if (Includes(Step::kRedefined)) connection_->NoteCheck();

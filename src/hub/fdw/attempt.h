@@ -31,10 +31,12 @@ class Attempt {
   // What the attempt waits for, in order.
   enum class Step {
     kLogin,
-    kLastCommit,
+    kLastRollback,
     kLastSync,
     kState,
     kStateSync,
+    kLocks,
+    kLocksSync,
     kBegin,
     kSettings,
     kSavepoint,
@@ -82,7 +84,7 @@ class Attempt {
   const MirrorAddress* mirror_ = nullptr;
   RowStore* store_ = nullptr;
   Connection* connection_ = nullptr;  // Null once the attempt has ended.
-  bool unread_commit_ = false;
+  bool unread_rollback_ = false;
   int keys_tried_ = 0;
   int check_statements_left_ = 0;  // Only kRedefined has several.
   uint64 stale_from_ = kOnlyLive;
@@ -93,6 +95,7 @@ class Attempt {
   bool replaying_ = false;
   TimestampTz last_commit_ = 0;
   ServedHistory history_;
+  TimestampTz server_start_ = 0;
   PGresult* result_ = nullptr;  // Kept here so that Abandon() can free it after an error.
   Liveness liveness_;
   Answer answer_;

@@ -146,11 +146,11 @@ void Connection::Open(const MirrorAddress& mirror, const Login& login, const Hub
                             GetUserNameFromId(GetSessionUserId(), false)});
 }
 
-void Connection::SendCommit() {
-  unread_commit_ = PQsendQueryParams(connection_, "COMMIT", 0, nullptr, nullptr, nullptr, nullptr, 1) == 1 &&
-                   PQpipelineSync(connection_) == 1 && PQflush(connection_) == 0 &&
-                   PQstatus(connection_) == CONNECTION_OK;
-  if (!unread_commit_) Close();
+void Connection::SendRollback() {
+  unread_rollback_ =
+      PQsendQueryParams(connection_, "ROLLBACK", 0, nullptr, nullptr, nullptr, nullptr, 1) == 1 &&
+      PQpipelineSync(connection_) == 1 && PQflush(connection_) == 0 && PQstatus(connection_) == CONNECTION_OK;
+  if (!unread_rollback_) Close();
 }
 
 void Connection::Rest() {
@@ -168,7 +168,7 @@ void Connection::Close() {
   if (identity_ != nullptr) pfree(identity_);
   connection_ = nullptr;
   identity_ = nullptr;
-  unread_commit_ = false;
+  unread_rollback_ = false;
   has_check_ = false;
 }
 

@@ -46,10 +46,11 @@ class Connection {
   bool IsFor(const MirrorAddress& mirror, const Login& login) const;
   // Begins to connect, without waiting.
   void Open(const MirrorAddress& mirror, const Login& login, const HubKey& key);
-  // Ends the open transaction without waiting, or else closes the connection.
-  void SendCommit();
-  // Whether the replies to SendCommit() are still to be read. The caller must then read them.
-  bool TakeUnreadCommit() { return std::exchange(unread_commit_, false); }
+  // Ends the open transaction without waiting, or else closes the connection. It keeps nothing that a
+  // function of the plant's has SET.
+  void SendRollback();
+  // Whether the replies to SendRollback() are still to be read. The caller must then read them.
+  bool TakeUnreadRollback() { return std::exchange(unread_rollback_, false); }
   // Whether the mirror's session has prepared the check of redefinitions.h.
   bool has_check() const { return has_check_; }
   void NoteCheck() { has_check_ = true; }
@@ -70,7 +71,7 @@ class Connection {
   // While this is not -1, the signal handler may shut the socket down. It then sets this to -1.
   volatile sig_atomic_t idle_socket_ = -1;
   volatile int64 idle_until_ms_ = 0;
-  bool unread_commit_ = false;
+  bool unread_rollback_ = false;
   bool has_check_ = false;
   bool taken_ = false;
   bool listed_ = false;

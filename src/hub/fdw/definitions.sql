@@ -14,14 +14,49 @@ CREATE VIEW pgdiode.plant_columns AS
                       labels text[], composite jsonb, collation_name text COLLATE "C"))
          WITH ORDINALITY c (plant_name, type, typmod, type_name, collated, labels, composite, collation_name, place);
 
--- The surveyed historians that are not among `present_at`, and have not lately had that table or column either.
--- One that has is asked for it as ever, so a query fails until it is back.
-CREATE FUNCTION pgdiode.absent_at(present_at text[], schema_name text, table_name text, column_name text DEFAULT NULL)
-RETURNS text[] LANGUAGE sql STABLE RETURN ARRAY(
-  SELECT historian FROM pgdiode.surveyed EXCEPT SELECT unnest(present_at)
-  EXCEPT SELECT historian FROM pgdiode.former_tables f
-         WHERE (f.schema_name, f.table_name) = ($2, $3) AND (column_name IS NULL OR column_names ? column_name)
-  ORDER BY 1);
+-- The servers' option may_lack, as patterns for ILIKE. That of a column is null for a table.
+CREATE TABLE pgdiode.may_lack (schema_pattern text, table_pattern text, column_pattern text, historians text[]);
+CREATE FUNCTION pgdiode.excused_at(schema_name text, table_name text, column_name text) RETURNS SETOF text
+LANGUAGE sql STABLE
+BEGIN ATOMIC
+  SELECT unnest(historians) FROM pgdiode.may_lack
+  WHERE schema_name COLLATE "C" ILIKE schema_pattern AND table_name COLLATE "C" ILIKE table_pattern
+    AND coalesce(column_name COLLATE "C" ILIKE column_pattern, column_name IS NULL AND column_pattern IS NULL);
+END;
+
+CREATE PROCEDURE pgdiode.read_may_lack()
+BEGIN ATOMIC
+  DELETE FROM pgdiode.may_lack;
+  INSERT INTO pgdiode.may_lack
+    SELECT parts[1], parts[2], parts[3], array_agg(srvname::text)
+    FROM pg_foreign_server, pg_options_to_table(srvoptions),
+         jsonb_array_elements_text(CASE option_name WHEN 'may_lack' THEN option_value END::jsonb) name,
+         string_to_array(replace(regexp_replace(name, '[%_\\]', '\\\&', 'g'), '*', '%'), '.') parts
+    GROUP BY parts;
+  DELETE FROM pgdiode.lacked_at_upgrade u
+  WHERE historian NOT IN (SELECT historian FROM pgdiode.surveyed)
+     OR historian IN (SELECT pgdiode.excused_at(schema_name, table_name, NULL))
+     OR NOT EXISTS (SELECT FROM pgdiode.plant_tables t WHERE (t.schema_name, t.table_name) = (u.schema_name, u.table_name))
+     OR EXISTS (SELECT FROM pgdiode.plant_tables t
+                WHERE (t.historian, t.schema_name, t.table_name) = (u.historian, u.schema_name, u.table_name));
+END;
+
+-- Sorts the historians that are without a table, or have it without a column. Those of `absent_at` give no rows or
+-- nulls, with a warning if they are in `warned_at` too. Those of `missing_at` are asked for it, so the query fails.
+CREATE FUNCTION pgdiode.lacks(without text[], schema_name text, table_name text, column_name text,
+                              OUT absent_at text[], OUT warned_at text[], OUT missing_at text[])
+LANGUAGE sql STABLE
+BEGIN ATOMIC
+  SELECT coalesce(array_agg(h ORDER BY h) FILTER (WHERE excused OR tolerated), '{}'),
+         coalesce(array_agg(h ORDER BY h) FILTER (WHERE NOT excused AND tolerated), '{}'),
+         coalesce(array_agg(h ORDER BY h) FILTER (WHERE NOT excused AND NOT tolerated), '{}')
+  FROM (SELECT h COLLATE "C", h IN (SELECT pgdiode.excused_at($2, $3, $4)) AS excused,
+               CASE WHEN $4 IS NULL
+                    THEN h IN (SELECT historian FROM pgdiode.lacked_at_upgrade u WHERE (u.schema_name, u.table_name) = ($2, $3))
+                    ELSE h NOT IN (SELECT historian FROM pgdiode.former_tables f
+                                   WHERE (f.schema_name, f.table_name) = ($2, $3) AND column_names ? $4) END AS tolerated
+        FROM unnest(without) h) sorted;
+END;
 
 CREATE AGGREGATE pgdiode.array_cat_agg(anycompatiblearray) (SFUNC = array_cat, STYPE = anycompatiblearray);
 
@@ -104,16 +139,20 @@ CREATE VIEW pgdiode.present_composites AS
   SELECT oid AS composite_type, typarray AS array_type, typname::text AS composite_name FROM pg_type
   WHERE typnamespace = 'pgdiode'::regnamespace AND typtype = 'c' AND starts_with(typname, 'composite_');
 
--- A column is left out if its type or its column_name is null.
+-- A column that the hub cannot show is still declared, or its name could mean another table's. `unshown` says why.
 CREATE VIEW pgdiode.wanted_columns AS
-  SELECT schema_name, table_name, plant_name, place, typmod, labels, common_labels, absent_at, collated, is_composite,
-         CASE WHEN NOT is_composite THEN coalesce(enum_type, type) WHEN is_array THEN array_type
-              ELSE composite_type END AS type,
+  SELECT schema_name, table_name, plant_name, place, typmod, labels, common_labels, lacks.*, collated, is_composite,
+         coalesce(shown_type, 'pgdiode.opaque'::regtype) AS type,
+         CASE WHEN shown_type IS NOT NULL THEN ''
+              WHEN is_composite THEN 'its fields differ between plants, or the hub lacks a field''s type or collation'
+              ELSE 'none of the plants'' types holds the values of all' END AS unshown,
          CASE WHEN plant_name <> 'historian' THEN plant_name
-              WHEN bool_and(plant_name <> 'plant_historian') OVER (PARTITION BY schema_name, table_name)
-              THEN 'plant_historian' END AS column_name,
+              ELSE repeat('plant_', max(length(plant_name) / 6) FILTER (WHERE plant_name ~ '^(plant_)*historian$')
+                                      OVER (PARTITION BY schema_name, table_name)) || plant_name END AS column_name,
+         (has_name AND typname <> 'name') IS TRUE AS has_name,
          CASE WHEN typcollation <> 0 AND enum_type IS NULL AND NOT is_composite
-              THEN coalesce((chosen).collation_oid, typcollation) ELSE 0 END AS collation_oid,
+              THEN coalesce((chosen).collation_oid, typcollation)
+              WHEN shown_type IS NULL THEN '"default"'::regcollation::oid ELSE 0 END AS collation_oid,
          array_remove(ARRAY[CASE WHEN has_integer AND typname IN ('numeric', 'float4', 'float8')
                                    OR has_short_integer AND typname = 'int8' THEN 'integer' END,
                             CASE WHEN has_integer AND NOT has_short_integer AND typname = 'numeric' THEN 'bigint' END,
@@ -121,7 +160,7 @@ CREATE VIEW pgdiode.wanted_columns AS
          -- Each is a historian, or nothing for all, then a slash and its name for the collation. Others have the default.
          CASE WHEN cardinality(collation_names) = 1 THEN ARRAY['/' || collation_names[1]]
               ELSE ARRAY(SELECT unnest(own_collations) ORDER BY 1) END AS collations,
-         has_array AND typname = 'opaque' AND NOT is_composite AS is_opaque_array,
+         (has_array AND typname = 'opaque' AND NOT is_composite) IS TRUE AS is_opaque_array,
          coalesce(fields_order_fault, (chosen).order_fault, '') AS order_fault,
          coalesce(fields_letters_fault, (chosen).letters_fault, '') AS letters_fault
   FROM (SELECT schema_name, table_name, plant_name, max(place) AS place,
@@ -137,26 +176,36 @@ CREATE VIEW pgdiode.wanted_columns AS
                count(composite) > 0 AS is_composite, bool_or(type_name LIKE '%[]') AS has_array,
                bool_or(type = ANY ('{int2, int4, int8}'::regtype[])) AS has_integer,
                bool_or(type = ANY ('{int2, int4}'::regtype[])) AS has_short_integer,
-               bool_or(type = 'float4'::regtype) AS has_real,
-               pgdiode.absent_at(pgdiode.array_cat_agg(historians), schema_name, table_name, plant_name) AS absent_at
+               bool_or(type = 'float4'::regtype) AS has_real, bool_or(type = 'name'::regtype) AS has_name,
+               pgdiode.array_cat_agg(historians) AS present_at
         FROM pgdiode.plant_columns,
              -- The hub cannot tell which values such a collation finds equal.
              CAST(CASE WHEN collated LIKE '% nondeterministic' THEN 0 ELSE type END AS oid) known_type
         GROUP BY 1, 2, 3) c
+       JOIN (SELECT schema_name, table_name, array_agg(historian) AS table_at FROM pgdiode.plant_tables GROUP BY 1, 2) t
+         USING (schema_name, table_name)
        LEFT JOIN pg_type ON pg_type.oid = type
        LEFT JOIN (pgdiode.wanted_enums JOIN pgdiode.present_enums USING (enum_name))
          USING (schema_name, table_name, plant_name)
        LEFT JOIN (pgdiode.wanted_composites JOIN pgdiode.present_composites USING (composite_name))
-         USING (schema_name, table_name, plant_name);
+         USING (schema_name, table_name, plant_name),
+       CAST(CASE WHEN NOT is_composite THEN coalesce(enum_type, type) WHEN is_array THEN array_type
+                 ELSE composite_type END AS oid) shown_type,
+       pgdiode.lacks(ARRAY(SELECT unnest(table_at) EXCEPT SELECT unnest(present_at)), schema_name, table_name, plant_name);
 
+-- A historian of `unlike_at` lacks the table, and has rules of text that `by_default` has not been chosen for.
 CREATE VIEW pgdiode.wanted_tables AS
-  SELECT schema_name, table_name, pgdiode.absent_at(array_agg(historian), schema_name, table_name) AS absent_at,
-         array_agg(DISTINCT encoding ORDER BY encoding) AS encodings, array_agg(historian) AS present_at,
-         pgdiode.choose_collation(array_agg(DISTINCT rules), only_default => true) AS by_default
-  FROM pgdiode.plant_tables
-       JOIN (SELECT historian, pgdiode.rules_of(database ->> 'collated', database ->> 'encoding') AS rules
-             FROM pgdiode.surveyed OFFSET 0) s USING (historian)
-  GROUP BY 1, 2;
+  WITH defaults AS MATERIALIZED (
+    SELECT historian, pgdiode.rules_of(database ->> 'collated', database ->> 'encoding') AS rules FROM pgdiode.surveyed)
+  SELECT schema_name, table_name, lacks.*, encodings, present_at,
+         ARRAY(SELECT historian FROM defaults WHERE historian = ANY (missing_at) AND rules <> ALL (all_rules)
+               ORDER BY 1) AS unlike_at,
+         by_default
+  FROM (SELECT schema_name, table_name, array_agg(DISTINCT encoding ORDER BY encoding) AS encodings,
+               array_agg(historian) AS present_at, array_agg(DISTINCT rules) AS all_rules,
+               pgdiode.choose_collation(array_agg(DISTINCT rules), only_default => true) AS by_default
+        FROM pgdiode.plant_tables JOIN defaults USING (historian) GROUP BY 1, 2) t,
+       pgdiode.lacks(ARRAY(SELECT historian FROM defaults EXCEPT SELECT unnest(present_at)), schema_name, table_name, NULL);
 
 -- Those of own_definitions_sql(), from the column's name on. The table's name is empty for those that hold for all.
 CREATE VIEW pgdiode.own_definitions AS
@@ -177,7 +226,8 @@ CREATE FUNCTION pgdiode.shown_name(hidden text) RETURNS text LANGUAGE sql IMMUTA
 CREATE VIEW pgdiode.wanted_definitions AS
   SELECT schema_name, table_name,
          ARRAY['schema_name=' || schema_name, 'table_name=' || table_name,
-               'absent_at=' || absent_at::text, 'encodings=' || encodings::text,
+               'absent_at=' || absent_at::text, 'warned_at=' || warned_at::text, 'missing_at=' || missing_at::text,
+               'unlike_at=' || unlike_at::text, 'encodings=' || encodings::text,
                'order_fault=' || (by_default).order_fault, 'letters_fault=' || (by_default).letters_fault,
                'has_widened=' || (has_widened IS TRUE),
                'own_definitions=' || (own || (SELECT own FROM pgdiode.own_definitions WHERE table_name = '') || '{}')::text,
@@ -189,11 +239,13 @@ CREATE VIEW pgdiode.wanted_definitions AS
            bool_or(widened_from <> '{}') AS has_widened,
            array_agg((pgdiode.hidden_name(column_name), type, typmod, collation_oid,
                       ARRAY['column_name=' || plant_name, 'absent_at=' || absent_at::text,
+                            'warned_at=' || warned_at::text, 'missing_at=' || missing_at::text,
+                            'unshown=' || unshown, 'has_name=' || has_name,
                             'order_fault=' || order_fault, 'letters_fault=' || letters_fault,
                             'common_labels=' || coalesce(common_labels, '{}')::text, 'collations=' || collations::text,
                             'widened_from=' || widened_from::text, 'is_opaque_array=' || is_opaque_array]
                      )::pgdiode.column_definition ORDER BY place, plant_name) AS columns
-    FROM pgdiode.wanted_columns WHERE type IS NOT NULL AND column_name IS NOT NULL GROUP BY 1, 2
+    FROM pgdiode.wanted_columns GROUP BY 1, 2
   ) c USING (schema_name, table_name);
 
 CREATE VIEW pgdiode.present_definitions AS
@@ -208,10 +260,7 @@ CREATE VIEW pgdiode.present_definitions AS
 CREATE VIEW pgdiode.column_drift AS
   SELECT schema_name, table_name, plant_name, historians,
          type_name || coalesce(' collated as ' || p.collated, ' ' || p.labels::text, '') AS on_plant,
-         CASE WHEN w.type IS NULL AND is_composite
-              THEN 'left out, since its fields differ between plants, or the hub lacks a field''s type or collation'
-              WHEN w.type IS NULL THEN 'left out, since none of the plants'' types holds the values of all'
-              WHEN column_name IS NULL THEN 'left out, since its name is taken'
+         CASE WHEN unshown <> '' THEN 'queries of it fail, since ' || unshown
               WHEN column_name <> plant_name THEN 'named ' || column_name
               WHEN order_fault || letters_fault <> '' THEN pgdiode.describe_faults(order_fault, letters_fault)
               WHEN is_composite THEN NULL
@@ -221,7 +270,7 @@ CREATE VIEW pgdiode.column_drift AS
          END AS on_hub
   FROM pgdiode.plant_columns p JOIN pgdiode.wanted_columns w USING (schema_name, table_name, plant_name)
   UNION ALL
-  SELECT schema_name, table_name, plant_name, ARRAY(SELECT unnest(c.absent_at) EXCEPT SELECT unnest(t.absent_at)),
-         'absent', 'read as null'
-  FROM pgdiode.wanted_columns c JOIN pgdiode.wanted_tables t USING (schema_name, table_name)
-  WHERE c.absent_at <> t.absent_at AND type IS NOT NULL AND column_name IS NOT NULL;
+  SELECT schema_name, table_name, plant_name, lack.*
+  FROM pgdiode.wanted_columns,
+       LATERAL (VALUES (absent_at, 'absent', 'read as null'), (missing_at, 'lost', 'queries of it fail')) lack (historians)
+  WHERE historians <> '{}';

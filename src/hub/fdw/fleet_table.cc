@@ -35,7 +35,8 @@ FleetTable::FleetTable(Oid table, const List* columns, bool only)
       name_(RequiredOption(table, "table_name")),
       name_sql_(psprintf("%s.%s", Quoted(schema_), Quoted(name_))),
       only_(only),
-      absent_at_(ListOption(GetForeignTable(table)->options, "absent_at")),
+      lacks_(Lacks::In(GetForeignTable(table)->options)),
+      unlike_at_(ListOption(GetForeignTable(table)->options, "unlike_at")),
       encodings_(table),
       columns_(NewArray<Column>(list_length(columns))) {
   int i = 0;
@@ -43,12 +44,23 @@ FleetTable::FleetTable(Oid table, const List* columns, bool only)
     column = ColumnOf(table, static_cast<AttrNumber>(list_nth_int(columns, i++)));
 }
 
+FleetTable::Lacks FleetTable::Lacks::In(const List* options) {
+  return {ListOption(options, "absent_at"), ListOption(options, "warned_at"),
+          ListOption(options, "missing_at")};
+}
+
 FleetTable::Column FleetTable::ColumnOf(Oid table, AttrNumber number) {
   const List* const options = GetForeignColumnOptions(table, number);
   const char* const hub_name = get_attname(table, number, false);
   const char* const renamed = TextOption(options, "column_name");
   const char* const name = renamed == nullptr ? hub_name : renamed;
-  Column column{.plant_name = name, .value_sql = Quoted(name), .absent_at = ListOption(options, "absent_at")};
+  if (const char* why = TextOption(options, "unshown"); why != nullptr && *why != '\0') {
+    ereport(ERROR, errcode(ERRCODE_DATATYPE_MISMATCH),
+            errmsg("the hub cannot show column \"%s\" of \"%s\", since %s", name,
+                   RequiredOption(table, "table_name"), why),
+            errhint("Name the other columns, or ask a mirror. pgdiode.drift has each plant's type."));
+  }
+  Column column{.plant_name = name, .value_sql = Quoted(name), .lacks = Lacks::In(options)};
   const auto expect = [&](const ExpectedColumn& expected) {
     column.expected = lappend(column.expected, New<ExpectedColumn>(expected));
   };
@@ -78,16 +90,24 @@ FleetTable::Column FleetTable::ColumnOf(Oid table, AttrNumber number) {
   return column;
 }
 
+bool FleetTable::IsAt(const Historian& historian) const {
+  return !IsOneOf(historian.name, lacks_.absent_at) && !IsOneOf(historian.name, lacks_.missing_at);
+}
+
 Question FleetTable::QuestionFor(Historian* historian, const char* select_list, const char* clauses) const {
   const auto listed_in = [&](const List* names) {
     return historian != nullptr && IsOneOf(historian->name, names);
   };
   Question question{.historian = historian, .table = name_sql_};
-  if (listed_in(absent_at_)) {
+  if (listed_in(lacks_.absent_at)) {
+    question.warns_of_lack = listed_in(lacks_.warned_at);
     question.absence_sql = AbsenceSql(nullptr);
     question.lacks = name_sql_;
     return question;
   }
+
+  // It may have the table by now, or have it as a partition, which no survey lists.
+  if (listed_in(lacks_.missing_at)) question.missing = psprintf("table %s.%s", schema_, name_);
 
   SqlList present;
   SqlList absent;
@@ -95,7 +115,10 @@ Question FleetTable::QuestionFor(Historian* historian, const char* select_list, 
   SqlList labels;
   SqlList collations(" ");
   for (const Column& column : columns_) {
-    const bool lacking = listed_in(column.absent_at);
+    const bool lacking = listed_in(column.lacks.absent_at);
+    question.warns_of_lack |= listed_in(column.lacks.warned_at);
+    if (listed_in(column.lacks.missing_at))
+      question.missing = psprintf("column %s.%s.%s any more", schema_, name_, column.plant_name);
     if (lacking) {
       absent.Add(quote_literal_cstr(column.plant_name));
     } else {
@@ -111,6 +134,7 @@ Question FleetTable::QuestionFor(Historian* historian, const char* select_list, 
     converted.Add(psprintf("%s%s", lacking ? "NULL" : column.value_sql, column.conversion_sql));
   }
   SqlList news(" UNION ALL ");
+  if (listed_in(unlike_at_)) news.Add(AbsenceSql(nullptr));
   if (!collations.empty()) {
     news.Add(psprintf(
         "SELECT c, 'has another collation' FROM CAST(CASE %s END AS pg_catalog.name) c WHERE c IS NOT NULL",
@@ -158,6 +182,27 @@ const char* FleetTable::AbsenceSql(const char* column_literals) const {
       "c.oid "
       "AND attname OPERATOR(pg_catalog.=) ANY (ARRAY[%s]::pg_catalog.name[])",
       table, column_literals);
+}
+
+void SetLocksSql(std::span<Question> questions, const List* tables) {
+  const auto begins = [](const Question& one) {
+    return one.keeps_snapshot && one.EarlierAnswer() == nullptr;
+  };
+  if (std::ranges::none_of(questions, begins)) return;
+  List* known = NIL;
+  for (int i = 0; i < list_length(tables); ++i) {
+    // A function's query that has failed no longer keeps its table from being dropped.
+    if (get_rel_name(list_nth_oid(tables, i)) != nullptr)
+      known = lappend(known, New<FleetTable>(list_nth_oid(tables, i), NIL, false));
+  }
+  for (Question& question : questions) {
+    if (!begins(question)) continue;
+    SqlList names;
+    for (const FleetTable* table : Each<FleetTable>(known)) {
+      if (table->IsAt(*question.historian)) names.Add(table->name_sql());
+    }
+    question.locks_sql = psprintf("SELECT%s", names.Clause("FROM"));
+  }
 }
 
 }  // namespace pgdiode::hub

@@ -20,16 +20,27 @@ class FleetTable {
 
   const char* schema() const { return schema_; }
   const char* name() const { return name_; }
+  const char* name_sql() const { return name_sql_; }
+  bool IsAt(const Historian& historian) const;
   PlantEncodings encodings() const { return encodings_; }
 
  private:
+  // The historians without a table or a column, as pgdiode.lacks() gives them.
+  struct Lacks {
+    static Lacks In(const List* options);
+
+    const List* absent_at;
+    const List* warned_at;
+    const List* missing_at;
+  };
+
   struct Column {
     const char* plant_name;
     const char* value_sql;
     const char* described_sql;   // The column, or else its fields.
     List* expected;              // An ExpectedColumn for each of those.
     const char* conversion_sql;  // Follows the value, and gives it the hub's type and name.
-    const List* absent_at;
+    Lacks lacks;
     const List* collations;       // As in definitions.sql. NIL if the type has none.
     ExpectedEnum* expected_enum;  // Null for any other type.
   };
@@ -42,9 +53,13 @@ class FleetTable {
   const char* name_;
   const char* name_sql_;
   bool only_;
-  const List* absent_at_;
+  Lacks lacks_;
+  const List* unlike_at_;
   PlantEncodings encodings_;
   std::span<Column> columns_;
 };
+
+// Sets `locks_sql` of each question that begins a transaction. `tables` has the OIDs of foreign tables.
+void SetLocksSql(std::span<Question> questions, const List* tables);
 
 }  // namespace pgdiode::hub

@@ -1,5 +1,7 @@
 #include "hub/fdw/historians.h"
 
+#include <algorithm>
+
 extern "C" {
 #include <access/genam.h>
 #include <access/table.h>
@@ -128,6 +130,12 @@ std::span<Historian*> Historians() {
   size_t count = 0;
   for (Historian* historian : Each<Historian>(configured_historians)) historians[count++] = historian;
   return historians;
+}
+
+bool IsOrWasHistorian(const char* name) {
+  const auto is_named = [&](const Historian* historian) { return strcmp(historian->name, name) == 0; };
+  return std::ranges::any_of(Historians(), is_named) ||
+         IsOneOf(name, ListOption(GetForeignServerByName(kFleetServerName, false)->options, "retired"));
 }
 
 }  // namespace pgdiode::hub

@@ -15,12 +15,14 @@ struct Seen {
   TimestampTz data_from = 0;      // The plant's time at the last commit. It is read after `position`.
   std::array<char, 80> mirror{};  // Its label.
   ServedHistory history;
+  TimestampTz server_start = 0;  // Of that mirror's PostgreSQL.
 };
 
 // The warnings that a statement has given about a historian.
 struct Warned {
   int64 statement = 0;    // When it started.
   unsigned outcomes = 0;  // A bit for each Outcome.
+  bool of_lack = false;
 };
 
 // It lasts as long as the session, even if its server is dropped.
@@ -41,5 +43,8 @@ struct Historian {
 
 // Every historian, sorted by strcmp() of its name. The array is in the current memory context.
 std::span<Historian*> Historians();
+
+// Whether the hub has a historian of that name, or lists it as retired.
+bool IsOrWasHistorian(const char* name);
 
 }  // namespace pgdiode::hub

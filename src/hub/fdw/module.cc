@@ -112,7 +112,7 @@ Oid WidestType(ArrayType* plant_types) {
   const std::span<Datum> types(items, count);
   for (const Datum candidate : types) {
     Oid wide = DatumGetObjectId(candidate);
-    if (!IsPortable(wide) && wide != XMLOID) wide = wide == NAMEOID ? TEXTOID : OpaqueType();
+    if (!IsPortable(wide) && wide != XMLOID) wide = OpaqueType();
     bool holds_all = true;
     for (const Datum other : types) holds_all &= CanHold(wide, DatumGetObjectId(other));
     if (holds_all) return wide;

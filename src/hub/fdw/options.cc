@@ -38,15 +38,17 @@ bool ListsMirrors(const char* name) { return IsOneOf(name, {"mirrors", "audit_mi
 bool IsAllowed(const char* name, Oid catalog) {
   switch (catalog) {
     case ForeignServerRelationId:
-      return ListsMirrors(name) || IsOneOf(name, {"dbname", "key_file"});
+      return ListsMirrors(name) || IsOneOf(name, {"dbname", "key_file", "may_lack", "retired"});
     case UserMappingRelationId:
       return IsOneOf(name, {"user"});
     case ForeignTableRelationId:
-      return IsOneOf(name, {"schema_name", "table_name", "absent_at", "encodings", "order_fault",
-                            "letters_fault", "has_text_faults", "has_widened", "own_definitions"});
+      return IsOneOf(name, {"schema_name", "table_name", "absent_at", "warned_at", "missing_at", "unlike_at",
+                            "encodings", "order_fault", "letters_fault", "has_text_faults", "has_widened",
+                            "own_definitions"});
     case AttributeRelationId:
-      return IsOneOf(name, {"absent_at", "column_name", "common_labels", "widened_from", "is_opaque_array",
-                            "order_fault", "letters_fault", "collations"});
+      return IsOneOf(name, {"absent_at", "warned_at", "missing_at", "unshown", "has_name", "column_name",
+                            "common_labels", "widened_from", "is_opaque_array", "order_fault",
+                            "letters_fault", "collations"});
     default:
       return false;
   }

@@ -4,6 +4,7 @@
 
 #include "hub/fdw/bare_names.h"
 #include "hub/fdw/catalog_check.h"
+#include "hub/fdw/constants.h"
 #include "hub/fdw/inlined_body.h"
 #include "hub/fdw/opaque_check.h"
 #include "hub/fdw/own_definitions.h"
@@ -90,6 +91,7 @@ Findings CheckRules(Query* query, const char* text) {
   RequireSameMeaningOfWidened(query, tables);
   RequireNoOwnDefinition(query, text, tables);
   if (tables != NIL) RequireOpaqueUnopened(query);
+  if (tables != NIL) RequireConstantsCanMatch(query);
   Findings found;
   if (tables != NIL) {
     found.named_bare = TablesWithBareNames(query, text, tables);

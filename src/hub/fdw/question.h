@@ -25,7 +25,7 @@ struct Answer;
 struct Reading {
   void EndTransaction() {
     if (Connection* open = std::exchange(connection, nullptr)) {
-      open->SendCommit();
+      open->SendRollback();
       historian->connections.GiveBack(*open);
     }
   }
@@ -55,10 +55,16 @@ struct Question {
 
   Historian* historian = nullptr;
   const char* table = "";  // For messages.
+  // Names all the statement's tables. It is only parsed, which waits for their locks, just before a snapshot
+  // that is kept. So that snapshot comes after a change that is under way, as it would on the plant.
+  const char* locks_sql = nullptr;
   MirrorSettings settings;
   // Returns the name of anything that the plant has and the hub does not expect, and what is new about it.
   const char* absence_sql = nullptr;
   const char* lacks = nullptr;  // What the hub believes this plant to lack, in words.
+  bool warns_of_lack = false;   // The configuration does not say that it may.
+  // A table or column that the plant is asked for, though it had none when last surveyed. In words.
+  const char* missing = nullptr;
   // Is only described. Its columns must fit `columns`, a list of ExpectedColumn.
   const char* columns_sql = nullptr;
   List* columns = NIL;
@@ -88,6 +94,7 @@ enum class Outcome {
   kInterrupted,
   kUnreachable,
   kChanged,  // The table is not as the hub has declared it.
+  kLacking,  // The plant lacks a table, or has lost a column, and the configuration does not allow that.
   kError,    // The statement itself failed, as by a division by zero.
 };
 

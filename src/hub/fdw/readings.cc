@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "hub/fdw/fleet_table.h"
 #include "hub/fdw/report.h"
 #include "pgext/reader_memory.h"
 
@@ -234,6 +235,13 @@ bool Readings::IsLastFetch(const ForeignScanState& scan) const {
          plan.rowMarks == NIL && plan.invalItems == NIL;
 }
 
+void Readings::CountScan(Oid table) {
+  ++scans_;
+  MemoryContext caller = MemoryContextSwitchTo(memory_);
+  tables_ = list_append_unique_oid(tables_, table);
+  MemoryContextSwitchTo(caller);
+}
+
 Reading* Readings::Find(const Historian* historian) const {
   for (Reading* reading : Each<Reading>(readings_)) {
     if (reading->historian == historian) return reading;
@@ -266,6 +274,7 @@ void Readings::Attach(std::span<Question> questions, const ForeignScanState& sca
     question.checks_definitions = question.keeps_snapshot && !checks_later;
   }
   MemoryContextSwitchTo(caller);
+  SetLocksSql(questions, tables_);
 }
 
 // An error that a function catches says nothing of later scans, so it is never kept as the first answer.

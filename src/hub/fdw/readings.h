@@ -30,7 +30,7 @@ class Readings {
 
   explicit Readings(MemoryContext memory) : memory_(memory) {}
 
-  void CountScan() { ++scans_; }
+  void CountScan(Oid table);
   // Sets each question's `reading`, and what it does in that transaction. `may_repeat` says that the scan may
   // ask again after an error.
   void Attach(std::span<Question> questions, const ForeignScanState& scan, Oid table, bool may_repeat);
@@ -48,6 +48,7 @@ class Readings {
   bool IsLastFetch(const ForeignScanState& scan) const;
 
   MemoryContext memory_;
+  List* tables_ = NIL;  // The OIDs of those that its scans read.
   List* readings_ = NIL;
   int64 scans_ = 0;
   bool any_recorded_ = false;

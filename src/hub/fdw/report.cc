@@ -42,6 +42,12 @@ Wording WordingOf(Outcome outcome) {
     case Outcome::kChanged:
       return {"changed", "has changed a table's definition", ERRCODE_FDW_INCONSISTENT_DESCRIPTOR_INFORMATION,
               "Try again once the hub has followed the change."};
+    case Outcome::kLacking:
+      return {
+          "lacking", "lacks a table or column that the query needs",
+          ERRCODE_FDW_INCONSISTENT_DESCRIPTOR_INFORMATION,
+          "Leave it out by a condition on the column historian. If it is not meant to have that, the hub's "
+          "operator can list it in may_lack."};
     case Outcome::kError:
       break;
   }
@@ -58,10 +64,14 @@ MemoryContext report_memory = nullptr;
 TimestampTz reported_statement = 0;  // When it started.
 List* last_answers = NIL;
 
+Warned& WarnedInStatement(const Historian& historian) {
+  if (historian.warned.statement != reported_statement) historian.warned = {reported_statement};
+  return historian.warned;
+}
+
 // Each statement warns once of each outcome, also if it only fetches from a cursor.
 void Warn(const Answer& answer) {
-  Warned& warned = answer.historian->warned;
-  if (warned.statement != reported_statement) warned = {reported_statement};
+  Warned& warned = WarnedInStatement(*answer.historian);
   const unsigned bit = 1U << static_cast<int>(answer.outcome);
   if (answer.outcome == Outcome::kAnswered || (warned.outcomes & bit) != 0) return;
   warned.outcomes |= bit;
@@ -139,6 +149,14 @@ void RequireAllowed(const List* answers, Tolerance tolerance) {
                    errmsg("historian \"%s\" %s", name, wording.predicate), errdetail("%s", DetailOf(*answer)),
                    errhint("%s", wording.hint));
   }
+}
+
+void WarnOfLack(const Question& question) {
+  if (std::exchange(WarnedInStatement(*question.historian).of_lack, true)) return;
+  ereport(WARNING,
+          errmsg("historian \"%s\" lacks %s, and gives %s for it", question.historian->name, question.lacks,
+                 question.rows_sql == nullptr ? "no rows" : "null"),
+          errhint("If that is meant, the hub's operator can list it in may_lack."));
 }
 
 const List* LastAnswers() { return last_answers; }

@@ -14,6 +14,8 @@ void Report(const List* answers, Tolerance tolerance);
 
 // Only raises that error.
 void RequireAllowed(const List* answers, Tolerance tolerance);
+// Call after Report(). It warns once in a statement for each historian.
+void WarnOfLack(const Question& question);
 
 // One Answer for each historian that the last statement asked. Of several, it is the first of the worst.
 const List* LastAnswers();

@@ -58,6 +58,8 @@ class FleetScan {
     return slot();
   }
 
+  Oid table() const { return statement_.table; }
+
   void Rescan() { rows_ != nullptr && node_->ss.ps.chgParam == nullptr ? rows_->Rewind() : End(); }
 
   void End() {
@@ -211,6 +213,7 @@ class FleetScan {
     Report(answers, tolerance);
     rows_ = rows;
     for (const Question& question : questions) {
+      if (question.warns_of_lack) WarnOfLack(question);
       if (question.rows_sql != nullptr) question.reading->NotePassed(digest);
     }
     MemoryContextSwitchTo(caller);
@@ -242,7 +245,7 @@ void BeginScan(ForeignScanState* node, int flags) {
             errdetail("It would not see the same moment as the rest of the statement."),
             errhint("Mark the function that reads them PARALLEL RESTRICTED."));
   }
-  Readings::Of(*node->ss.ps.state).CountScan();
+  Readings::Of(*node->ss.ps.state).CountScan(ScanOf(node).table());
   BeginReport();
 }
 

@@ -142,37 +142,51 @@ CREATE TABLE pgdiode.plant_tables (
   PRIMARY KEY (historian, schema_name, table_name)
 );
 
--- Tables that a plant has had in the last day, and has since lost whole or in part. It may be making them again.
+-- Tables as a plant once had them, while it lacks one of those columns and another plant has it.
 CREATE TABLE pgdiode.former_tables (
-  historian text COLLATE "C", schema_name text COLLATE "C", table_name text COLLATE "C", column_names jsonb,
-  lost_at timestamptz
+  historian text COLLATE "C", schema_name text COLLATE "C", table_name text COLLATE "C", column_names jsonb
 );
 CREATE INDEX ON pgdiode.former_tables (schema_name, table_name);
-CREATE VIEW pgdiode.long_lost_tables AS SELECT * FROM pgdiode.former_tables WHERE lost_at < now() - interval '24 h';
+-- The tables that a hub of 0.5.1 read as empty, until the plant has them or the configuration lists them.
+CREATE TABLE pgdiode.lacked_at_upgrade (historian text COLLATE "C", schema_name text COLLATE "C", table_name text COLLATE "C");
+CREATE INDEX ON pgdiode.lacked_at_upgrade (schema_name, table_name);
 CREATE VIEW pgdiode.current_tables AS
   SELECT historian, schema_name, table_name, jsonb_path_query_array(columns, '$[*].name') AS column_names
   FROM pgdiode.plant_tables;
 
--- The supervisor keeps this text, and gives it to the next database before that asks any plant.
-CREATE VIEW pgdiode.known_tables AS SELECT json_build_object(
+-- The supervisor keeps this text, and gives it to the next database before that asks any plant. So a hub that starts
+-- while a historian is down has its tables.
+CREATE VIEW pgdiode.last_survey AS SELECT json_build_object(
   'databases', ARRAY(SELECT s FROM pgdiode.surveyed s),
   'tables', ARRAY(SELECT t FROM (SELECT array_agg(historian) AS historians, schema_name, table_name, encoding, columns
                                  FROM pgdiode.plant_tables GROUP BY 2, 3, 4, 5) t),
-  'lost', ARRAY(SELECT t FROM (SELECT array_agg(historian) AS historians, schema_name, table_name, column_names, lost_at
-                               FROM pgdiode.former_tables GROUP BY 2, 3, 4, 5) t))::text;
-CREATE PROCEDURE pgdiode.recall_tables(known json)
+  'lost', ARRAY(SELECT t FROM (SELECT array_agg(historian) AS historians, schema_name, table_name, column_names
+                               FROM pgdiode.former_tables GROUP BY 2, 3, 4) t),
+  'lacked_at_upgrade', ARRAY(SELECT t FROM (SELECT array_agg(historian) AS historians, schema_name, table_name
+                                            FROM pgdiode.lacked_at_upgrade GROUP BY 2, 3) t))::text;
+-- It also takes the known-tables.json of 0.5.1, which read a table as empty unless it was lost in the last day.
+CREATE PROCEDURE pgdiode.recall_survey(known json)
 BEGIN ATOMIC
   INSERT INTO pgdiode.surveyed SELECT * FROM json_populate_recordset(NULL::pgdiode.surveyed, known -> 'databases');
   INSERT INTO pgdiode.plant_tables
     SELECT unnest(historians), schema_name, table_name, encoding, columns FROM json_to_recordset(known -> 'tables')
       AS (historians text[], schema_name text, table_name text, encoding text, columns jsonb);
   INSERT INTO pgdiode.former_tables
-    SELECT unnest(historians), schema_name, table_name, column_names, least(lost_at, now())
-    FROM json_to_recordset(known -> 'lost')
-      AS (historians text[], schema_name text, table_name text, column_names jsonb, lost_at timestamptz);
+    SELECT unnest(historians), schema_name, table_name, column_names FROM json_to_recordset(known -> 'lost')
+      AS (historians text[], schema_name text, table_name text, column_names jsonb, lost_at timestamptz)
+    WHERE (lost_at < now() - interval '24 h') IS NOT TRUE;
+  INSERT INTO pgdiode.lacked_at_upgrade
+    SELECT unnest(historians), schema_name, table_name FROM json_to_recordset(known -> 'lacked_at_upgrade')
+      AS (historians text[], schema_name text, table_name text);
+  INSERT INTO pgdiode.lacked_at_upgrade
+    SELECT s.historian, schema_name, table_name
+    FROM pgdiode.surveyed s, (SELECT DISTINCT schema_name, table_name FROM pgdiode.plant_tables) t
+    WHERE known -> 'lacked_at_upgrade' IS NULL
+    EXCEPT SELECT historian, schema_name, table_name FROM pgdiode.plant_tables
+    EXCEPT SELECT historian, schema_name, table_name FROM pgdiode.former_tables;
 END;
 
--- Refreshes those three tables. Returns the historians that did not answer, whose rows stay as they were.
+-- Refreshes those tables. Returns the historians that did not answer, whose rows stay as they were.
 CREATE FUNCTION pgdiode.survey(historians text[]) RETURNS TABLE (historian text, failure text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -189,7 +203,7 @@ BEGIN
       RETURN NEXT;
       CONTINUE;
     END IF;
-    INSERT INTO pgdiode.former_tables SELECT *, now() FROM pgdiode.current_tables c WHERE c.historian = survey.historian;
+    INSERT INTO pgdiode.former_tables SELECT * FROM pgdiode.current_tables c WHERE c.historian = survey.historian;
     DELETE FROM pgdiode.surveyed s WHERE s.historian = survey.historian;
     INSERT INTO pgdiode.surveyed
       SELECT survey.historian, answer ->> 0, d FROM jsonb_array_elements(answer -> 1) d WHERE NOT d ? 'table_name';
@@ -197,10 +211,15 @@ BEGIN
       SELECT survey.historian, schema_name, table_name, encoding, columns
       FROM jsonb_populate_recordset(NULL::pgdiode.plant_tables, answer -> 1) WHERE table_name IS NOT NULL;
   END LOOP;
-  DELETE FROM pgdiode.long_lost_tables;
   DELETE FROM pgdiode.former_tables f WHERE f.historian NOT IN (SELECT srvname FROM pg_foreign_server);
   DELETE FROM pgdiode.former_tables f USING pgdiode.current_tables c
   WHERE (f.historian, f.schema_name, f.table_name) = (c.historian, c.schema_name, c.table_name)
     AND f.column_names <@ c.column_names;
+  DELETE FROM pgdiode.former_tables f WHERE NOT EXISTS (
+    SELECT FROM pgdiode.current_tables other LEFT JOIN pgdiode.current_tables own
+           ON (own.historian, own.schema_name, own.table_name) = (f.historian, f.schema_name, f.table_name),
+         jsonb_array_elements_text(f.column_names) lost
+    WHERE (other.schema_name, other.table_name) = (f.schema_name, f.table_name)
+      AND other.column_names ? lost AND (own.column_names ? lost) IS NOT TRUE);
 END
 $$;

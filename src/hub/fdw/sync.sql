@@ -153,6 +153,7 @@ DECLARE
 BEGIN
   RETURN QUERY SELECT historian, 'unanswered', failure FROM pgdiode.survey(sync_tables.historians);
   DELETE FROM pgdiode.found_drift;
+  CALL pgdiode.read_may_lack();
   CALL pgdiode.derive_settings();
   CALL pgdiode.create_collations();
   RETURN QUERY SELECT command, 'labelled', NULL FROM pgdiode.alter_enums() command;
@@ -186,15 +187,10 @@ BEGIN
   CALL pgdiode.drop_unused_types();
   INSERT INTO pgdiode.found_drift SELECT * FROM pgdiode.column_drift WHERE on_hub IS NOT NULL;
   INSERT INTO pgdiode.found_drift
-    SELECT schema_name, table_name, NULL, absent_at, 'absent', 'read as empty'
-    FROM pgdiode.wanted_tables WHERE absent_at <> '{}';
-  INSERT INTO pgdiode.found_drift
-    SELECT schema_name, table_name, lost, array_agg(DISTINCT historian), 'lately lost', 'queries of it fail'
-    FROM pgdiode.former_tables f LEFT JOIN pgdiode.current_tables c USING (historian, schema_name, table_name)
-         LEFT JOIN jsonb_array_elements_text(f.column_names) lost ON NOT c.column_names ? lost
-    WHERE EXISTS (SELECT FROM pgdiode.current_tables o WHERE (o.schema_name, o.table_name) = (f.schema_name, f.table_name)
-                                                         AND (lost IS NULL OR o.column_names ? lost))
-    GROUP BY 1, 2, 3;
+    SELECT schema_name, table_name, NULL, lacking, 'absent', on_hub
+    FROM pgdiode.wanted_tables,
+         LATERAL (VALUES (absent_at, 'read as empty'), (missing_at, 'queries of it fail')) lack (lacking, on_hub)
+    WHERE lacking <> '{}';
   INSERT INTO pgdiode.found_drift
     SELECT schema_name, table_name, NULL, present_at, 'text in the default collation', faults
     FROM pgdiode.wanted_tables, pgdiode.describe_faults((by_default).order_fault, (by_default).letters_fault) faults

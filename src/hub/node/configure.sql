@@ -113,11 +113,16 @@ BEGIN
 END
 $$;
 
-CREATE PROCEDURE pgdiode_supervisor.declare_servers(servers jsonb, mappings jsonb) LANGUAGE plpgsql AS $$
+CREATE PROCEDURE pgdiode_supervisor.declare_servers(servers jsonb, mappings jsonb, retired jsonb) LANGUAGE plpgsql AS $$
 DECLARE
   r record;
   changed boolean := false;
+  retired_option text := 'retired=' || ARRAY(SELECT jsonb_array_elements_text(retired))::text;
 BEGIN
+  IF (SELECT retired_option <> ALL (srvoptions) FROM pg_foreign_server WHERE srvname = 'all historians') THEN
+    EXECUTE 'ALTER SERVER "all historians" ' || pgdiode.options_sql(ARRAY[retired_option], 'SET');
+  END IF;
+
   FOR r IN
     SELECT name, wanted, present
     FROM (SELECT key AS name, pgdiode_supervisor.as_options(value) AS wanted FROM jsonb_each(servers)) w
@@ -218,8 +223,7 @@ END;
 CREATE FUNCTION pgdiode_supervisor.look(historians text[])
 RETURNS TABLE (historian text, state text, reason text, changed boolean)
 BEGIN ATOMIC
-  SELECT historian, said[1], coalesce(said[2], failure),
-         said[3] <> coalesce(digest, '') OR said IS NOT NULL AND historian IN (SELECT historian FROM pgdiode.long_lost_tables)
+  SELECT historian, said[1], coalesce(said[2], failure), said[3] <> coalesce(digest, '')
   FROM pgdiode.ask(format($$SELECT ARRAY[current_setting('pgdiode.state'), current_setting('pgdiode.reason'), %s]::text
                             FROM (%s) t$$, pgdiode.digest_sql(), pgdiode.tables_sql()), historians)
        LEFT JOIN pgdiode.surveyed USING (historian), CAST(value AS text[]) said;

@@ -184,10 +184,12 @@ Declarations Declare(const HubConfig& config, const DirectoryMembers& directory,
     if (everybody.contains(person)) map(person, server, "");
   }
 
+  declared.retired = config.retired_historians;
   for (const HubHistorian& historian : config.historians) {
     declared.servers[historian.name] = {{"mirrors", MirrorsOption(historian.mirrors, contacts)},
                                         {"audit_mirrors", MirrorsOption(historian.audit_mirrors, contacts)},
                                         {"dbname", historian.database},
+                                        {"may_lack", historian.may_lack},
                                         {"key_file", key_files.at(historian.name)}};
     if (const std::string role = config.people.CatalogRole(historian.name); !role.empty())
       map(kHubSuperuser, historian.name, role);

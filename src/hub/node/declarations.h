@@ -19,6 +19,7 @@ struct Declarations {
   Json memberships = Json::array();     // {role, member}
   Json mappings = Json::array();        // {role, server, plant_role}. An empty one maps to no role.
   std::map<std::string, Json> servers;  // Each historian's options.
+  std::vector<std::string> retired;     // The names of former historians.
 
   size_t people = 0;
   std::vector<std::string> warnings;

@@ -13,6 +13,9 @@ namespace {
 // For this long, a change of a table gives way to the queries that are running on it.
 constexpr Duration kRunningQueryGrace = 5min;
 
+constexpr const char* kSurveyFile = "last-survey.json";
+constexpr const char* kOlderSurveyFile = "known-tables.json";  // Of 0.5.1. It is read once, and removed.
+
 constexpr const char* kNames = "ARRAY(SELECT jsonb_array_elements_text($1))";
 
 bool IsLockConflict(const Error& error) { return error.code == "55P03" || error.code == "40P01"; }
@@ -46,9 +49,9 @@ Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlF
     return {};
 
   const auto warn_of = [&](const Result<>& outcome) {
-    if (!outcome) spdlog::warn("cannot use {}: {}", known_tables_.string(), outcome.error().message);
+    if (!outcome) spdlog::warn("cannot use {}", outcome.error().message);
   };
-  if (!std::exchange(recalled_, true)) warn_of(RecallTables());
+  if (!std::exchange(recalled_, true)) warn_of(RecallSurvey());
   const bool surveys = !unread.empty() || declared.servers != applied_.declared.servers;
 
   Applied next;
@@ -67,7 +70,7 @@ Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlF
   }
   TRY(Query("COMMIT"));
   applied_ = std::move(next);
-  if (surveys) warn_of(KeepTables());
+  if (surveys) warn_of(KeepSurvey());
   const bool blocked = applied_.files_due || !applied_.busy_tables.empty() || (blocked_since_ && !retry);
   blocked_since_ = blocked ? std::optional(blocked_since_.value_or(Now())) : std::nullopt;
   return {};
@@ -159,8 +162,8 @@ Result<> HubCatalog::Change(const Declarations& declared, const std::vector<SqlF
                             std::set<std::string> unread, bool retry, Applied& next) {
   const Declarations& old = applied_.declared;
   TRY(ChangeRoles(declared, next));
-  TRY(Query("CALL pgdiode_supervisor.declare_servers($1, $2)",
-            {Dump(declared.servers), Dump(declared.mappings)}));
+  TRY(Query("CALL pgdiode_supervisor.declare_servers($1, $2, $3)",
+            {Dump(declared.servers), Dump(declared.mappings), Dump(declared.retired)}));
   for (const auto& [name, options] : declared.servers) {
     if (!old.servers.contains(name) || At(old.servers.at(name), "dbname") != At(options, "dbname"))
       unread.insert(name);
@@ -224,17 +227,28 @@ Result<> HubCatalog::SyncTables(const std::set<std::string>& historians, Applied
       next.files_due = true;
     }
   }
+  next.lacked_at_upgrade = TRY(Query(R"(
+    SELECT array_to_string(names[:10], ', ') || CASE WHEN cardinality(names) > 10 THEN ', and more' ELSE '' END
+    FROM (SELECT array_agg(DISTINCT schema_name || '.' || table_name) FROM pgdiode.lacked_at_upgrade) t (names))"))
+      [0][0];
   return {};
 }
 
-Result<> HubCatalog::RecallTables() {
-  if (RealDisk().Exists(known_tables_))
-    TRY(Query("CALL pgdiode.recall_tables($1)", {TRY(RealDisk().ReadFile(known_tables_))}));
+Result<> HubCatalog::RecallSurvey() {
+  // An older file beside ours is from a return to 0.5.1, and so is the later one.
+  for (const Path& file : {data_dir_ / kOlderSurveyFile, data_dir_ / kSurveyFile}) {
+    if (!RealDisk().Exists(file)) continue;
+    const Result<Rows> recalled = Query("CALL pgdiode.recall_survey($1)", {TRY(RealDisk().ReadFile(file))});
+    if (!recalled) return Fail(fmt::format("{}: {}", file.string(), recalled.error().message));
+    break;
+  }
   return {};
 }
 
-Result<> HubCatalog::KeepTables() {
-  return RealDisk().ReplaceFile(known_tables_, TRY(Query("TABLE pgdiode.known_tables"))[0][0]);
+Result<> HubCatalog::KeepSurvey() {
+  TRY(RealDisk().ReplaceFile(data_dir_ / kSurveyFile, TRY(Query("TABLE pgdiode.last_survey"))[0][0]));
+  if (RealDisk().Exists(data_dir_ / kOlderSurveyFile)) TRY(RealDisk().Remove(data_dir_ / kOlderSurveyFile));
+  return {};
 }
 
 Result<> HubCatalog::RunSqlFiles(Applied& next) {
@@ -320,6 +334,11 @@ std::vector<std::string> HubCatalog::Warnings() const {
     warnings.push_back(fmt::format("table {} does not follow the plants': {}", table, reason));
   for (const std::string& table : applied_.busy_tables)
     warnings.push_back(fmt::format("a change of table {} waits for a transaction that uses it", table));
+  if (!applied_.lacked_at_upgrade.empty()) {
+    warnings.push_back(fmt::format(
+        "some plants lack tables that may_lack does not list, and give no rows as before the upgrade: {}",
+        applied_.lacked_at_upgrade));
+  }
   if (applied_.files_due) warnings.emplace_back("the SQL files must run again, and wait for a transaction");
   return warnings;
 }

@@ -22,9 +22,9 @@ using HistorianLooks = std::map<std::string, HistorianLook>;
 class HubCatalog {
  public:
   // `connect` opens a superuser's session on a server that has only HubScripts() so far.
-  // The file `known_tables` keeps the names of the plants' tables and columns from one database to the next.
-  HubCatalog(std::function<Result<Connection>()> connect, Path known_tables)
-      : connect_(std::move(connect)), known_tables_(std::move(known_tables)) {}
+  // A file in `data_dir` keeps what the plants' catalogs had from one database to the next.
+  HubCatalog(std::function<Result<Connection>()> connect, Path data_dir)
+      : connect_(std::move(connect)), data_dir_(std::move(data_dir)) {}
 
   Result<HistorianLooks> Look(const std::vector<std::string>& historians);
 
@@ -72,7 +72,8 @@ class HubCatalog {
     std::optional<Path> restricting_file;   // A failed file for which all others are left out.
     bool files_read_configuration = false;  // What they make may depend on the people and historians.
     std::set<std::string> busy_tables;
-    bool files_due = false;  // They must run again.
+    std::string lacked_at_upgrade;  // Some of those tables, in words.
+    bool files_due = false;         // They must run again.
     bool settings_changed = false;
   };
 
@@ -85,8 +86,8 @@ class HubCatalog {
   void RollBack();
   Result<> ChangeRoles(const Declarations& declared, Applied& next);
   Result<> SyncTables(const std::set<std::string>& historians, Applied& next, bool cascades = true);
-  Result<> RecallTables();
-  Result<> KeepTables();
+  Result<> RecallSurvey();
+  Result<> KeepSurvey();
   Result<> RunSqlFiles(Applied& next);
   Result<bool> OnlyAdds(const std::string& commands);
   Result<> EndDependentSessions();
@@ -96,7 +97,7 @@ class HubCatalog {
   Result<Rows> QueryOnce(const std::string& sql, const std::vector<std::string>& params);
 
   std::function<Result<Connection>()> connect_;
-  const Path known_tables_;
+  const Path data_dir_;
   bool recalled_ = false;
   std::optional<Connection> session_;
   std::optional<Connection> second_session_;

@@ -1,7 +1,11 @@
 #include "hub/node/hub_config.h"
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/join.hpp>
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/split.hpp>
+#include <boost/algorithm/string/trim.hpp>
 #include <boost/locale/encoding_utf.hpp>
 
 #include "base/text/byte_order_mark.h"
@@ -21,12 +25,29 @@ std::string ReadName(TomlFile& file, const ConfigValues& values, const std::stri
   return name;
 }
 
+// Adds the names that the key may_lack of that table lists to `names`.
+std::vector<std::string> ReadMayLack(TomlFile& file, const ConfigValues& values, const std::string& table,
+                                     std::vector<std::string> names = {}) {
+  for (const std::string& given : values.Words("may_lack")) {
+    std::vector<std::string> parts;
+    boost::split(parts, given, boost::is_any_of("."));
+    for (std::string& part : parts) boost::trim_if(part, boost::is_any_of(" \t\""));
+    if (parts.size() > 3 || std::ranges::count(parts, "") > 0 || Printable(given) != given) {
+      file.Complain(table + "may_lack", "lists " + Quoted(given) + ", which names no table or column",
+                    "write TABLE, SCHEMA.TABLE or SCHEMA.TABLE.COLUMN, with * for any characters");
+    }
+    names.push_back((parts.size() == 1 ? "*." : "") + boost::join(parts, "."));
+  }
+  return names;
+}
+
 std::vector<HubHistorian> ReadHistorians(TomlFile& file, const ConfigValues& hub) {
   const size_t count = file.CountTables("historian");
   if (count == 0 || count > HubConfig::kMaxHistorians) {
     file.Complain("historian", fmt::format("must be given 1 to {} times", HubConfig::kMaxHistorians),
                   "begin each historian with a line that says [[historian]]");
   }
+  const std::vector<std::string> all_may_lack = ReadMayLack(file, hub, "");
   std::vector<HubHistorian> historians;
   for (size_t i = 0; i < count; ++i) {
     const std::string table = fmt::format("historian[{}].", i);
@@ -40,7 +61,8 @@ std::vector<HubHistorian> ReadHistorians(TomlFile& file, const ConfigValues& hub
         {name, values.Has("database") ? values.Text("database") : hub.Text("postgres.database"),
          values.Has("key_file") ? values.File("key_file")
                                 : hub.File("key_dir") / KeyFile{Holder::kHub, name}.UsualName(),
-         values.Addresses("mirrors"), values.Addresses("audit_mirrors")});
+         values.Addresses("mirrors"), values.Addresses("audit_mirrors"),
+         ReadMayLack(file, values, table, all_may_lack)});
   }
   return historians;
 }
@@ -98,6 +120,7 @@ Result<HubConfig> ReadHubConfig(const Path& path, bool with_files) {
                    .name = ReadName(file, values, "name"),
                    .tls = with_files ? ReadTls(file, values) : TlsFiles(),
                    .historians = ReadHistorians(file, values),
+                   .retired_historians = values.Words("retired_historians"),
                    .people = ReadPeople(file, with_files),
                    .sql_dir = values.File("sql_dir"),
                    .timezone = values.Text("postgres.timezone"),

@@ -12,6 +12,8 @@ struct HubHistorian {
   Path key_file;
   std::vector<Endpoint> mirrors;
   std::vector<Endpoint> audit_mirrors;
+  // Its own and the whole hub's, as SCHEMA.TABLE or SCHEMA.TABLE.COLUMN. A part may have asterisks.
+  std::vector<std::string> may_lack;
 };
 
 struct SqlFile {
@@ -39,6 +41,7 @@ struct HubConfig {
   std::string name;
   TlsFiles tls;
   std::vector<HubHistorian> historians;
+  std::vector<std::string> retired_historians;
   People people;
   Path sql_dir;  // May be empty.
   std::vector<SqlFile> sql_files;

@@ -165,7 +165,7 @@ class RunningHub final : public HubNode {
     server_ = TRY(HubServer::Create(setup_.config, setup_.files, defaults_, stop_.get_token()));
     made_with_ = defaults_.initdb_arguments;
     catalog_ = std::make_unique<HubCatalog>([server = server_.get()] { return server->Connect(); },
-                                            setup_.config.data_dir / "known-tables.json");
+                                            setup_.config.data_dir);
     TRY(UpdateCatalog());
     return FollowDefaults();
   }

@@ -18,6 +18,11 @@ const SettingList& HubSettingList() {
       {"sql_dir", setting::File{}, Unset{},
        "A directory of files that end in `.sql`, with [shared views and local "
        "tables](hub.md#add-shared-views-and-local-tables)"},
+      {"may_lack", Words{}, Unset{},
+       "[Tables and columns that any plant may lack](hub.md#when-plants-have-different-tables), such as "
+       "`public.solar` or `sqlt_data_*`"},
+      {"retired_historians", Words{}, Unset{},
+       "Names of former historians, which a query may still name. They give no rows"},
       {"postgres.listen", setting::Address{}, Required{}, "For readers"},
       {"postgres.bin_dir", setting::File{}, Unset{"the newest installed"},
        "PostgreSQL's programs, of version 15 to 19. The plants may have any other"},
@@ -52,6 +57,7 @@ const SettingList& HubHistorianSettingList() {
       {"mirrors", Addresses{}, Required{}, "The `postgres.listen` of each live mirror"},
       {"audit_mirrors", Addresses{}, Unset{}, "The same of each audit mirror"},
       {"database", Text{}, Unset{"`postgres.database`"}, "The plant's database"},
+      {"may_lack", Words{}, Unset{}, "Further tables and columns that this plant may lack"},
       {"key_file", setting::File{}, Unset{"`NAME.hub.key` in `key_dir`"},
        "For a historian that the hub calls by another name, as it must for a plant's second database"},
   };

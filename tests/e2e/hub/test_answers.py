@@ -379,7 +379,7 @@ def test_only_the_historians_that_can_match_are_asked(sessions):
     for query, asked in {
         "SELECT count(*) FROM readings WHERE historian ~ 'th$'": {"north": 1, "south": 1},
         "SELECT count(*) FROM readings WHERE historian = (SELECT min(historian) FROM assets)": {"east": 1},
-        "SELECT count(*) FROM readings WHERE historian = 'nowhere'": {},
+        "SELECT count(*) FROM readings WHERE historian LIKE 'nowhere'": {},
         "EXECUTE top ('north', 2)": {"north": 2},
         "EXECUTE top ('south', 9)": {"south": 9},
         "EXECUTE top ('east', NULL)": {"east": 200},

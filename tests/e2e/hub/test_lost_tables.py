@@ -1,9 +1,9 @@
-"""While one plant drops something and makes it again, no total silently lacks that plant."""
+"""No total silently lacks a plant, whether that has lost a table, never had it, or is misspelt."""
+
+import json
 
 import pytest
 from hub_tools import HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows, warnings_of
-from steps import ask
-from verdict import open_bug, promise
 
 from lab import wait_for
 
@@ -40,7 +40,7 @@ def start(hub):
 
 @pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("drop, column", [("DROP TABLE daily", None), ("ALTER TABLE daily DROP mwh", "mwh")])
-def test_a_historian_cannot_answer_for_what_it_has_lately_lost(hub, labs, drop, column, restarts):
+def test_a_historian_cannot_answer_for_what_it_has_lost(hub, labs, drop, column, restarts):
     if restarts:
         hub.stop()
     change(labs["north"], drop)
@@ -48,47 +48,78 @@ def test_a_historian_cannot_answer_for_what_it_has_lately_lost(hub, labs, drop, 
         start(hub)
     hub.reload()
     with hub.session() as alice:
-        with fails("HV021", 'historian "north"'):
+        with fails("HV021", 'historian "north" lacks.*public.daily.*may_lack'):
             alice.execute(_TOTAL)
         drift = "SELECT column_name, historian, on_plant FROM pgdiode.drift"
-        assert rows(alice, drift) == [(column, "north", "lately lost")]
+        assert rows(alice, drift) == [(column, "north", "lost" if column else "absent")]
         assert rows(alice, f"{_TOTAL} WHERE historian = 'south'") == [(1000,)]
         warnings = warnings_of(alice)
         alice.execute("SET pgdiode.allow_partial = on")
         assert rows(alice, _TOTAL) == [(1000,)]
-        assert 'historian "north" has changed a table\'s definition, and is left out' in warnings
+        assert 'historian "north" lacks a table or column that the query needs, and is left out' in warnings
     change(labs["north"], _MAKE)
     assert hub.value(_TOTAL) == 2000
 
 
-def test_after_a_day_the_historian_gives_no_rows_and_says_what_it_lacks(hub, labs):
-    change(labs["north"], "DROP TABLE daily")
-    hub.reload()
-    hub.admin.sql("UPDATE pgdiode.former_tables SET lost_at = lost_at - interval '25 h'")
+@pytest.mark.parametrize(
+    "drop, names, lacks",
+    [
+        ("DROP TABLE daily", ["daily"], _NAME),
+        ("DROP TABLE daily", ["other", ' Public . "D*y" '], _NAME),
+        ("ALTER TABLE daily DROP mwh", ["public.daily.mwh"], f"'mwh' of {_NAME}"),
+    ],
+)
+def test_a_historian_may_lack_what_the_configuration_lists(hub, labs, drop, names, lacks):
+    change(labs["north"], drop)
+    north, south = hub.config()["historian"]
+    near_misses = ["d_ily", "dail%", "other.daily", "public.daily.tag", "daily.mwh"]
+    hub.reload({"may_lack": near_misses, "historian": [north, south | {"may_lack": names}]})
+    with hub.session() as alice:
+        with fails("HV021", 'historian "north" lacks'):
+            alice.execute(_TOTAL)
+        warnings = warnings_of(alice)
+        for settings in (
+            {"historian": [north | {"may_lack": names}, south]},
+            {"historian": [north, south], "may_lack": names},
+        ):
+            hub.reload(settings)
+            assert rows(alice, _TOTAL) == [(1000,)]
+            assert last_query(alice, "lacks") == {"north": lacks, "south": None}
+        assert warnings == []
+
+
+def test_a_table_of_one_plant_is_read_by_asking_that_historian(hub, labs):
+    change(labs["south"], "CREATE TABLE solar AS SELECT 1 AS tag")
     hub.reload()
     with hub.session() as alice:
-        assert rows(alice, _TOTAL) == [(1000,)]
-        assert last_query(alice, "lacks") == {"north": _NAME, "south": None}
+        with fails("HV021", 'historian "north" lacks.*it has no table public.solar'):
+            alice.execute("TABLE solar")
+        both = f"SELECT ({_TOTAL}), count(*) FROM solar JOIN daily USING (historian, tag)"
+        assert rows(alice, f"{both} WHERE historian = 'south'") == [(2000, 1)]
+    change(labs["south"], "DROP TABLE solar")
 
 
 def test_a_column_that_a_historian_never_had_is_null(hub, labs):
     change(labs["south"], "ALTER TABLE daily ADD peak int DEFAULT 7")
     hub.reload()
     with hub.session() as alice:
+        warnings = warnings_of(alice)
+        assert rows(alice, _TOTAL) == [(2000,)]
         assert rows(alice, "SELECT peak FROM daily ORDER BY historian") == [(None,), (7,)]
+        assert warnings == [f"""historian "north" lacks 'peak' of {_NAME}, and gives null for it"""]
         assert last_query(alice, "lacks") == {"north": f"'peak' of {_NAME}", "south": None}
 
 
-def test_a_hub_starts_although_its_list_of_tables_is_damaged(hub):
+@pytest.mark.parametrize("name", ["last-survey.json", "known-tables.json"])
+def test_a_hub_starts_although_its_list_of_tables_is_damaged(hub, name):
     hub.stop()
-    file = hub.data_dir / "known-tables.json"
-    file.write_text(file.read_text()[:-9])
+    file = hub.data_dir / name
+    file.write_text((hub.data_dir / "last-survey.json").read_text()[:-9])
     start(hub)
     assert hub.value(_TOTAL) == 2000
     assert f"{file.name}: invalid input syntax" in hub.log()
 
 
-@open_bug("only the hub's own list says that a plant once had a table")
 def test_a_hub_that_starts_with_an_empty_disk_gives_no_short_total(hub, labs):
     assert hub.value(_TOTAL) == 2000
     hub.stop()
@@ -96,5 +127,49 @@ def test_a_hub_that_starts_with_an_empty_disk_gives_no_short_total(hub, labs):
     change(labs["north"], "DROP TABLE daily")
     start(hub)
     hub.reload()
-    total, error = ask(hub, _TOTAL, connect_timeout=120)
-    promise(total != 1000, f"the total is {total}: {error}")
+    with fails("HV021", 'historian "north" lacks'):
+        hub.sql(_TOTAL)
+
+
+def test_an_upgraded_hub_serves_what_it_served_until_the_configuration_says_so(hub, labs):
+    change(labs["north"], "DROP TABLE daily")
+    hub.reload()
+    hub.stop()
+    survey = json.loads((hub.data_dir / "last-survey.json").read_text())
+    older = hub.data_dir / "known-tables.json"
+    older.write_text(json.dumps({"databases": survey["databases"], "tables": survey["tables"], "lost": []}))
+    for _ in range(2):
+        hub.stop()
+        start(hub)
+        assert not older.exists()
+        with hub.session() as alice:
+            warnings = warnings_of(alice)
+            assert rows(alice, _TOTAL) == [(1000,)]
+            assert f'historian "north" lacks {_NAME}, and gives no rows for it' in warnings
+    wait_for(lambda: "before the upgrade: public.daily" in str(hub.status()["warnings"]), "a warning")
+    hub.reload({"may_lack": ["daily"]})
+    wait_for(lambda: "upgrade" not in str(hub.status()["warnings"]), "the warning to end")
+    hub.reload({"may_lack": None})
+    with fails("HV021", 'historian "north" lacks'):
+        hub.sql(_TOTAL)
+
+
+def test_a_condition_names_only_historians_that_there_are_or_were(hub):
+    queries = [
+        f"{_TOTAL} WHERE historian IN ('south', 'North')",
+        f"{_TOTAL} WHERE historian = 'south' OR 'North' = historian AND tag = 1",
+        f"{_TOTAL} WHERE historian = ANY ('{{south, North, NULL}}')",
+        "WITH d AS (TABLE daily UNION TABLE daily)"
+        " SELECT sum(mwh) FROM d WHERE historian IN ('south', 'North')",
+        "SELECT sum(a.mwh) FROM daily a JOIN daily b USING (historian) WHERE historian IN ('south', 'North')",
+    ]
+    with hub.session() as alice:
+        for query in queries:
+            with fails("42704", "no historian \"North\".*meant 'north'"):
+                alice.execute(query)
+        with_total = "SELECT historian, mwh FROM daily UNION ALL SELECT 'total', 5"
+        assert rows(alice, f"SELECT mwh FROM ({with_total}) t WHERE historian = 'total'") == [(5,)]
+        assert rows(alice, f"{_TOTAL} WHERE historian = %s", "east") == [(None,)]
+        hub.reload({"retired_historians": ["North"]})
+        for query in queries:
+            assert rows(alice, query) == [(1000,)]

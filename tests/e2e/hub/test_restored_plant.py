@@ -2,7 +2,7 @@
 
 import psycopg
 import pytest
-from hub_tools import HUB_SERVERS, change, hub_over, last_query, needs_hub, rows, wait_until_live
+from hub_tools import HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows, wait_until_live
 from verdict import promise
 
 from lab import plant, wait_for
@@ -53,6 +53,19 @@ def test_the_hub_follows_its_tables_from_the_earlier_position(site):
     assert hub.value("SELECT count(r) FROM readings r") == 100
 
 
+def test_an_idle_session_outlasts_more_runs_of_the_sender_than_a_mirror_shows(site):
+    lab, hub, _ = site
+    sender, (mirror,) = lab.historian.sender, lab.historian.mirrors
+    with hub.session() as session:
+        assert rows(session, _COUNT) == [(200,)]
+        seen = mirror.value("SHOW pgdiode.history").split()[0]
+        while seen in mirror.value("SHOW pgdiode.history").split():
+            sender.stop()
+            sender.start()
+            change(lab, "UPDATE readings SET id = id WHERE id = 1")
+        assert rows(session, _COUNT) == [(200,)]
+
+
 def test_an_open_session_does_not_silently_lose_rows(site):
     lab, hub, restore = site
     with hub.session() as session:
@@ -80,3 +93,16 @@ def test_a_session_outlasts_restarts_of_the_sender_and_moves_to_a_sibling(create
             change(lab, "INSERT INTO readings VALUES (1)")
         mirrors[last_query(session, "mirror")["north"]].stop()
         assert rows(session, _COUNT) == [(2,)]
+
+
+def test_a_mirror_that_shows_no_history_is_not_trusted(site):
+    """The plant hides the setting, so that its mirror answers as one of 0.5.0 does."""
+    lab, hub, _ = site
+    change(
+        lab,
+        """ALTER FUNCTION current_setting(text, bool) RENAME TO stock_setting;
+        CREATE FUNCTION pg_catalog.current_setting(text, bool) RETURNS text STABLE
+          RETURN CASE WHEN $1 <> 'pgdiode.history' THEN stock_setting($1, $2) END""",
+    )
+    with fails("HV00N", "0.5.0 or older, upgrade it"):
+        hub.sql(_COUNT)

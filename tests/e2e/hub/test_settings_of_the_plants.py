@@ -44,7 +44,7 @@ def labs(create_plant):
 
 @pytest.fixture(scope="module")
 def shared_hub(labs):
-    with hub_over(labs, HUB_SERVERS[0], allow_stale=True) as hub:
+    with hub_over(labs, HUB_SERVERS[0], allow_stale=True, may_lack=["*"]) as hub:
         yield hub
 
 

@@ -69,7 +69,7 @@ def labs(create_plant):
 def site_of(labs):
     """Yields a reader's DSN on the plant north, and the hub."""
     north = labs["north"].historian
-    with hub_over(labs, HUB_SERVERS[0], allow_stale=True) as hub:
+    with hub_over(labs, HUB_SERVERS[0], allow_stale=True, may_lack=["*"]) as hub:
         yield make_conninfo(north.primary.dsn, **login_of(north.mirrors[0])), hub
 
 

@@ -39,4 +39,8 @@ def test_a_hub_reads_the_list_of_tables_that_an_earlier_one_kept(create_plant):
         hub.start()
         hub.wait_until(lambda status: status["cause"] == "no_historian", "run without a historian", 120)
         assert hub.sql("SELECT note, tag, level, n FROM notes LIMIT 0") == []
-        assert hub.admin.sql("SELECT table_name FROM pgdiode.former_tables") == [("daily",)]
+        assert not (hub.data_dir / kept.name).exists()
+        hub.stop()
+        hub.start()
+        hub.wait_until(lambda status: status["cause"] == "no_historian", "run without a historian", 120)
+        assert hub.sql("SELECT note, tag, level, n FROM notes LIMIT 0") == []

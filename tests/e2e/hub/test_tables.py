@@ -26,9 +26,8 @@ def south(create_plant):
 
 @pytest.fixture(scope="module")
 def shared_hub(north, south):
-    with hub_over(
-        {"north": north, "south": south}, HUB_SERVERS[0], allow_stale=True, **{"postgres.locale": "C"}
-    ) as hub:
+    settings = {"postgres.locale": "C", "may_lack": ["public.*", "a*.a*"]}
+    with hub_over({"north": north, "south": south}, HUB_SERVERS[0], allow_stale=True, **settings) as hub:
         yield hub
 
 
@@ -84,9 +83,10 @@ def test_each_table_and_view_appears_once_and_the_digest_tells_of_changes(
     with fails("HV021", 'historian "south" has changed.*"grid.seen" does not exist'):
         alice.execute("TABLE grid.seen")
     assert sync_tables() == {"grid.seen": "altered"}
-    with fails("HV021", 'historian "south" has changed.*"grid.seen" does not exist'):
+    with fails("HV021", 'historian "south" lacks.*no table grid.seen'):
         alice.execute("TABLE grid.seen")
-    hub.admin.sql("UPDATE pgdiode.former_tables SET lost_at = lost_at - interval '25 h'")
+    may_lack = """ALTER SERVER south OPTIONS (SET may_lack '["public.*", "a*.a*"{}]')"""
+    hub.admin.sql(may_lack.format(', "grid.seen"'))
     assert sync_tables() == {"grid.seen": "altered"}
     assert rows(alice, "TABLE grid.seen") == [("north", 1)]
     assert rows(alice, _DRIFT, "seen") == [(None, "south", "absent", "read as empty")]
@@ -96,6 +96,7 @@ def test_each_table_and_view_appears_once_and_the_digest_tells_of_changes(
         alice.execute("SELECT count(*) FROM grid.seen")
     for lab in (north, south):
         change(lab, "DROP VIEW grid.seen")
+    hub.admin.sql(may_lack.format(""))
     assert sync_tables() == {"grid.seen": "dropped"}
 
 
@@ -134,14 +135,34 @@ def test_no_value_is_misread_while_columns_drift(hub, alice, north, south, sync_
         alice.execute("SELECT FROM t")
         assert sync_tables() == {"public.t": "busy"}
     assert sync_tables() == {"public.t": "replaced"}
-    assert columns(hub, "t") == ["historian text", "w numeric", "s character varying", "extra integer"]
+    assert columns(hub, "t") == [
+        "historian text",
+        "v pgdiode.opaque",
+        "w numeric",
+        "s character varying",
+        "extra integer",
+    ]
+    for query in ("TABLE t", "SELECT (SELECT count(v) FROM t) FROM (SELECT 1 AS v) outside"):
+        with fails("42804", 'cannot show column "v" of "t"'):
+            alice.execute(query)
     assert rows(alice, "SELECT sum(w)::text FROM t") == [("4.8",)]
-    left_out = "left out, since none of the plants' types holds the values of all"
+    left_out = "queries of it fail, since none of the plants' types holds the values of all"
     assert {row for row in rows(alice, _DRIFT, "t") if row[0] != "s"} == {
         ("v", "north", "integer", left_out),
         ("v", "south", "text collated as C", left_out),
         ("w", "north", "integer", "read as numeric"),
     }
+
+
+def test_a_name_is_compared_as_a_name(hub, alice, north, south):
+    tag = "feeder_7/" * 8
+    for lab, kind in ((north, "name"), (south, "varchar")):
+        change(lab, f"CREATE TABLE points (tag name, mixed {kind}); INSERT INTO points VALUES ('{tag}', 'a')")
+    hub.reload()
+    assert rows(alice, f"SELECT count(*) FROM points WHERE tag = '{tag}' AND mixed = 'a'") == [(2,)]
+    assert rows(alice, "SELECT count(*) FROM points WHERE tag = %s", tag) == [(2,)]
+    with fails("42804", 'column "mixed" is of type name on only some plants'):
+        alice.execute(f"SELECT FROM points WHERE mixed = '{tag}'")
 
 
 def test_text_is_ordered_alike_wherever_the_work_is_done(hub, alice, north, south):
@@ -296,7 +317,7 @@ def test_no_field_is_misread_while_a_composite_type_changes(hub, alice, north, s
 
     change(north, "ALTER TYPE span ADD ATTRIBUTE price money")
     sync_tables()
-    assert columns(hub, "spans") == ["historian text"]
+    assert columns(hub, "spans") == ["historian text", "s pgdiode.opaque"]
     assert "the hub lacks a field's type" in rows(alice, _DRIFT, "spans")[0][3]
     assert hub.admin.sql("TABLE pgdiode.present_composites") == []
 

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import pytest
-from hub_tools import change, hub_over, is_refusal, outcome
+from hub_tools import change, hub_over, outcome
 from steps import within
 from verdict import open_bug, promise
 
@@ -17,7 +17,7 @@ def labs(create_plant):
 
 @pytest.fixture(scope="module")
 def shared_hub(labs):
-    with hub_over(labs, Options.pg_bin, allow_stale=True) as hub:
+    with hub_over(labs, Options.pg_bin, allow_stale=True, may_lack=["tags", "scans"]) as hub:
         yield hub
 
 
@@ -29,10 +29,9 @@ def test_a_dump_of_a_table_has_its_rows_or_fails(labs, hub):
     done = hub.site.run([*pg_dump, hub.dsn], check=False)
     dumped = done.stdout.count("breaker")
     promise(done.returncode or dumped == 1000, f"exit {done.returncode}, with {dumped} of 1000 rows")
-    assert "from its audit mirror" in done.stderr
+    assert "by its route" in done.stderr
 
 
-@open_bug("the survey leaves partitions out, and a query's check of absent tables does not")
 def test_a_partition_that_one_plant_has_detached_can_be_read(labs, hub):
     for lab in labs.values():
         change(
@@ -43,10 +42,7 @@ def test_a_partition_that_one_plant_has_detached_can_be_read(labs, hub):
         )
     change(labs["north"], "ALTER TABLE readings DETACH PARTITION readings_01")
     hub.reload()
-    with hub.session() as session:
-        got = outcome(session, "SELECT count(*) FROM readings_01")
-    # HV021 says to wait for the hub, which has followed already.
-    promise(got == [(2,)] or (is_refusal(got) and got.sqlstate != "HV021"), got)
+    assert hub.value("SELECT count(*) FROM readings_01") == 2
 
 
 @open_bug("a hub's table has the columns of all plants, and fails as a whole beyond 1,600")
@@ -66,7 +62,9 @@ def test_a_large_catalog_on_one_plant_does_not_keep_the_hub_from_starting(create
     north, south = create_plant(), create_plant()
     north.historian.primary.sql("CREATE TABLE notes AS SELECT 1 AS id")
     labs = {"north": north, "south": south}
-    with hub_over(labs, Options.pg_bin, allow_stale=True, postgres={"max_pull_mb": 1}) as hub:
+    with hub_over(
+        labs, Options.pg_bin, allow_stale=True, may_lack=["notes"], postgres={"max_pull_mb": 1}
+    ) as hub:
         columns = ", ".join(f"c{n} float8" for n in range(30))
         change(south, ";".join(f"CREATE TABLE bay_{n} ({columns})" for n in range(300)))
         hub.stop()

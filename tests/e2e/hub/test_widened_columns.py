@@ -24,7 +24,7 @@ def sessions(request, create_plant):
     north.historian.primary.sql(
         ";".join(_ENUM.format(name).replace("off", "shut") for name in ("door", "gate"))
     )
-    with hub_over({"north": north, "south": south}, request.param, allow_stale=True) as hub:
+    with hub_over({"north": north, "south": south}, request.param, allow_stale=True, may_lack=["*"]) as hub:
         with hub.session() as session, north.historian.primary.connect() as plant:
             yield session, plant
 

@@ -54,7 +54,7 @@ def plants(create_plant):
 
 @pytest.fixture
 def site(plants):
-    with hub_over(plants, HUB_SERVERS[0], allow_stale=True) as hub:
+    with hub_over(plants, HUB_SERVERS[0], allow_stale=True, may_lack=["*"]) as hub:
         yield plants, hub
         for lab in plants.values():
             change(lab, "ALTER DATABASE postgres RESET timezone")

@@ -1,0 +1,103 @@
+#include "hub/fdw/constants.h"
+
+#include "hub/fdw/fleet_table.h"
+
+extern "C" {
+#include <foreign/foreign.h>
+#include <parser/parsetree.h>
+#include <utils/fmgroids.h>
+}
+
+namespace pgdiode::hub {
+namespace {
+
+Node* WithoutRelabeling(Node* value) {
+  while (IsA(value, RelabelType)) value = As(As<RelabelType>(value)->arg);
+  return value;
+}
+
+// The constant texts that `value` is, or lists.
+List* ConstantTexts(Node* value) {
+  value = WithoutRelabeling(value);
+  List* texts = NIL;
+  if (IsA(value, ArrayExpr)) {
+    for (Node* item : Each<Node>(As<ArrayExpr>(value)->elements))
+      texts = list_concat(texts, ConstantTexts(item));
+  }
+  const auto* const constant = As<Const>(value);
+  if (!IsA(value, Const) || constant->constisnull) return texts;
+  if (constant->consttype == TEXTOID || constant->consttype == VARCHAROID)
+    return lappend(NIL, TextDatumGetCString(constant->constvalue));
+  if (constant->consttype != TEXTARRAYOID) return NIL;
+  ArrayIterator items = array_create_iterator(DatumGetArrayTypeP(constant->constvalue), 0, nullptr);
+  bool is_null = false;
+  for (Datum item = 0; array_iterate(items, &item, &is_null);) {
+    if (!is_null) texts = lappend(texts, TextDatumGetCString(item));
+  }
+  return texts;
+}
+
+// Whether all of its values come unchanged from the column `historian` of the plants' tables. `path` has the
+// references that have led here, to which a recursive query leads back.
+bool IsAlwaysHistorian(Node* value, const QueryScope& scope, List* path = NIL) {
+  value = WithoutRelabeling(value);
+  if (!IsA(value, Var) || list_member_ptr(path, value)) return false;
+  const auto* const column = As<Var>(value);
+  if (IsPlantTable(*rt_fetch(column->varno, scope.Above(column->varlevelsup).query->rtable)))
+    return column->varattno == kHistorianColumn;
+  bool any = false;
+  bool all = true;
+  VisitOrigins(
+      value, scope, [&](const PlantColumn&) { all = false; },
+      [&](Node* origin, const QueryScope& own) {
+        any = true;
+        all = all && IsAlwaysHistorian(origin, own, lappend(list_copy(path), value));
+      });
+  return any && all;
+}
+
+void RequireHistorian(const char* name) {
+  if (IsOrWasHistorian(name)) return;
+  const char* hint =
+      "pgdiode.historians lists them. One that is gone belongs in the hub's retired_historians.";
+  for (const Historian* historian : Historians()) {
+    if (pg_strcasecmp(historian->name, name) == 0)
+      hint = psprintf("Perhaps you meant '%s'.", historian->name);
+  }
+  ereport(ERROR, errcode(ERRCODE_UNDEFINED_OBJECT), errmsg("this hub has no historian \"%s\"", name),
+          errhint("%s", hint));
+}
+
+void RefuseIfNameOnSomePlants(const PlantColumn& column) {
+  const char* const has_name = TextOption(GetForeignColumnOptions(column.table, column.number), "has_name");
+  if (has_name == nullptr || !IsOneOf(has_name, {"true"})) return;
+  ereport(
+      ERROR, errcode(ERRCODE_DATATYPE_MISMATCH),
+      errmsg("column \"%s\" is of type name on only some plants, which would cut this constant to %d bytes",
+             get_attname(column.table, column.number, false), NAMEDATALEN - 1),
+      errhint("Cast the column to name, or give a shorter constant."));
+}
+
+}  // namespace
+
+void RequireConstantsCanMatch(Query* query) {
+  VisitQuery(query, [](Node* node, const QueryScope& scope) {
+    const FunctionUse test = FunctionUse::Of(node);
+    if (!test.IsNamed({"texteq", "textne", "text_[lg][te]"})) return;
+    for (int side = 0; side < 2; ++side) {
+      Node* const value = As(list_nth(test.arguments, side));
+      const List* const texts = ConstantTexts(As(list_nth(test.arguments, 1 - side)));
+      const bool names_historians =
+          texts != NIL && test.function == F_TEXTEQ && IsAlwaysHistorian(value, scope);
+      for (const char* text : Each<char>(texts)) {
+        if (names_historians) RequireHistorian(text);
+        if (strlen(text) < NAMEDATALEN) continue;
+        VisitSources(
+            value, scope, [](const PlantColumn& column) { RefuseIfNameOnSomePlants(column); },
+            [](Node* part) { return IsA(part, FuncExpr) || IsA(part, OpExpr); });
+      }
+    }
+  });
+}
+
+}  // namespace pgdiode::hub
