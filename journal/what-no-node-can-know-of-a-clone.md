@@ -5,7 +5,7 @@ Each case below pairs a world with a clone and one with none, in which a promise
 
 | With a clone | With none, and the same input | What is promised there |
 |---|---|---|
-| The disks of plant and sender are copied and started while the original is not heard | The plant lost power at the moment of the copy, and starts again. Its keys, ledger, slot and WAL are the clone's, and its life is new too | Mirrors are live again with no operator |
+| The disks of plant and sender are copied, to a machine with the same network addresses, and started while the original is not heard | The plant lost power at the moment of the copy, and starts again. Its keys, ledger, slot and WAL are the clone's, and its life is new too | Mirrors are live again with no operator |
 | The copy has the primary's memory, and begins a run while the original is silent | The sender restarted, or its spare took over | No commit waits 3 s for a takeover, so there is no time to listen for 2 s |
 | The original's last beacons come beside the clone's, but were made before it began | A takeover, with the first sender's packets on a slower path | The same, and no false `two_plants` |
 | Both were heard. Then every node that knew gets a disk from before that, or is cut off, and only the clone is heard | Those nodes were off since that disk was saved, and the plant restarted meanwhile. The plant's side never learns of a clone, so it cannot remind them | A node with an old disk catches up unaided |
@@ -18,7 +18,7 @@ In the last two, only a challenge could show that a packet is fresh, and the fib
 
 - **A longer wait.** The original can be silent for longer than any. [Waiting 2 s for every run](two-plants.md#both-on-the-same-seeds) was built, and left 148 of 169 wrong answers.
 - **An operator's word for each new life.** It would close the first case, and make every restart and failover an outage. A clone with memory would still pass.
-- **The machine's identity in beacons.** It was not built. Whatever is on the disk is copied, and a hardware identity also changes when the real plant is restored or moved.
+- **The machine's identity in beacons.** It was [built later](a-sender-names-its-machine.md), and moved the line to clones that keep the original's addresses or memory.
 
 ## What the simulator excuses
 

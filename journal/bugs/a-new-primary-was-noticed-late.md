@@ -16,4 +16,4 @@
 - A new primary that goes away shows the sender what a drill shows when it ends, and mirrors must recover from a drill unaided.
 - A drill of the synchronous standby, or one while the plant is down, shows the sender what a failover shows. To refuse them, those failovers would have to wait for an operator too.
 
-**Test.** `test_neither_a_proxy_nor_a_silent_host_slows_the_look_for_a_new_primary` in `tests/e2e/histories/test_which_server_is_the_plant.py`. `tests/e2e/bugs/test_live_on_the_wrong_server.py` has what is left.
+**Test.** `test_neither_a_proxy_nor_a_silent_host_slows_the_look_for_a_new_primary` in `tests/e2e/histories/test_which_server_is_the_plant.py`. What was left led to [a new rule](../doubt-about-the-primary.md).

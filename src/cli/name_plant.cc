@@ -20,7 +20,7 @@ Result<> NamePlant(const Path& config, const std::string& run) {
 
 Action DeclareNamePlant(CLI::App& app) {
   const auto* config = AddConfigOption(app, "receiver's or mirror's");
-  const auto* run = app.add_option("run", "`plant.run` in the status of the real plant's sender")->required();
+  const auto* run = app.add_option("run", "`plant.run` of the real plant's sender")->required();
   return [=] { return NamePlant(Value(config), Value(run)); };
 }
 

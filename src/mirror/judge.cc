@@ -28,7 +28,8 @@ void Judge::TrackLag(const Situation& situation) {
   const auto& heard = situation.outlook.heard;
   const Beacon::Plant* plant = situation.plant();
   // However late a beacon of our own run is, it gives an honest age.
-  if (plant && (heard->timely || (heard->made_after && heard->beacon.run == situation.log.run))) {
+  if (plant && heard->unproven == Unproven::kNo &&
+      (heard->timely || (heard->made_after && heard->beacon.run == situation.log.run))) {
     const std::pair beacon(heard->beacon.run, heard->beacon.sequence);
     if (beacon.first != last_beacon_.first && situation.outlook.plants != Plants::kTwo) Backdate(*heard);
     if (std::exchange(last_beacon_, beacon) != beacon) {

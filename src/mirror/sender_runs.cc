@@ -26,7 +26,9 @@ Intervals SenderRuns::Usable(const Situation& situation) const {
   Intervals usable;
   if (situation.CanUse(live_)) usable = Intervals(Interval(live_start_, UINT64_MAX)) - live_lost_;
   for (const auto& [run, held] : held_) {
-    if (situation.CanUse(run)) usable += held;
+    const bool doubted =
+        situation.outlook.doubted.contains(run) && run != log.run && !log.proven.contains(run);
+    if (situation.CanUse(run) && !doubted) usable += held;
   }
   return usable;
 }

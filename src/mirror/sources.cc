@@ -83,6 +83,7 @@ Plants Sources::CountPlants(Instant now) const {
   if (rivalry.roll().contested()) return Plants::kTwo;
   const auto& heard = beacons_.latest();
   if (!heard || !heard->beacon.plant) return Plants::kOne;
+  if (heard->unproven != Unproven::kNo) return Plants::kTwo;
   const RunId run = heard->beacon.run;
   const bool sure = rivalry.roll().Vouched(run) && !beacons_.Barred(heard->beacon) &&
                     !heard->strays.contains(run) && !rivalry.Opposed(now).contains(run);
@@ -125,6 +126,8 @@ Outlook Sources::outlook(Instant now) const {
   Outlook outlook{.heard = beacons_.latest(), .plants = CountPlants(now), .others = beacons_.Others(now)};
   std::erase_if(outlook.others, [&](const HeardBeacon& other) { return beacons_.Barred(other.beacon); });
   if (outlook.heard && beacons_.Barred(outlook.heard->beacon)) outlook.heard.reset();
+  if (const auto& heard = outlook.heard)
+    outlook.doubted = beacons_.rivalry().roll().DoubtedDespite({heard->beacon.run, heard->beacon.life()});
   std::map<RunId, RunSummary> runs;
   size_t with_fibre = 0;
   for (const Source& source : sources_) {

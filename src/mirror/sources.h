@@ -20,6 +20,7 @@ struct Outlook {
   std::vector<HeardBeacon> others;   // The latest beacons of the other runs that are being heard.
   std::set<RunId> shunned;           // The runs in the catalog that nobody vouches for.
   std::vector<RunSummary> withheld;  // Those that For() has left out.
+  std::set<RunId> doubted;  // Runs that the sender may hold, but that its present word does not vouch for.
 
   // As a database that follows `run`, or has none yet for 0, must see it. Until there is known to be one
   // plant, only that run's own beacons speak for it. Shunned runs are left out.

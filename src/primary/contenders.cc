@@ -1,6 +1,9 @@
 #include "primary/contenders.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <set>
 
 namespace pgdiode {
 namespace {
@@ -19,12 +22,12 @@ bool HandedOver(const Contender& old, const Contender& heir) {
          span->begin == last.begin && old.stopped_at(span->end);
 }
 
-void DropIf(std::vector<Contender>& contenders, const auto& deposed_by) {
-  const std::vector<Contender> all = contenders;
-  std::erase_if(contenders, [&](const Contender& one) {
-    return std::ranges::any_of(
-        all, [&](const Contender& other) { return other.server != one.server && deposed_by(one, other); });
-  });
+// An ordinary failover in the midst of a contest: `old` has gone, and its own standby is new to take writes.
+bool Succeeds(const Contender& heir, const Contender& old) {
+  const std::vector<TimelineSpan>& spans = heir.history->spans;
+  if (old.answers || heir.remembered || spans.size() < 2) return false;
+  const TimelineSpan& parent = spans[spans.size() - 2];
+  return old.history->SameBranch({heir.history->system_id, {{parent.timeline, parent.begin}}});
 }
 
 }  // namespace
@@ -46,18 +49,27 @@ bool Contender::IsOlderThan(const Contender& other) const {
 }
 
 std::vector<Contender> DropDeposed(std::vector<Contender> contenders, const Shipped& shipped) {
-  DropIf(contenders, [&](const Contender& old, const Contender& heir) {
-    return old.IsOlderThan(heir) && heir.Has(shipped) && (!old.Has(shipped) || HandedOver(old, heir));
-  });
-  if (contenders.size() < 2) return contenders;
-  std::map<uint64_t, bool> commits;
-  for (const Contender& each : contenders) commits[each.server.began] = each.may_commit();
-  // A synchronous standby has all that was shipped, so one that lacks some has not taken its primary's place.
-  DropIf(contenders, [&](const Contender& old, const Contender& heir) {
-    return !commits[old.server.began] && heir.Has(shipped) &&
-           (commits[heir.server.began] || old.IsOlderThan(heir));
+  const std::vector<Contender> all = contenders;
+  std::erase_if(contenders, [&](const Contender& old) {
+    return std::ranges::any_of(all, [&](const Contender& heir) {
+      if (!old.IsOlderThan(heir)) return false;
+      const bool left_behind = !old.remembered && !old.Has(shipped);
+      return Succeeds(heir, old) || (heir.Has(shipped) && (left_behind || HandedOver(old, heir)));
+    });
   });
   return contenders;
+}
+
+uint32_t ContestId(const std::vector<Contender>& contenders, const ServerLife& chosen) {
+  if (contenders.size() < 2) return 0;
+  std::set<std::string> names;
+  for (const auto& [server, history] : std::vector<Rival>(contenders.begin(), contenders.end())) {
+    if (server == chosen) continue;
+    names.insert(history ? fmt::format("{} {} {}", history->system_id, history->spans.back().timeline,
+                                       history->spans.back().begin)
+                         : fmt::format("{} {}", server.address, server.began));
+  }
+  return std::max(Crc32c(AsBytes(fmt::format("{}", names))), 1U);
 }
 
 }  // namespace pgdiode

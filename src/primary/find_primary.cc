@@ -3,16 +3,16 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 
 namespace pgdiode {
 namespace {
 
-// An address may turn to another server and leave the stream alone. Proxies do, so theirs is asked at each
-// review. A login costs the plant milliseconds.
-Duration OwnAddressInterval(const std::vector<ServerProbe>& probes) {
-  const auto forwarded = [](const ServerProbe& probe) { return probe.answer && probe.answer->forwarded; };
-  return std::ranges::any_of(probes, forwarded) ? PrimaryFinder::kReviewInterval / 4 : 10s;
-}
+constexpr Duration kStragglersTime = 1s;
+// A rival that cannot be shipped may be restarting, so no other is shipped in its place for this long. That
+// ends no doubt.
+constexpr Duration kRestartTime = 15s;
+constexpr Duration kRebootTime = 1min;  // The same, if its machine answers nothing.
 
 tl::unexpected<Error> Stopped() { return Fail(Error{"stopped while looking for the primary", "", kStopped}); }
 
@@ -40,18 +40,32 @@ Error NoneIsWritable(const std::vector<ServerProbe>& probes) {
   return all;
 }
 
-// Beacons have little room, so the names come early.
-Error Undecided(const std::vector<Contender>& contenders, const std::vector<ServerProbe>& probes) {
+const ServerProbe* ProbeOf(const ServerLife& server, const std::vector<ServerProbe>& probes) {
+  const auto found =
+      std::ranges::find_if(probes, [&](const ServerProbe& each) { return LeadsTo(each.address, server); });
+  return found == probes.end() ? nullptr : &*found;
+}
+
+bool IsSilent(const ServerProbe* probe) { return probe && !probe->answer && !probe->Refused(); }
+
+bool Lists(const std::vector<Rival>& rivals, const ServerLife& server) {
+  return std::ranges::any_of(rivals, [&](const Rival& rival) {
+    return rival.server.began == server.began || LeadsTo(rival.server.address, server);
+  });
+}
+
+// Beacons have little room, so the server that is shipped comes first.
+std::string Describe(const std::vector<Contender>& contenders, const ServerLife& shipped = {}) {
   std::vector<std::string> names;
   for (const Contender& each : contenders) {
+    const bool chosen = each.server == shipped;
     const std::string timeline =
         each.history ? std::to_string(each.history->spans.back().timeline) : "unknown";
-    names.push_back(fmt::format("{} (timeline {}{})", Name(each.server.address), timeline,
-                                Answers(each.server, probes) ? "" : ", no answer"));
+    names.insert(chosen ? names.begin() : names.end(),
+                 fmt::format("{} ({}timeline {}{})", Name(each.server.address), chosen ? "shipped, " : "",
+                             timeline, each.answers ? "" : ", away"));
   }
-  return {fmt::format("the plant may be {}", fmt::join(names, " or ")),
-          "more than one server has taken writes. Stop the one that is not the plant, or take it out of "
-          "primary.conninfo and reload"};
+  return fmt::format("the plant may be {}", fmt::join(names, " or "));
 }
 
 class RealServers final : public ListedServers {
@@ -63,9 +77,9 @@ class RealServers final : public ListedServers {
     return ListAddresses(conninfo_, stop);
   }
   std::vector<ServerProbe> Probe(const std::vector<ServerAddress>& addresses,
-                                 const std::function<bool(const Sighting&)>& suffices,
+                                 const std::function<bool(const Sighting&)>& suffices, Duration grace,
                                  const std::stop_token& stop) override {
-    return ProbeServers(conninfo_, addresses, suffices, stop);
+    return ProbeServers(conninfo_, addresses, suffices, grace, stop);
   }
   Result<ServerHistory> History(const ServerAddress& address, const std::stop_token& stop) override {
     return ReadHistory(conninfo_, address, stop);
@@ -83,8 +97,15 @@ class RealServers final : public ListedServers {
 
 }  // namespace
 
-PrimaryFinder::PrimaryFinder(std::string conninfo)
-    : PrimaryFinder(std::make_shared<RealServers>(std::move(conninfo))) {}
+Error DoubtTrouble(const std::string& text) {
+  return {
+      text,
+      "more than one server has taken writes. Make the one that is not the plant a standby again, or take "
+      "it out of primary.conninfo and reload"};
+}
+
+PrimaryFinder::PrimaryFinder(std::string conninfo, Contest contest, bool has_partner)
+    : PrimaryFinder(std::make_shared<RealServers>(std::move(conninfo)), std::move(contest), has_partner) {}
 
 // A server that takes writes keeps its timeline until it stops.
 Result<ServerHistory> PrimaryFinder::HistoryOf(const ServerLife& writable, const std::stop_token& stop) {
@@ -102,11 +123,9 @@ std::vector<Contender> PrimaryFinder::Writable(const std::vector<ServerProbe>& p
     if (!probe.answer || !probe.answer->writable) continue;
     const ServerLife& server = probe.answer->server;
     const Contender contender{
-        .server = server,
-        .flushed = probe.answer->flushed,
-        .stopped_at =
-            [=, this](Lsn lsn) { return servers_->StoppedAt(server.address, lsn, stop).value_or(false); },
-        .may_commit = [=, this] { return servers_->MayCommit(server, stop); }};
+        {server}, probe.answer->flushed, true, Lists(contest_.rivals, server), [=, this](Lsn lsn) {
+          return servers_->StoppedAt(server.address, lsn, stop).value_or(false);
+        }};
     const auto same =
         std::ranges::find(found, server.began, [](const Contender& each) { return each.server.began; });
     if (same == found.end()) {
@@ -118,82 +137,114 @@ std::vector<Contender> PrimaryFinder::Writable(const std::vector<ServerProbe>& p
   return found;
 }
 
-// The rivals that do not answer, but still count. The oldest may be the plant, going on out of our reach
-// beside a drill. So its time runs only while its machine says that it is down.
-std::vector<Contender> PrimaryFinder::Absent(const std::vector<ServerProbe>& probes) {
-  std::vector<Contender> absent;
-  for (auto& [life, rival] : rivals_) {
-    const Contender& known = rival.contender;
-    const auto probe = std::ranges::find_if(
-        probes, [&](const ServerProbe& each) { return LeadsTo(each.address, known.server); });
-    const bool listed = probe != probes.end();
-    if (Answers(known.server, probes) || (listed && probe->answer && probe->answer->writable)) continue;
-    const bool oldest = std::ranges::none_of(
-        rivals_, [&](const auto& other) { return other.second.contender.IsOlderThan(known); });
-    if (oldest && listed && !probe->answer && !probe->Refused())
-      rival.counts_until = servers_->now() + kRestartTime;
-    if (servers_->now() < rival.counts_until) absent.push_back(known);
+// A rival that has stopped taking writes may have been the plant all the same. It is ruled out only once it
+// is not listed, or is a standby on the timeline of a server that does take them.
+void PrimaryFinder::AddAbsent(std::vector<Contender>& found, const std::vector<ServerProbe>& probes,
+                              const std::stop_token& stop) {
+  const auto follows = [&](const ServerAddress& standby) {
+    const Result<ServerHistory> followed = servers_->History(standby, stop);
+    return followed && std::ranges::any_of(found, [&](const Contender& each) {
+             return each.answers && HistoryOf(each.server, stop)
+                                        .map(std::bind_front(&ServerHistory::SameBranch, *followed))
+                                        .value_or(false);
+           });
+  };
+  std::vector<Rival> known = contest_.rivals;
+  std::ranges::copy(suspects_, std::back_inserter(known));
+  for (const Rival& rival : known) {
+    const ServerProbe* probe = ProbeOf(rival.server, probes);
+    if (!probe || Answers(rival.server, probes)) continue;
+    if (probe->answer && (probe->answer->writable || follows(probe->address))) continue;
+    found.push_back({rival, UINT64_MAX, false, true});
   }
-  return absent;
 }
 
-void PrimaryFinder::Remember(const std::vector<Contender>& left, const std::vector<ServerProbe>& probes) {
-  const std::map<uint64_t, Rival> before = std::exchange(rivals_, {});
-  if (left.size() == 1 && Answers(left[0].server, probes)) return;
-  for (const Contender& each : left) {
-    // More may be shipped from it before it is missed.
-    rivals_[each.server.began] = Answers(each.server, probes) ? Rival{{each.server, each.history, UINT64_MAX},
-                                                                      servers_->now() + kRestartTime}
-                                                              : before.at(each.server.began);
+// A sender that has just started does not know whether a silent server takes writes beside a drill. That
+// matters if the only one that answers lacks WAL that was shipped.
+void PrimaryFinder::SuspectSilentServers(const std::vector<ServerProbe>& probes, const Shipped& shipped,
+                                         const std::stop_token& stop) {
+  const std::vector<Contender> writable = Writable(probes, stop);
+  if (chosen_.began != 0 || shipped.lsn == 0 || !contest_.rivals.empty() || writable.size() != 1) return;
+  for (const ServerProbe& probe : probes) {
+    if (!IsSilent(&probe)) continue;
+    const Result<ServerHistory> history = HistoryOf(writable[0].server, stop);
+    if (history && !shipped.LiesOn(*history) && !shipped.IsNewerThan(*history))
+      contest_.rivals.push_back({{probe.address}});
   }
+}
+
+// Nobody on the corporate side can tell the sender which to ship, so it goes on with one, and an operator
+// there accepts that or not. It is the oldest that continues the log, or another once that has been unfit for
+// long.
+std::optional<ServerLife> PrimaryFinder::Prefer(std::vector<Contender> left,
+                                                const std::vector<ServerProbe>& probes,
+                                                const Shipped& shipped, const std::stop_token& stop) {
+  const auto continues = [&](const Contender& each) { return !each.history || each.Has(shipped); };
+  tied_ = std::ranges::count_if(left, continues) > 1;
+  const Instant now = servers_->now();
+  std::set<ServerAddress> fit;
+  for (const Contender& each : left) {
+    const ServerAddress& address = each.server.address;
+    if (each.answers && (!tied_ || servers_->MayCommit(each.server, stop))) fit.insert(address);
+    if (fit.contains(address) || !fit_at_.contains(address)) fit_at_[address] = now;
+  }
+  std::erase_if(left, [&](const Contender& each) {
+    return now - fit_at_[each.server.address] >
+           (IsSilent(ProbeOf(each.server, probes)) ? kRebootTime : kRestartTime);
+  });
+  const bool continued = std::ranges::any_of(left, continues);
+  if (continued) std::erase_if(left, std::not_fn(continues));
+  if (left.empty()) return std::nullopt;
+  const auto ours =
+      std::ranges::find(left, chosen_.address, [](const Contender& each) { return each.server.address; });
+  const bool guesses = left.size() > 1 && ours == left.end();
+  if (guesses && (has_partner_ || !continued || shipped.lsn == 0 ||
+                  !std::ranges::all_of(left, [](const Contender& each) { return each.history.has_value(); })))
+    return std::nullopt;
+  const Contender& best =
+      ours != left.end() ? *ours : *std::ranges::min_element(left, &Contender::IsOlderThan);
+  return fit.contains(best.server.address) ? std::optional(best.server) : std::nullopt;
 }
 
 Result<ServerLife> PrimaryFinder::Choose(const std::vector<ServerProbe>& probes, const Shipped& shipped,
                                          const std::stop_token& stop) {
   std::vector<Contender> left = Writable(probes, stop);
-  std::ranges::copy(Absent(probes), std::back_inserter(left));
+  if (left.empty()) return stop.stop_requested() ? Stopped() : Fail(NoneIsWritable(probes));
+  AddAbsent(left, probes, stop);
   for (Contender& each : left) {
-    if (left.size() == 1 || each.history) continue;
+    if (left.size() == 1 || !each.answers) continue;
     if (const auto history = HistoryOf(each.server, stop)) each.history = *history;
   }
   left = DropDeposed(std::move(left), shipped);
   if (stop.stop_requested()) return Stopped();
-  Remember(left, probes);
-  if (std::ranges::none_of(probes,
-                           [](const ServerProbe& each) { return each.answer && each.answer->writable; }))
-    return Fail(NoneIsWritable(probes));
-
-  const Error undecided = Undecided(left, probes);
-  doubt_ = left.size() > 1 ? std::optional(undecided) : std::nullopt;
-  // If only one continues the log, its WAL commits the mirrors to nothing new, and its slot must not
-  // overflow.
-  if (doubt_) std::erase_if(left, [&](const Contender& each) { return each.history && !each.Has(shipped); });
-  if (left.size() != 1 || !Answers(left[0].server, probes)) return Fail(undecided);
-  return left[0].server;
+  suspicion_.reset();
+  suspects_.clear();
+  two_writable_ = std::ranges::count_if(left, &Contender::answers) > 1;
+  if (left.size() == 1 && left[0].answers) {
+    contest_ = {};
+    fit_at_.clear();
+    return left[0].server;
+  }
+  contest_.rivals.assign(left.begin(), left.end());
+  const std::optional<ServerLife> server = Prefer(left, probes, shipped, stop);
+  if (!server) return Fail(DoubtTrouble(Describe(left)));
+  contest_.id = ContestId(left, *server);
+  contest_.text = Describe(left, *server);
+  return *server;
 }
 
 // A restored plant may be on an older timeline. But so is a deposed primary, while the plant restarts.
 Result<> PrimaryFinder::CheckGoingBack(const ServerLife& server, const std::vector<ServerProbe>& probes,
                                        const Shipped& shipped, const std::stop_token& stop) {
   if (shipped.lsn == 0 || probes.size() == 1 || server.address == chosen_.address ||
-      going_back_ == GoingBack::kAllowed)
+      going_back_ == GoingBack::kAllowed || !shipped.IsNewerThan(TRY(HistoryOf(server, stop))))
     return {};
-  const ServerHistory history = TRY(HistoryOf(server, stop));
-  const bool older = shipped.IsNewerThan(history);
-  // A sender that has just started does not know whether a silent server took writes beside a drill.
-  if (!older && (chosen_.began != 0 || shipped.LiesOn(history))) return {};
-  for (const ServerProbe& probe : probes) {
-    const auto& [address, answer] = probe;
-    if (older ? answer && answer->writable : answer || probe.Refused()) continue;
+  for (const auto& [address, answer] : probes) {
+    if (answer && answer->writable) continue;
     // A cluster manager starts a primary as a standby at first.
     if (answer && !shipped.LiesOn(TRY(servers_->History(address, stop)))) continue;
     GoingBack not_asked = GoingBack::kNotAsked;
     going_back_.compare_exchange_strong(not_asked, GoingBack::kRefused);
-    if (!older) {
-      return Fail(fmt::format("waiting for {}, since {} lacks WAL that was shipped", Name(address),
-                              Name(server.address)),
-                  "if the plant has failed over there, run `pgdiode resend --copy`");
-    }
     const char* const besides =
         servers_->MayCommit(server, stop) ? "" : ", and its synchronous standby does not confirm new WAL";
     return Fail(fmt::format("waiting for {}, since {} has an older history than was shipped{}", Name(address),
@@ -211,58 +262,85 @@ void PrimaryFinder::AllowGoingBack() {
 Result<ServerLife> PrimaryFinder::Find(const Shipped& shipped, const std::stop_token& stop) {
   // A silent host takes long to pass over. While the last choice runs on, Review() can do that.
   const auto runs_on = [&](const Sighting& seen) { return seen.server == chosen_; };
-  const std::vector<ServerProbe> probes = servers_->Probe(TRY(servers_->List(stop)), runs_on, stop);
+  const std::vector<ServerProbe> probes =
+      servers_->Probe(TRY(servers_->List(stop)), runs_on, kStragglersTime, stop);
+  suspicion_.reset();
+  SuspectSilentServers(probes, shipped, stop);
+  const std::vector<Rival> rivals = contest_.rivals;
   const ServerLife server = TRY(Choose(probes, shipped, stop));
-  TRY(CheckGoingBack(server, probes, shipped, stop));
+  // What was shipped in doubt does not depose a rival.
+  if (!Lists(rivals, server)) TRY(CheckGoingBack(server, probes, shipped, stop));
   going_back_ = GoingBack::kNotAsked;
-  own_address_due_ = servers_->now() + OwnAddressInterval(probes);
+  direct_ = std::ranges::any_of(probes, [&](const ServerProbe& probe) {
+    return probe.answer && probe.answer->server == server && probe.answer->direct;
+  });
   return chosen_ = server;
 }
 
-Result<> PrimaryFinder::Review(const Shipped& shipped, const std::stop_token& stop) {
-  const auto is_other = [&](const Sighting& seen) {
-    return seen.writable && seen.server.began != chosen_.began;
+Result<> PrimaryFinder::Review(const Shipped& shipped, const std::stop_token& stop,
+                               const std::function<void(Instant)>& suspect) {
+  std::set<uint64_t> known = {chosen_.began};
+  for (const auto& [address, read] : histories_) known.insert(read.first);
+  const auto is_new = [&](const Sighting& seen) {
+    return seen.writable && !known.contains(seen.server.began);
   };
   const auto is_rival = [&](const ServerProbe& probe) {
-    if (!probe.answer || !is_other(*probe.answer)) return false;
+    if (!probe.answer || !probe.answer->writable || probe.answer->server.began == chosen_.began) return false;
     const Result<ServerHistory> history = HistoryOf(probe.answer->server, stop);
     return !history || !shipped.IsNewerThan(*history);
   };
-  std::vector<ServerAddress> own;
-  std::vector<ServerAddress> others;
-  for (const ServerAddress& address : TRY(servers_->List(stop)))
-    (LeadsTo(address, chosen_) ? own : others).push_back(address);
-  std::vector<ServerProbe> probes = servers_->Probe(others, is_other, stop);
-  const auto contested = [&] { return !rivals_.empty() || std::ranges::any_of(probes, is_rival); };
-  if (servers_->now() >= own_address_due_ || contested()) {
-    std::ranges::copy(servers_->Probe(own, is_other, stop), std::inserter(probes, probes.begin()));
-    own_address_due_ = servers_->now() + OwnAddressInterval(probes);
+  const std::vector<ServerAddress> listed = TRY(servers_->List(stop));
+  std::vector<ServerAddress> asked = listed;
+  if (direct_) std::erase_if(asked, [&](const ServerAddress& address) { return LeadsTo(address, chosen_); });
+  std::vector<ServerProbe> probes = servers_->Probe(asked, is_new, 0s, stop);
+  if (stop.stop_requested()) return Stopped();
+  const bool rivalled = std::ranges::any_of(probes, is_rival);
+  if (!rivalled && contest_.rivals.empty() && suspects_.empty()) return {};
+  if (std::ranges::any_of(probes, [&](const ServerProbe& probe) {
+        return is_rival(probe) && is_new(*probe.answer) && !Lists(contest_.rivals, probe.answer->server);
+      }))
+    suspect(servers_->now() - kReviewInterval);
+
+  // Ours counts as a second primary only if it takes writes after the other was seen to.
+  const auto is_ours = [&](const Sighting& seen) { return seen.server.began == chosen_.began; };
+  if (rivalled || direct_) {
+    std::vector<ServerAddress> own;
+    std::ranges::copy_if(listed, std::back_inserter(own),
+                         [&](const auto& each) { return LeadsTo(each, chosen_); });
+    std::erase_if(probes, [&](const ServerProbe& probe) { return LeadsTo(probe.address, chosen_); });
+    std::ranges::copy(servers_->Probe(own, is_ours, 0s, stop), std::inserter(probes, probes.begin()));
   }
   if (stop.stop_requested()) return Stopped();
-  if (!contested()) {
-    doubt_.reset();
-    return {};
-  }
   // A server that streams is not gone, even if it admits nobody.
+  const ServerProbe* own = ProbeOf(chosen_, probes);
   if (!Answers(chosen_, probes) && std::ranges::any_of(probes, [&](const ServerProbe& probe) {
-        return !probe.answer && (own.empty() || LeadsTo(probe.address, chosen_));
+        return !probe.answer && (!own || LeadsTo(probe.address, chosen_));
       })) {
-    std::vector<Contender> all = Writable(probes, stop);
-    if (all.empty()) return {};
-    all.insert(all.begin(), {chosen_});
-    doubt_ = Undecided(all, probes);
+    for (const ServerProbe& probe : probes) {
+      if (!is_rival(probe)) continue;
+      const ServerLife& other = probe.answer->server;
+      if (Lists(contest_.rivals, other) || Lists(suspects_, other)) continue;
+      Contender seen{{other}, probe.answer->flushed, true};
+      if (const auto history = HistoryOf(other, stop)) seen.history = *history;
+      suspects_.push_back(seen);
+      suspicion_ = DoubtTrouble(Describe({Contender{{chosen_}}, seen}));
+    }
     return {};
   }
+  const uint32_t before = contest_.id;
   const ServerLife server = TRY(Choose(probes, shipped, stop));
-  if (server.began == chosen_.began) return {};
-  return Fail(fmt::format("the server at {} has taken the primary's place", Name(server.address)));
+  if (server.began != chosen_.began)
+    return Fail(fmt::format("the server at {} has taken the primary's place", Name(server.address)));
+  // More WAL in the same run would bind the mirrors to this server, while they can still follow the other.
+  if (contest_.id != 0 && contest_.id != before && tied_) return Fail(DoubtTrouble(contest_.text));
+  return {};
 }
 
 Result<ServerLife> FindPrimary(const std::string& conninfo, const std::stop_token& stop,
                                const Shipped& shipped) {
   PrimaryFinder finder(conninfo);
   const ServerLife server = TRY(finder.Find(shipped, stop));
-  if (finder.doubt()) return Fail(*finder.doubt());
+  if (finder.contest().id != 0) return Fail(DoubtTrouble(finder.contest().text));
   return server;
 }
 

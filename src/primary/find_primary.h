@@ -15,7 +15,7 @@ class ListedServers {
   virtual Instant now() const = 0;
   virtual Result<std::vector<ServerAddress>> List(const std::stop_token& stop) = 0;
   virtual std::vector<ServerProbe> Probe(const std::vector<ServerAddress>& addresses,
-                                         const std::function<bool(const Sighting&)>& suffices,
+                                         const std::function<bool(const Sighting&)>& suffices, Duration grace,
                                          const std::stop_token& stop) = 0;
   virtual Result<ServerHistory> History(const ServerAddress& address, const std::stop_token& stop) = 0;
   virtual Result<bool> StoppedAt(const ServerAddress& address, Lsn lsn, const std::stop_token& stop) = 0;
@@ -26,19 +26,29 @@ class ListedServers {
 // one thread at a time.
 class PrimaryFinder {
  public:
-  static constexpr Duration kReviewInterval = 2s;
-  // One of two that took writes still counts for this long after it has gone, since it may be restarting.
-  static constexpr Duration kRestartTime = 15s;
+  static constexpr Duration kReviewInterval = 1s;
 
-  explicit PrimaryFinder(std::string conninfo);
-  explicit PrimaryFinder(std::shared_ptr<ListedServers> servers) : servers_(std::move(servers)) {}
+  // `contest` is what an earlier finder had. A sender that `has_partner` never guesses between two servers
+  // that both continue the log, since the two senders could then work from one each.
+  explicit PrimaryFinder(std::string conninfo, Contest contest = {}, bool has_partner = false);
+  explicit PrimaryFinder(std::shared_ptr<ListedServers> servers, Contest contest = {},
+                         bool has_partner = false)
+      : servers_(std::move(servers)), has_partner_(has_partner), contest_(std::move(contest)) {}
 
-  // Asks every server, and gives the one whose WAL may be shipped.
+  // Asks every server, and gives the one whose WAL is to be shipped.
   Result<ServerLife> Find(const Shipped& shipped, const std::stop_token& stop);
-  // Call every kReviewInterval while that one streams. Fails if the stream must end.
-  Result<> Review(const Shipped& shipped, const std::stop_token& stop);
-  // After either has succeeded: why another server may be the plant, though only this one continues the log.
-  const std::optional<Error>& doubt() const { return doubt_; }
+  // Call every kReviewInterval while that one streams. Fails if the stream must end. As soon as it sees a new
+  // server take writes, it calls `suspect` with the time from which that may have done so.
+  Result<> Review(
+      const Shipped& shipped, const std::stop_token& stop,
+      const std::function<void(Instant)>& suspect = [](Instant) {});
+
+  // Unless its id is zero, the server that is shipped is not proven to be the plant.
+  const Contest& contest() const { return contest_; }
+  // Whether two of its rivals take writes now.
+  bool two_writable() const { return two_writable_; }
+  // Set while another server takes writes, and ours does not say whether it still does.
+  const std::optional<Error>& suspicion() const { return suspicion_; }
 
   // An operator's word that the plant has gone back to an older timeline. It counts only while Find() is
   // refusing to go there. For any thread.
@@ -46,30 +56,38 @@ class PrimaryFinder {
 
  private:
   enum class GoingBack { kNotAsked, kRefused, kAllowed };
-  struct Rival {
-    Contender contender;
-    Instant counts_until;
-  };
 
   Result<ServerHistory> HistoryOf(const ServerLife& writable, const std::stop_token& stop);
   std::vector<Contender> Writable(const std::vector<ServerProbe>& probes, const std::stop_token& stop);
-  std::vector<Contender> Absent(const std::vector<ServerProbe>& probes);
-  void Remember(const std::vector<Contender>& left, const std::vector<ServerProbe>& probes);
+  void AddAbsent(std::vector<Contender>& found, const std::vector<ServerProbe>& probes,
+                 const std::stop_token& stop);
+  void SuspectSilentServers(const std::vector<ServerProbe>& probes, const Shipped& shipped,
+                            const std::stop_token& stop);
+  std::optional<ServerLife> Prefer(std::vector<Contender> left, const std::vector<ServerProbe>& probes,
+                                   const Shipped& shipped, const std::stop_token& stop);
   Result<ServerLife> Choose(const std::vector<ServerProbe>& probes, const Shipped& shipped,
                             const std::stop_token& stop);
   Result<> CheckGoingBack(const ServerLife& server, const std::vector<ServerProbe>& probes,
                           const Shipped& shipped, const std::stop_token& stop);
 
   const std::shared_ptr<ListedServers> servers_;
+  const bool has_partner_;
   ServerLife chosen_;
-  std::optional<Error> doubt_;
-  std::map<uint64_t, Rival> rivals_;  // By life: those between which the last choice could not decide.
+  bool direct_ = false;  // As in its Sighting.
+  Contest contest_;
+  bool two_writable_ = false;
+  bool tied_ = false;  // More than one of the rivals continues the log.
+  std::optional<Error> suspicion_;
+  std::vector<Rival> suspects_;              // Those that it is about.
+  std::map<ServerAddress, Instant> fit_at_;  // When each rival could last be shipped.
   std::map<ServerAddress, std::pair<uint64_t, ServerHistory>> histories_;  // With the life that each is of.
-  Instant own_address_due_;
   std::atomic<GoingBack> going_back_ = GoingBack::kNotAsked;
 };
 
-// The same for a command that connects once. It fails on any doubt.
+// What the plant's operators are told of a contest, given its text.
+Error DoubtTrouble(const std::string& text);
+
+// The same as Find() for a command that connects once. It fails on any doubt.
 Result<ServerLife> FindPrimary(const std::string& conninfo, const std::stop_token& stop,
                                const Shipped& shipped = {});
 

@@ -48,10 +48,8 @@ TEST_F(FindPrimaryTest, ADeposedPrimaryIsPassedOverOnlyOnProof) {
   EXPECT_THAT(Chosen(shared), NamesBoth());
   EXPECT_THAT(Chosen({}), NamesBoth());
   EXPECT_EQ(Chosen(AllOfWal(heir, 2)), "heir");
-  old.Set("synchronous_standby_names", "gone");
-  ASSERT_TRUE(Eventually([&] { return Chosen(shared) == "heir"; }));
-  heir.Set("synchronous_standby_names", "gone");
-  EXPECT_EQ(Chosen({}), "heir");
+  old.Set("synchronous_standby_names", "gone");  // As in a drill of the synchronous standby.
+  EXPECT_THAT(Chosen(shared), NamesBoth());
 }
 
 TEST_F(FindPrimaryTest, OneThatBootsAgainIsPassedOverUntilItCommits) {
@@ -68,7 +66,7 @@ TEST_F(FindPrimaryTest, OneServerAtTwoAddressesIsNoRivalOfItself) {
   PrimaryFinder twice(fmt::format("host=127.0.0.1,localhost port={} user=pgdiode", old.port()));
   EXPECT_EQ(Name(twice.Find(shared, {})), "old");
   EXPECT_TRUE(twice.Review(shared, {}));
-  EXPECT_FALSE(twice.doubt());
+  EXPECT_EQ(twice.contest().id, 0);
 }
 
 TEST_F(FindPrimaryTest, ItGoesBackPastAnAbsentServerOnlyOnAnOrderThatFollowsTheRefusal) {
@@ -92,9 +90,48 @@ TEST_F(FindPrimaryTest, ThePlantIsShippedInDoubtBesideADrill) {
   heir.Sql("SELECT pg_promote()");
   old.Sql("CREATE TABLE t ()");
   ASSERT_TRUE(finder.Review(AllOfWal(old, 1), {}));
-  EXPECT_THAT(finder.doubt().value_or(Error{}).message, NamesBoth());
-  // While both continue the log, WAL from either would bind the mirrors to it.
-  EXPECT_FALSE(finder.Review(shared, {}));
+  EXPECT_THAT(finder.contest().text, NamesBoth());
+
+  // Another sender draws the same name, and a later one keeps it while the drill's server is off.
+  const uint32_t id = finder.contest().id;
+  PrimaryFinder spare(both);
+  EXPECT_EQ(Name(spare.Find(AllOfWal(old, 1), {})), "old");
+  EXPECT_EQ(spare.contest().id, id);
+  heir.Stop();
+  PrimaryFinder restarted(both, finder.contest());
+  EXPECT_EQ(Name(restarted.Find(AllOfWal(old, 1), {})), "old");
+  EXPECT_EQ(restarted.contest().id, id);
+  EXPECT_NE(id, 0);
+
+  PrimaryFinder unlisted(fmt::format("host=127.0.0.1 port={} user=pgdiode", old.port()), finder.contest());
+  EXPECT_EQ(Name(unlisted.Find(AllOfWal(old, 1), {})), "old");
+  EXPECT_EQ(unlisted.contest().id, 0);
+}
+
+TEST_F(FindPrimaryTest, WhileBothContinueTheLogTheOlderIsShippedButNotInTheSameStream) {
+  EXPECT_EQ(Name(finder.Find(shared, {})), "old");
+  heir.Sql("SELECT pg_promote()");
+  bool suspected = false;
+  EXPECT_FALSE(finder.Review(shared, {}, [&](Instant) { suspected = true; }));
+  EXPECT_TRUE(suspected);
+  EXPECT_EQ(Name(finder.Find(shared, {})), "old");
+  EXPECT_TRUE(finder.Review(shared, {}));
+  EXPECT_THAT(Name(PrimaryFinder(both, {}, /*has_partner=*/true).Find(shared, {})), NamesBoth());
+
+  // WAL that was shipped in doubt deposes nobody.
+  EXPECT_EQ(Name(finder.Find(AllOfWal(heir, 2), {})), "heir");
+  EXPECT_NE(finder.contest().id, 0);
+}
+
+TEST_F(FindPrimaryTest, AnOldPrimaryThatHasGoneBeforeItsStreamEndsLeavesNoDoubt) {
+  EXPECT_EQ(Name(finder.Find(shared, {})), "old");
+  old.Stop();
+  heir.Sql("SELECT pg_promote()");
+  EXPECT_TRUE(finder.Review(shared, {}));
+  EXPECT_THAT(finder.suspicion().value_or(Error{}).message, NamesBoth());
+  EXPECT_EQ(Name(finder.Find(shared, {})), "heir");
+  EXPECT_EQ(finder.contest().id, 0);
+  EXPECT_FALSE(finder.suspicion());
 }
 
 }  // namespace

@@ -13,7 +13,6 @@
 namespace pgdiode {
 namespace {
 
-constexpr Duration kStragglersTime = 1s;
 constexpr Duration kAskAgainAfter = 1s;
 // A server that has written more than this is in use, whether or not it has committed.
 constexpr uint64_t kMostIdleWalBytes = 16 << 20;
@@ -68,14 +67,15 @@ Result<Connection> OpenSession(const std::string& conninfo, const ServerAddress&
   return Connection::Open(conninfo, options, stop);
 }
 
-Result<bool> IsForwarded(Connection& sql) {
+Result<bool> IsDirect(Connection& sql) {
+  ServerAddress asked = sql.server().address;
+  const std::string& numeric = asked["hostaddr"];
+  if (!numeric.empty() && !numeric.starts_with("127.") && numeric != "::1") return false;
   if (TRY(sql.QueryValue("SELECT has_function_privilege('inet_server_addr()', 'EXECUTE')"
                          " AND has_function_privilege('inet_server_port()', 'EXECUTE')")) != "t")
     return false;
-  const std::string own =
-      TRY(sql.QueryValue("SELECT concat_ws(' ', inet_server_addr(), inet_server_port())"));
-  ServerAddress asked = sql.server().address;
-  return own != (asked["hostaddr"].empty() ? "" : asked["hostaddr"] + " " + asked["port"]);
+  return TRY(sql.QueryValue("SELECT concat_ws(' ', inet_server_addr(), inet_server_port())")) ==
+         (numeric.empty() ? "" : numeric + " " + asked["port"]);
 }
 
 Result<Sighting> Sight(const std::string& conninfo, const ServerAddress& address,
@@ -86,7 +86,7 @@ Result<Sighting> Sight(const std::string& conninfo, const ServerAddress& address
       TRY(sql.QueryValue("SELECT CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_flush_lsn() END"));
   if (flushed.empty()) return Sighting{sql.server()};
   const Lsn lsn = TRY(ParseLsn(flushed));
-  return Sighting{sql.server(), true, lsn, IsForwarded(sql).value_or(false)};
+  return Sighting{sql.server(), true, lsn, IsDirect(sql).value_or(false)};
 }
 
 }  // namespace
@@ -100,7 +100,8 @@ Result<std::vector<ServerAddress>> ListAddresses(const std::string& conninfo, co
 
 bool LeadsTo(const ServerAddress& listed, const ServerLife& server) {
   return !server.address.empty() && std::ranges::all_of(listed, [&](const auto& keyword) {
-    return keyword.second.empty() || keyword.second == server.address.at(keyword.first);
+    const auto own = server.address.find(keyword.first);
+    return keyword.second.empty() || (own != server.address.end() && own->second == keyword.second);
   });
 }
 
@@ -114,7 +115,7 @@ bool ServerProbe::Refused() const {
 
 std::vector<ServerProbe> ProbeServers(const std::string& conninfo,
                                       const std::vector<ServerAddress>& addresses,
-                                      const std::function<bool(const Sighting&)>& suffices,
+                                      const std::function<bool(const Sighting&)>& suffices, Duration grace,
                                       const std::stop_token& stop) {
   if (addresses.size() == 1) return {{addresses[0], Sight(conninfo, addresses[0], stop)}};
   Guarded<std::map<size_t, Result<Sighting>>> answers;
@@ -122,10 +123,12 @@ std::vector<ServerProbe> ProbeServers(const std::string& conninfo,
   Threads threads;
   for (size_t i = 0; i < addresses.size(); ++i) {
     threads.Start("probe", [&, i](const std::stop_token& given_up) {
+      Instant asked = Now();
       const Result<Sighting> answer = Sight(conninfo, addresses[i], given_up);
       answers.With([&](auto& all) { all.emplace(i, answer); });
       answered.Notify();
-      while (answer && !answer->writable && Sleep(kAskAgainAfter, given_up)) {
+      while (!(answer && suffices(*answer)) && Sleep(asked + kAskAgainAfter - Now(), given_up)) {
+        asked = Now();
         const Result<Sighting> later = Sight(conninfo, addresses[i], given_up);
         if (!later || !suffices(*later)) continue;
         answers.With([&](auto& all) { all.at(i) = later; });
@@ -139,7 +142,7 @@ std::vector<ServerProbe> ProbeServers(const std::string& conninfo,
     known = answers.Get();
     if (known.size() == addresses.size() || Now() >= deadline || stop.stop_requested()) break;
     if (std::ranges::any_of(known, [&](const auto& each) { return each.second && suffices(*each.second); }))
-      deadline = std::min(deadline, Now() + kStragglersTime);
+      deadline = std::min(deadline, Now() + grace);
     answered.Wait(seen, std::min(deadline, Now() + 1h), stop);
   }
   std::vector<ServerProbe> probes;

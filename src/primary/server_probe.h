@@ -16,7 +16,8 @@ struct Sighting {
   bool writable = false;
   // These only if it is writable.
   Lsn flushed = 0;
-  bool forwarded = false;  // The address is not the server's own, as with a proxy.
+  // It is on this machine, at its own address. Any other address may turn to another server at any time.
+  bool direct = false;
 };
 
 struct ServerProbe {
@@ -26,16 +27,21 @@ struct ServerProbe {
   // Whether the machine says that no server listens there.
   bool Refused() const;
 };
-// Asks all at once. After an answer that `suffices`, the rest get one second more. Until all have answered,
-// a standby is asked again each second, and a later answer counts if it suffices.
+// Asks all at once. After an answer that `suffices`, the rest get `grace` more. Until all have answered,
+// those that have are asked again each second, and a later answer counts if it suffices.
 std::vector<ServerProbe> ProbeServers(const std::string& conninfo,
                                       const std::vector<ServerAddress>& addresses,
-                                      const std::function<bool(const Sighting&)>& suffices,
+                                      const std::function<bool(const Sighting&)>& suffices, Duration grace,
                                       const std::stop_token& stop);
 
 struct ServerHistory {
   uint64_t system_id = 0;
   std::vector<TimelineSpan> spans;  // As ParseTimelineHistory() gives them.
+
+  // Whether both end on the same timeline of the same cluster.
+  bool SameBranch(const ServerHistory& other) const {
+    return system_id == other.system_id && spans.back() == other.spans.back();
+  }
 };
 Result<ServerHistory> ReadHistory(const std::string& conninfo, const ServerAddress& address,
                                   const std::stop_token& stop);

@@ -72,6 +72,7 @@ struct Board {
 
   bool spare = false;    // See Duty.
   Lsn partner_sent = 0;  // How far the sender that works says that it has sent the log.
+  MachineId spare_machine = 0;
 
   uint64_t slot_bytes = 0;
   uint64_t slot_limit_bytes = 0;

@@ -106,7 +106,8 @@ Bytes Duty::Notice(Instant now) {
       .unfit = unfitness_.has_value(),
       .skipped = ledger.skipped_to != 0,
       .count = ++count_,
-      .key = static_cast<uint16_t>(sender_.yard().signer.ids().back() % SenderNotice::kKeyTags)}
+      .key = static_cast<uint16_t>(sender_.yard().signer.ids().back() % SenderNotice::kKeyTags),
+      .machine = spare_ && !first_since_ ? machine_ : 0}
       .Encode();
 }
 
@@ -197,6 +198,7 @@ Instant Duty::Take(const Roster::Reading& reading, Instant asked, Instant now) {
   if (!leads_) return next;
   sender_.yard().board.With([&](Board& board) {
     Ledger& ledger = board.ledger;
+    board.spare_machine = other ? other->machine : 0;
     if (wanted && !ledger.copy_owed) board.OweCopy();
     // A spare that has heard of an order owes a whole copy. Until then, its next one might be a patch.
     if (ledger.ordered_after && other && other->owes_copy && ledger.skipped_to == 0)
@@ -250,7 +252,7 @@ void Duty::Follow(const SenderNotice& first, Instant now) {
     if (first.owes_copy) board.OweCopy();  // The notice does not say whether a patch would do.
     if (!counts) return;
     board.partner_sent = first.sent;
-    if (ledger.ordered_after) return;
+    if (ledger.ordered_after || first.machine != 0) return;
     // The other's copy will do for us only if our log would go on from its, with no gap.
     if (first.owes_copy || !board.plant || !ledger.log || ledger.log->sent > first.sent) return;
     ledger.copy_owed = false;
@@ -308,6 +310,7 @@ bool Duty::stood_by() const {
 
 void Duty::Announce(Instant now, WallTime wall, const BootInfo& boot) {
   const std::lock_guard lock(mutex_);
+  machine_ = boot.machine;
   if (spare_ && now - read_at_ > kAloneAfter &&
       !sender_.yard().board.With([](const Board& board) { return board.plant.has_value(); })) {
     spdlog::info("this spare has lost the primary, so it repairs the WAL that it holds");

@@ -92,6 +92,7 @@ class Duty {
   RunId ready_run_ = 0;  // The last that was seen ready.
   int rank_ = 0;         // Of its last notice.
   uint8_t count_ = 0;
+  MachineId machine_ = 0;
   struct Sighting {
     Bytes notice;
     Instant first_seen;

@@ -18,6 +18,43 @@ std::vector<RunId> ReadRuns(ByteReader& in) {
   return runs;
 }
 
+void WriteContest(ByteWriter& out, const Contest& contest) {
+  out.U32(contest.id);
+  out.Text(contest.text);
+  for (const auto& [server, history] : contest.rivals) {
+    out.U32(server.address.size());
+    for (const auto& [keyword, value] : server.address) {
+      out.Text(keyword);
+      out.Text(value);
+    }
+    out.U64(server.began);
+    out.U64(history ? history->system_id : 0);
+    const std::vector<TimelineSpan> spans = history.value_or(ServerHistory{}).spans;
+    out.U32(spans.size());
+    for (const TimelineSpan& span : spans) {
+      out.U32(span.timeline);
+      out.U64(span.begin);
+      out.U64(span.end);
+    }
+  }
+}
+
+// Reads to the end.
+Contest ReadContest(ByteReader& in) {
+  Contest contest{in.U32(), in.Text()};
+  while (in.ok() && !in.rest().empty()) {
+    Rival& rival = contest.rivals.emplace_back();
+    for (uint32_t left = in.U32(); left > 0 && in.ok(); --left)
+      rival.server.address.insert({in.Text(), in.Text()});
+    rival.server.began = in.U64();
+    ServerHistory history{in.U64()};
+    for (uint32_t left = in.U32(); left > 0 && in.ok(); --left)
+      history.spans.push_back({in.U32(), in.U64(), in.U64()});
+    if (!history.spans.empty()) rival.history = std::move(history);
+  }
+  return contest;
+}
+
 }  // namespace
 
 Bytes Ledger::Encode() const {
@@ -54,11 +91,16 @@ Bytes Ledger::Encode() const {
   out.U64(copies.redo);
   out.U64(life);
   out.U64(skipped_to);
-  if (backfill || ordered_after) {
+  const bool contested = !contest.rivals.empty();
+  if (backfill || ordered_after || contested) {
     out.U64(backfill ? backfill->lower() : 0);
     out.U64(backfill ? backfill->upper() : 0);
   }
-  if (ordered_after) out.Time(*ordered_after);
+  if (ordered_after || contested) out.Time(ordered_after.value_or(WallTime()));
+  if (contested) {
+    out.U8(ordered_after.has_value());
+    WriteContest(out, contest);
+  }
   return bytes;
 }
 
@@ -83,6 +125,10 @@ std::optional<Ledger> Ledger::Parse(ByteView bytes) {
   if (!in.rest().empty()) ledger.backfill = Interval{in.U64(), in.U64()};
   if (ledger.backfill && ledger.backfill->upper() == 0) ledger.backfill.reset();
   if (!in.rest().empty()) ledger.ordered_after = in.Time();
+  if (!in.rest().empty()) {
+    if (in.U8() == 0) ledger.ordered_after.reset();
+    ledger.contest = ReadContest(in);
+  }
   return in.ok() ? std::optional(std::move(ledger)) : std::nullopt;
 }
 

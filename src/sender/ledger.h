@@ -55,6 +55,7 @@ struct Ledger {
   std::optional<Interval> backfill;
   // Set while the copy that is owed was ordered. A partner's copy meets the order only if its time is later.
   std::optional<WallTime> ordered_after;
+  Contest contest;
 
   Shipped shipped() const {
     return log ? Shipped{log->system_id, log->furthest.timeline, log->furthest.lsn} : Shipped{};

@@ -180,6 +180,24 @@ void Sender::NoteLease(const InventoryLease& lease) {
   board_.With([&](Board& board) { board.inventory_lease = lease; });
 }
 
+void Sender::NoteSuspicion(Instant since) {
+  board_.With([&](Board& board) { board.doubted_since = board.doubted_since.value_or(since); });
+}
+
+void Sender::NoteFindings(const PrimaryFinder& finder) {
+  const Contest& contest = finder.contest();
+  troubles_.Set("failover", finder.suspicion().value_or(Error{}).Text());
+  const auto [changed, run] = board_.With([&](Board& board) {
+    if (!finder.suspicion()) board.doubted_since.reset();
+    const bool another = std::exchange(board.ledger.contest, contest).id != contest.id;
+    return std::pair(another && contest.id != 0 && !board.plant, board.log_run);
+  });
+  if (!changed) return;
+  // Mirrors follow their own run wherever it leads, but wait for an operator before they take a new one.
+  transmitter_.Break(Lane::kLog, run);
+  SaveOrReport();
+}
+
 Beacon Sender::Describe(Instant now, WallTime wall) {
   const Board board = board_.Get();
   troubles_.Note("data_dir", DiskAnswers(now));
@@ -197,7 +215,9 @@ Beacon Sender::Describe(Instant now, WallTime wall) {
                 .limits = {static_cast<uint64_t>(settings_.budget.bytes_per_second),
                            static_cast<uint32_t>(std::lround(settings_.budget.loss * 1e6)),
                            settings_.budget.burst, settings_.quota},
-                .backlog_bytes = transmitter_.progress(Lane::kLog).queued};
+                .backlog_bytes = transmitter_.progress(Lane::kLog).queued,
+                .spare_machine = board.spare_machine,
+                .doubt = {board.ledger.contest.id, board.ledger.contest.text}};
   if (board.ledger.copy_owed && board.ledger.last_break_time > board.ledger.last_copy_time)
     beacon.trouble = board.ledger.last_break + (beacon.trouble.empty() ? "" : "; ") + beacon.trouble;
   std::vector<RunSummary> runs = spool_->Runs();
@@ -250,6 +270,7 @@ void Sender::Announce(Beacon beacon, Instant now, const BootInfo& boot) {
   beacon.sequence = ++beacons_;
   beacon.clock_origin = beacon.time - (now.time_since_epoch() + boot.slept);
   beacon.boot = boot.id;
+  beacon.machine = boot.machine;
   transmitter_.SendBeacon(beacon.Sign(signer_));
 }
 

@@ -4,6 +4,7 @@
 #include "base/troubles.h"
 #include "link/clocks/this_boot.h"
 #include "link/spool/space_limit.h"
+#include "primary/find_primary.h"
 #include "sender/copy_pass.h"
 #include "sender/copy_schedule.h"
 #include "sender/log_shipper.h"
@@ -50,6 +51,10 @@ class Sender {
   void NotePlant(const std::string& inventory, uint64_t slot_bytes, uint64_t slot_limit_bytes);
   // From the first call on, beacons call the plant no fresher than the lease allows.
   void NoteLease(const InventoryLease& lease);
+  // Another server has just been seen to take writes, which it may have done since `since`.
+  void NoteSuspicion(Instant since);
+  // Call after each Find(), and after each Review() that succeeds.
+  void NoteFindings(const PrimaryFinder& finder);
 
   // The sender as its next beacon would describe it.
   Beacon Describe(Instant now, WallTime wall);

@@ -11,6 +11,7 @@ constexpr int kCountShift = 24, kKeyShift = 11;
 // How far `copy_pays_from` lies beyond `sent` is given as the square root of its megabytes: up to 4 TB.
 constexpr uint32_t kLargestRoot = (1U << kKeyShift) - 1;
 constexpr int kMegabyteShift = 20;
+constexpr uint64_t kMachineMark = 0x4D414348;  // In the upper half of the last copy's run.
 
 }  // namespace
 
@@ -19,7 +20,7 @@ Bytes SenderNotice::Encode() const {
   ByteWriter out(bytes);
   out.Number(8 * place + 4 * asks_for_copy + 2 * owes_copy + ready, 2);
   out.Number(sent, 7);
-  out.U64(last_copy);
+  out.U64(machine != 0 ? kMachineMark << 32 | machine : last_copy);
   out.U32(ceil<std::chrono::seconds>(last_copy_time.time_since_epoch()).count());
   const uint64_t megabytes = (std::max(copy_pays_from, sent) - sent) >> kMegabyteShift;
   const uint32_t root = std::min(static_cast<uint32_t>(std::sqrt(megabytes)), kLargestRoot);
@@ -40,6 +41,8 @@ std::optional<SenderNotice> SenderNotice::Parse(ByteView bytes) {
                       .last_copy_time = WallTime(std::chrono::seconds(in.U32()))};
   const uint32_t tail = in.U32();
   if (!in.ok() || (tail & kShared) == 0) return std::nullopt;
+  if (notice.last_copy >> 32 == kMachineMark)
+    notice.machine = static_cast<MachineId>(std::exchange(notice.last_copy, 0));
   const uint64_t root = tail & kLargestRoot;
   notice.copy_pays_from = notice.sent + (root * root << kMegabyteShift);
   notice.unfit = (tail & kUnfit) != 0;

@@ -2,8 +2,7 @@
 
 #include <optional>
 
-#include "link/wire/place.h"
-#include "pgformat/lsn.h"
+#include "link/wire/beacon.h"
 
 namespace pgdiode {
 
@@ -23,10 +22,11 @@ struct SenderNotice {
   // Of the first in line: see CopySchedule. A spare has no use for that, so it gives `sent` plus the length
   // of the unbroken WAL that it holds before `sent`. Rounded down, and no less than `sent`.
   Lsn copy_pays_from = 0;
-  bool unfit = false;    // It is ready, but the work is better left to another.
-  bool skipped = false;  // WAL before `sent` may not have been sent. See Ledger::skipped_to.
-  uint8_t count = 0;     // Of its notices, modulo kCounts.
-  uint16_t key = 0;      // The id of its signing key, modulo kKeyTags.
+  bool unfit = false;     // It is ready, but the work is better left to another.
+  bool skipped = false;   // WAL before `sent` may not have been sent. See Ledger::skipped_to.
+  uint8_t count = 0;      // Of its notices, modulo kCounts.
+  uint16_t key = 0;       // The id of its signing key, modulo kKeyTags.
+  MachineId machine = 0;  // A spare gives it in place of `last_copy`.
 
   // Of a spare: it can repair all WAL from here to `sent`.
   Lsn holds_from() const { return sent - std::min(sent, copy_pays_from - sent); }

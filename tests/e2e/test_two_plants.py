@@ -6,6 +6,7 @@ import urllib.request
 
 import psycopg
 import pytest
+from kits.failovers import asks_for_a_name
 from story import assert_mirrored, commit, during, under_load, wait_for_cause, wait_for_row, wait_until_held
 
 from lab import Lab, wait_for
@@ -83,6 +84,32 @@ def test_every_node_names_two_plants_and_mirrors_keep_to_theirs(lab):
                 )
     assert "an operator has named the plant" in h.receivers[1].run("logbook").stdout
     assert all("halt" not in mirror.run("logbook").stdout for mirror in h.mirrors)
+
+
+def test_a_new_machine_with_a_restarted_primary_is_the_plant_only_once_it_is_named(lab):
+    h = lab.historian
+    h.sender.kill()
+    with Clone(lab) as clone:
+        diverge(h, clone)
+        for node in (*h.receivers, *h.mirrors):
+            asks_for_a_name(node, "new machine")
+        for _ in during(5):
+            assert [plants_shown(mirror) for mirror in h.mirrors] == ["", ""]
+    h.sender.start()
+    assert_mirrored(h)
+    assert [plants_shown(mirror) for mirror in h.mirrors] == ["original", "original"]
+
+    # The plant moves.
+    h.sender.stop()
+    h.primary.restart()
+    h.sender.set_environment(PGDIODE_MACHINE="the replacement")
+    h.sender.start()
+    h.mirrors[0].run("name-plant", asks_for_a_name(h.mirrors[0], "new machine"))
+    assert_mirrored(h)
+    h.sender.stop()
+    h.primary.restart()
+    h.sender.start()
+    assert_mirrored(h)
 
 
 def test_a_mirror_that_was_down_and_an_empty_one_do_not_take_the_clone(lab):

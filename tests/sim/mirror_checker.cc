@@ -54,7 +54,7 @@ void MirrorChecker::CheckState() {
     if (!proven || !world_.truth.Locate(log.tip.point)) world_.Misled("it moved to the clone's run");
   }
 
-  if (replica->health.cause == kTwoPlantsCause && !world_.plan.clone)
+  if (replica->health.cause == kTwoPlantsCause && !world_.plan.clone && !world_.truth.two_primaries)
     world_.Violation("two plants were named, though there is one");
 
   // The operator and the checks below pass over such runs.

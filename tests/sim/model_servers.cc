@@ -15,6 +15,9 @@ void ModelServers::Promote(Lsn lsn) {
   plant_at_ ^= 1;
   world_.plant.PartLives();
   world_.plant.Failover(lsn);
+  FakePlant::Image with_slot = world_.plant.Snapshot();
+  with_slot.slots = deposed_->Snapshot().slots;
+  world_.plant.Restore(with_slot);
   world_.truth.upset = true;
   world_.PlantChanged();
   tasks_.Every(100ms, [this] {
@@ -39,12 +42,13 @@ Result<Sighting> ModelServers::Look(const ServerAddress& address) {
   const auto server = At(address).Connect().value_or(nullptr);
   if (!server) return Fail("connection failed: Connection refused");
   if (!deposed_ && !IsPlant(address)) return Sighting{{address, UINT64_MAX}};
+  world_.truth.two_primaries |= deposed_ && !IsPlant(address);
   return Sighting{{address, server->life()}, true, server->flushed()};
 }
 
 std::vector<ServerProbe> ModelServers::Probe(const std::vector<ServerAddress>& addresses,
                                              const std::function<bool(const Sighting&)>& /*suffices*/,
-                                             const std::stop_token& /*stop*/) {
+                                             Duration /*grace*/, const std::stop_token& /*stop*/) {
   std::vector<ServerProbe> probes;
   probes.reserve(addresses.size());
   for (const ServerAddress& address : addresses) probes.push_back({address, Look(address)});

@@ -12,7 +12,8 @@ class ModelServers final : public ListedServers {
   explicit ModelServers(World& world)
       : world_(world), plant_at_(world.plan.seed % 2), tasks_(world.scheduler, world.outside) {}
 
-  // The standby is promoted at `lsn`. The old primary is left as it is, and has a writer whenever it runs.
+  // The standby, on which the sender has kept its slot, is promoted at `lsn`. The old primary is left as it
+  // is, and has a writer whenever it runs.
   void Promote(Lsn lsn);
   // After that.
   FakePlant& deposed() { return *deposed_; }
@@ -21,7 +22,7 @@ class ModelServers final : public ListedServers {
   Instant now() const override { return world_.now(); }
   Result<std::vector<ServerAddress>> List(const std::stop_token& stop) override;
   std::vector<ServerProbe> Probe(const std::vector<ServerAddress>& addresses,
-                                 const std::function<bool(const Sighting&)>& suffices,
+                                 const std::function<bool(const Sighting&)>& suffices, Duration grace,
                                  const std::stop_token& stop) override;
   Result<ServerHistory> History(const ServerAddress& address, const std::stop_token& stop) override;
   Result<bool> StoppedAt(const ServerAddress& /*address*/, Lsn /*lsn*/,

@@ -109,8 +109,10 @@ Operator::Need Operator::NeedOf(const MirrorHost& mirror, const MirrorChecker& c
 
 // As `pgdiode name-plant` does.
 void Operator::NamePlant() {
-  const bool two = std::ranges::any_of(site_.receivers,
-                                       [](const auto& host) { return host->receiver()->roll().contested(); });
+  const bool two = std::ranges::any_of(site_.receivers, [](const auto& host) {
+    const auto heard = host->receiver()->beacon();
+    return host->receiver()->roll().contested() || (heard && heard->unproven != Unproven::kNo);
+  });
   visits_to_two_plants_ = two ? visits_to_two_plants_ + 1 : 0;
   if (visits_to_two_plants_ < kVisitsBeforeActing) return;
   const Instant now = world_.now();

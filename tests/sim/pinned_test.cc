@@ -14,6 +14,7 @@ namespace {
 void ExpectToPassThrough(Plan plan, std::initializer_list<std::string_view> events,
                          bool maintenance = false) {
   if (!maintenance) plan.maintenance = Plan::Maintenance::kNone;  // As when the seed failed.
+  plan.machines = false;
   std::ostringstream stream;
   const auto usual = spdlog::default_logger();
   spdlog::set_default_logger(
@@ -179,7 +180,9 @@ TEST(PinnedScenarioTest, AClonesBeaconThatAPeerPassesOnLateMakesNoTakeover) {
 
 // Every node gets an old disk, and one is back within a millisecond. The clone is then heard alone.
 TEST(PinnedScenarioTest, TheCheckerSeesAnOldDiskHoweverQuicklyItsNodeRestarts) {
-  Simulation simulation(Plan::FromSeed(310031671));
+  Plan plan = Plan::FromSeed(310031671);
+  plan.machines = false;
+  Simulation simulation(plan);
   simulation.RunPlan();
   EXPECT_THAT(simulation.world.violation, ::testing::HasSubstr("took the clone's WAL"));
   EXPECT_TRUE(simulation.world.excused);

@@ -22,7 +22,7 @@ Result<> SenderHost::Boot() {
   // No memory is resumed here, and a key for each burst would slow every run.
   running_->link = std::make_unique<Link>(plan.Budget(), [this] { return now().time_since_epoch() / 100ms; });
   running_->link->Attach(sender.transmitter());
-  if (servers) running_->finder = std::make_unique<PrimaryFinder>(servers);
+  if (servers) running_->finder = std::make_unique<PrimaryFinder>(servers, sender.ledger().contest);
   tasks_.emplace(world().scheduler, process());
   if (plan.spare) {
     running_->duty = std::make_unique<Duty>(sender, *running_->link, now());
@@ -50,7 +50,8 @@ void SenderHost::Announce() {
     ever_missing_ += Intervals(Interval(0, UINT64_MAX)) - *obtainable;
     last_held_[sender()->yard().board.Get().log_run] = sender()->yard().spool.Runs();
   }
-  const BootInfo boot{.id = 1 + slot_};
+  const auto machine = static_cast<MachineId>((&plant_ == &world().plant ? 1 : 11) + slot_);
+  const BootInfo boot{.id = 1 + slot_, .machine = world().plan.machines ? machine : 0};
   running_->duty ? running_->duty->Announce(now(), wall(), boot) : sender()->Announce(now(), wall(), boot);
 }
 
@@ -126,7 +127,9 @@ FakePlant& SenderHost::Server() const {
 
 Result<> SenderHost::FindServer() {
   if (!servers) return {};
-  running_->server = TRY(running_->finder->Find(sender()->ledger().shipped(), {}));
+  const Result<ServerLife> found = running_->finder->Find(sender()->ledger().shipped(), {});
+  sender()->NoteFindings(*running_->finder);
+  running_->server = TRY(found);
   running_->review_at = now();
   return {};
 }
@@ -134,11 +137,9 @@ Result<> SenderHost::FindServer() {
 Result<> SenderHost::ReviewServer() {
   if (!servers || now() < running_->review_at) return {};
   running_->review_at = now() + PrimaryFinder::kReviewInterval;
-  TRY(running_->finder->Review(sender()->ledger().shipped(), {}));
-  sender()->yard().board.With([&](Board& board) {
-    board.doubted_since = board.doubted_since.value_or(now() - PrimaryFinder::kReviewInterval);
-    if (!running_->finder->doubt()) board.doubted_since.reset();
-  });
+  TRY(running_->finder->Review(sender()->ledger().shipped(), {},
+                               std::bind_front(&Sender::NoteSuspicion, sender())));
+  sender()->NoteFindings(*running_->finder);
   return {};
 }
 

@@ -61,6 +61,7 @@ class Truth {
   // A fault has cost the plant its slot or its history, or the sender its place in the log. What that cost is
   // known only once the sender has a slot again.
   bool upset = false;
+  bool two_primaries = false;     // A sender has seen the old primary take writes after a failover.
   Lsn resumes_from = UINT64_MAX;  // What the sender knew to be both sent and durable when it last connected.
   // How far a run had cause to skip when it began. The plant may change again before its frames leave.
   std::map<RunId, Lsn> may_skip_to;

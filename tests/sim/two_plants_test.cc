@@ -75,6 +75,7 @@ TEST_F(CloneWithMemoryScenarioTest, InItsSilenceItPassesForARestartAndTheChecker
 // As these seeds were when they found their bugs.
 Plan WithoutMaintenance(Plan plan) {
   plan.maintenance = Plan::Maintenance::kNone;
+  plan.machines = false;
   return plan;
 }
 

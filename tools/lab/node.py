@@ -37,6 +37,8 @@ class Node(Daemon):
         self.role = role
         self.status_port = status_port
         self.config_file = self.directory / "pgdiode.toml"
+        if role == "sender":
+            self.set_environment(PGDIODE_MACHINE=name)
 
     @property
     def status_url(self) -> str:

@@ -1,1 +1,1 @@
-pgdiode_library(clocks USES wire)
+pgdiode_library(clocks USES wire TEST_USES testing)

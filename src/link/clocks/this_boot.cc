@@ -1,24 +1,55 @@
 #include "link/clocks/this_boot.h"
 
 #include <fstream>
+#include <set>
 
 namespace pgdiode {
 namespace {
 
+// For a container, which sees no network card.
+constexpr const char* kMachineVariable = "PGDIODE_MACHINE";
+
+std::string FirstWord(const Path& file) {
+  std::string word;
+  std::ifstream(file) >> word;
+  return word;
+}
+
 uint64_t ReadBootId() {
-  std::string uuid;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> uuid;
+  std::string uuid = FirstWord("/proc/sys/kernel/random/boot_id");
   std::erase(uuid, '-');
   return std::strtoull(uuid.substr(0, 16).c_str(), nullptr, 16);
 }
 
+MachineId Digest(std::string_view name) { return std::max<MachineId>(Crc32c(AsBytes(name)), 1); }
+
 }  // namespace
 
+MachineId ReadMachineId(const Path& interfaces) {
+  if (const char* name = secure_getenv(kMachineVariable); name && *name) return Digest(name);
+  std::set<std::string> addresses;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(interfaces, error)) {
+    const Path& interface = entry.path();
+    // Interfaces with no device, and those on USB, come and go.
+    const Path device = std::filesystem::canonical(interface / "device", error);
+    if (error || device.string().find("/usb") != std::string::npos) continue;
+    // A bond sets its members' addresses, and keeps their own.
+    const bool built_in = FirstWord(interface / "addr_assign_type") == "0";
+    const std::string own = FirstWord(interface / "bonding_slave/perm_hwaddr");
+    addresses.insert(own.empty() && built_in ? FirstWord(interface / "address") : own);
+  }
+  std::erase_if(addresses,
+                [](const std::string& each) { return each.find_first_not_of("0:") == std::string::npos; });
+  return addresses.empty() ? 0 : Digest(*addresses.begin());
+}
+
 BootInfo ThisBoot() {
+  static const MachineId machine = ReadMachineId();
   static const uint64_t id = ReadBootId();
   timespec up{};
   clock_gettime(CLOCK_BOOTTIME, &up);
-  return {id, std::chrono::seconds(up.tv_sec) + Duration(up.tv_nsec) - Now().time_since_epoch()};
+  return {id, std::chrono::seconds(up.tv_sec) + Duration(up.tv_nsec) - Now().time_since_epoch(), machine};
 }
 
 }  // namespace pgdiode

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "base/clock.h"
+#include "base/disk.h"
+#include "link/wire/beacon.h"
 
 namespace pgdiode {
 
@@ -8,8 +9,13 @@ namespace pgdiode {
 struct BootInfo {
   uint64_t id = 0;   // Another at each boot. Zero if unknown.
   Duration slept{};  // For how long the machine has been suspended, which Now() leaves out.
+  MachineId machine = 0;
 };
 
 BootInfo ThisBoot();
+
+// Names the machine by the lowest address that is built into one of the network cards under `interfaces`.
+// Unlike the firmware's UUID, any user may read that, and a hypervisor gives a clone another.
+MachineId ReadMachineId(const Path& interfaces = "/sys/class/net");
 
 }  // namespace pgdiode

@@ -41,7 +41,7 @@ BeaconTracker::Outcome BeaconTracker::Offer(ByteView bytes, Instant at, WallTime
   const bool supersedes = !latest_ || heard.beacon.run == latest_->beacon.run ||
                           (!barred && (Barred(latest_->beacon) || Supersedes(heard, *latest_)));
   if (supersedes) latest_ = heard;
-  latest_->rivals = rivalry_.roll().rivals();
+  ApplyRoll();
   latest_->strays = rivalry_.Strays(at);
   return supersedes ? Outcome::kNew : Outcome::kOld;
 }
@@ -57,7 +57,13 @@ void BeaconTracker::Compare(const Beacon& beacon, ByteView bytes) {
   const auto same = std::ranges::lower_bound(said, std::pair(beacon.sequence, 0U));
   if (same == said.end() || same->first != beacon.sequence || same->second == Crc32c(bytes)) return;
   rivalry_.NoteSplit(Speaker::Of(beacon));
+  ApplyRoll();
+}
+
+void BeaconTracker::ApplyRoll() {
+  if (!latest_) return;
   latest_->rivals = rivalry_.roll().rivals();
+  latest_->unproven = rivalry_.roll().Doubts(latest_->beacon);
 }
 
 bool BeaconTracker::Barred(const Beacon& beacon) const {
@@ -118,7 +124,8 @@ const HeardBeacon& BeaconTracker::Date(Beacon beacon, ByteView bytes, Instant at
 std::vector<HeardBeacon> BeaconTracker::Others(Instant now) const {
   std::vector<HeardBeacon> others;
   for (const auto& [id, run] : runs_) {
-    if (id != latest_->beacon.run && run.heard.Recent(now)) others.push_back(run.heard);
+    if (id == latest_->beacon.run || !run.heard.Recent(now)) continue;
+    others.emplace_back(run.heard).unproven = rivalry_.roll().Doubts(run.heard.beacon);
   }
   return others;
 }
@@ -139,23 +146,27 @@ bool BeaconTracker::Learn(const ClockOffset& offset) {
 
 bool BeaconTracker::Learn(const Roll& roll) {
   const bool decided = rivalry_.Learn(roll);
-  if (latest_) latest_->rivals = rivalry_.roll().rivals();
+  ApplyRoll();
   return decided;
 }
 
 Result<Roll> BeaconTracker::Naming(const std::string& run, Instant now, WallTime wall) const {
-  std::optional<Speaker> plant;
+  const Beacon* plant = nullptr;
   std::vector<Speaker> others;
   std::string names;
   for (const auto& [id, each] : runs_) {
     if (!each.heard.beacon.plant || !each.heard.Recent(now)) continue;
     names += (names.empty() ? "" : " and ") + FormatRun(id);
-    (FormatRun(id) == run ? plant.emplace() : others.emplace_back()) = Speaker::Of(each.heard.beacon);
+    if (FormatRun(id) == run) {
+      plant = &each.heard.beacon;
+    } else {
+      others.push_back(Speaker::Of(each.heard.beacon));
+    }
   }
-  if (plant) return rivalry_.roll().Naming(*plant, others, wall);
+  if (plant) return rivalry_.roll().Naming(Speaker::Of(*plant), others, wall, *plant);
   return Fail(
       fmt::format("run \"{}\" is not heard to stream. Heard now: {}", run, names.empty() ? "none" : names),
-      "take `plant.run` from the status of the real plant's sender, and check that it streams");
+      "take `plant.run` from this node's status or the real sender's, and check that it streams");
 }
 
 void BeaconTracker::Save(ByteWriter& out) const {

@@ -30,6 +30,7 @@ struct HeardBeacon {
   // As Roll and Rivalry have them.
   std::set<RunId> rivals;
   std::set<RunId> strays;
+  Unproven unproven = Unproven::kNo;
 
   bool Recent(Instant now) const { return now - at <= beacon.silence_limit; }
 };
@@ -84,6 +85,7 @@ class BeaconTracker {
     std::deque<std::pair<uint64_t, uint32_t>> said;  // The numbers and checksums of its latest beacons.
   };
 
+  void ApplyRoll();
   bool Admit(const Beacon& beacon);
   void Compare(const Beacon& beacon, ByteView bytes);
   const HeardBeacon& Date(Beacon beacon, ByteView bytes, Instant at, WallTime wall, Duration held_up,

@@ -47,6 +47,16 @@ std::optional<Error> PlantsTrouble(const HeardBeacon& heard) {
         "read `plant.run` in the status of the real plant's sender, and run `pgdiode name-plant` with "
         "that and this node's --config. Stop the clone too"};
   }
+  if (heard.unproven != Unproven::kNo && heard.beacon.plant) {
+    const std::string command =
+        fmt::format("run `pgdiode name-plant {}` with this node's --config", FormatRun(heard.beacon.run));
+    if (heard.unproven == Unproven::kTwoPrimaries) {
+      return Error{"two servers have taken writes, and " + heard.beacon.doubt.text,
+                   "if the one that is shipped is the plant, " + command + ". Otherwise have it stopped"};
+    }
+    return Error{"the sender is on a new machine, and its primary has restarted, so this may be a clone",
+                 "if the plant was moved or its machine replaced, " + command + ". Otherwise stop the clone"};
+  }
   if (heard.strays.empty()) return std::nullopt;
   return Error{fmt::format("two plants may be sending under one key. Run {} is ignored, because it is a "
                            "recording, or an operator has named another plant",
@@ -86,6 +96,7 @@ std::optional<Health> Staleness(const std::optional<HeardBeacon>& heard, Instant
     return Stale("plant_down", "the sender is heard, but gets no WAL from the primary" +
                                    (beacon.trouble.empty() ? "" : " (" + beacon.trouble + ")"));
   }
+  if (heard->unproven != Unproven::kNo) return Stale(kTwoPlantsCause, PlantsTrouble(*heard)->Text());
   return std::nullopt;
 }
 

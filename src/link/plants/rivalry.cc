@@ -172,7 +172,8 @@ void Rivalry::NoteIdle(const Beacon& beacon, Instant at, bool first_hand) {
   for (auto& [run, other] : idlers_) {
     if (other.life != idler.life) other.alone = 0;
   }
-  if (first_hand && idler.alone >= kBeaconsAlone && !roll_.contested())
+  if (first_hand && idler.alone >= kBeaconsAlone && !roll_.contested() &&
+      roll_.Doubts(beacon) == Unproven::kNo)
     VouchFor(speaker, {beacon.shipped_run, beacon.copy.run});
 }
 
@@ -203,7 +204,10 @@ void Rivalry::Note(const Beacon& beacon, Instant at, Duration held_up, bool time
   }
   if (roll_.contested()) {
     if (in_step) roll_.NoteRival(voice.speaker);
+  } else if (roll_.Doubts(beacon) != Unproven::kNo) {
+    roll_.NoteDoubted(voice.speaker);
   } else if (first_hand && SpeaksForThePlant(voice, beacon.sequence)) {
+    roll_.NoteMachines(beacon);
     if (!HasCompany(voice)) voice.wrong_clock = !timely;
     VouchFor(voice.speaker, {beacon.run, beacon.plant->sample.run, beacon.shipped_run, beacon.copy.run});
   }

@@ -3,7 +3,11 @@
 namespace pgdiode {
 namespace {
 
-constexpr size_t kMaxRuns = 256;  // Rivals, or barred.
+constexpr size_t kMaxRuns = 256;  // Rivals, barred or doubted. And as many machines.
+
+// These stand in the list of vouched runs, as vouchers that no run can be. A node of release 0.5.1 passes
+// them on unread.
+enum Note : RunId { kMachine = UINT64_MAX, kDoubted = kMachine - 1, kSettled = kMachine - 2 };
 
 void WriteLives(ByteWriter& out, const std::map<RunId, Life>& lives) {
   out.U32(lives.size());
@@ -27,6 +31,7 @@ void Roll::Vouch(RunId run, const Speaker& by) {
   const auto rank = [&](const Speaker& one) {
     return std::tuple(one.run == run, one.run == run ? one.life : ~one.life, ~one.run);
   };
+  if (by.run != 0 && doubted_.contains(run) && DoubtedDespite(by).contains(run)) return;
   Speaker& held = vouched_.try_emplace(run, by).first->second;
   if (rank(by) > rank(held)) held = by;
 }
@@ -37,6 +42,34 @@ bool Roll::KnowsLife(const Speaker& speaker) const {
 
 void Roll::KeepVouched(const std::function<bool(RunId)>& needed) {
   std::erase_if(vouched_, [&](const auto& entry) { return !needed(entry.first); });
+  std::erase_if(doubted_, [&](const auto& entry) { return Vouched(entry.first) || !needed(entry.first); });
+}
+
+// A sender that names no machine is of release 0.5.1, or cannot tell. The first that does is believed.
+Unproven Roll::Doubts(const Beacon& beacon) const {
+  if (beacon.doubt.id != 0 && beacon.doubt.id != settled_) return Unproven::kTwoPrimaries;
+  const bool known = beacon.machine == 0 || machines_.empty() || machines_.contains(beacon.machine);
+  return known || KnowsLife({beacon.run, beacon.life()}) ? Unproven::kNo : Unproven::kNewMachine;
+}
+
+void Roll::NoteMachines(const Beacon& beacon) {
+  if (beacon.machine == 0) return;
+  for (const MachineId machine : {beacon.machine, beacon.spare_machine}) {
+    if (machine != 0 && machines_.size() < kMaxRuns) machines_.insert(machine);
+  }
+}
+
+void Roll::NoteDoubted(const Speaker& speaker) {
+  if (!Vouched(speaker.run) && (doubted_.size() < kMaxRuns || doubted_.contains(speaker.run)))
+    doubted_[speaker.run] = std::max(doubted_[speaker.run], speaker.life);
+}
+
+std::set<RunId> Roll::DoubtedDespite(const Speaker& by) const {
+  std::set<RunId> runs;
+  for (const auto& [run, life] : doubted_) {
+    if (!Vouched(run) && by.run != run && !by.SharesLife({run, life})) runs.insert(run);
+  }
+  return runs;
 }
 
 std::set<RunId> Roll::rivals() const {
@@ -62,7 +95,8 @@ bool Roll::Leads(RunId from, RunId to) const {
          Speaker{from, rivals_.at(from)}.SharesLife({to, rivals_.at(to)});
 }
 
-Roll Roll::Naming(const Speaker& plant, const std::vector<Speaker>& others, WallTime wall) const {
+Roll Roll::Naming(const Speaker& plant, const std::vector<Speaker>& others, WallTime wall,
+                  const Beacon& named) const {
   Roll next;
   // Whole microseconds survive the channel, and the date never goes back, whatever this machine's clock does.
   next.named_at_ = floor<std::chrono::microseconds>(std::max<WallTime>(wall, named_at_ + 1us));
@@ -86,6 +120,11 @@ Roll Roll::Naming(const Speaker& plant, const std::vector<Speaker>& others, Wall
     if (!next.Barred(by) && !next.barred_.contains(run)) next.Vouch(run, by);
   }
   next.Vouch(plant.run, plant);
+  next.doubted_ = doubted_;
+  next.settled_ = named.doubt.id;
+  // A machine that has been replaced would be a clone if it came back.
+  if (!contested() && machines_.contains(named.machine)) next.machines_ = machines_;
+  next.NoteMachines(named);
   return next;
 }
 
@@ -110,6 +149,9 @@ bool Roll::Merge(const Roll& other) {
     return true;
   }
   for (const auto& [run, by] : other.vouched_) Vouch(run, by);
+  for (const auto& [run, life] : other.doubted_) NoteDoubted({run, life});
+  for (const MachineId machine : other.machines_) NoteMachines({.machine = machine});
+  settled_ = std::max(settled_, other.settled_);
   for (const auto& [run, life] : other.rivals_) NoteRival({run, life});
   twins_ |= other.twins_;
   return false;
@@ -121,8 +163,12 @@ void Roll::Write(ByteWriter& out) const {
   WriteLives(out, rivals_);
   out.U8(twins_);
   WriteLives(out, barred_);
-  out.U32(vouched_.size());
-  for (const auto& [run, by] : vouched_) {
+  std::map<RunId, Speaker> entries = vouched_;
+  for (const MachineId machine : machines_) entries[machine] = {kMachine};
+  for (const auto& [run, life] : doubted_) entries[~run] = {kDoubted, life};
+  if (settled_ != 0) entries[RunId{settled_} << 32] = {kSettled, named_};
+  out.U32(entries.size());
+  for (const auto& [run, by] : entries) {
     for (const uint64_t number : {run, by.run, by.life}) out.U64(number);
   }
 }
@@ -134,8 +180,19 @@ Roll Roll::Read(ByteReader& in) {
   roll.rivals_ = ReadLives(in);
   roll.twins_ = in.U8() != 0;
   roll.barred_ = ReadLives(in);
-  for (uint32_t left = in.U32(); left > 0 && in.ok(); --left)
-    roll.vouched_.insert({in.U64(), Speaker{in.U64(), in.U64()}});
+  for (uint32_t left = in.U32(); left > 0 && in.ok(); --left) {
+    const uint64_t key = in.U64();
+    const Speaker by{in.U64(), in.U64()};
+    if (by.run == kMachine) {
+      roll.machines_.insert(static_cast<MachineId>(key));
+    } else if (by.run == kDoubted) {
+      roll.doubted_.emplace(~key, by.life);
+    } else if (by.run != kSettled) {
+      roll.vouched_.emplace(key, by);
+    } else if (by.life == roll.named_) {
+      roll.settled_ = static_cast<uint32_t>(key >> 32);
+    }
+  }
   return roll;
 }
 

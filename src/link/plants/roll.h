@@ -19,6 +19,13 @@ struct Speaker {
   bool operator==(const Speaker&) const = default;
 };
 
+// Why only an operator can say that a sender speaks for the plant.
+enum class Unproven {
+  kNo,
+  kNewMachine,    // Both its machine and its primary's life are new, as a clone's are.
+  kTwoPrimaries,  // Its beacon has a doubt.
+};
+
 // What the corporate side holds about who the plant is. Every node keeps one on disk. They pass it to each
 // other in any order, and come to agree.
 class Roll {
@@ -31,6 +38,14 @@ class Roll {
   bool KnowsLife(const Speaker& speaker) const;
   void KeepVouched(const std::function<bool(RunId)>& needed);
 
+  Unproven Doubts(const Beacon& beacon) const;
+  // The beacon is the plant's, and so are the machines that it names.
+  void NoteMachines(const Beacon& beacon);
+  // The run has streamed in doubt, so it may be a drill's, even once its sender is back on the plant.
+  void NoteDoubted(const Speaker& speaker);
+  // Those of them for which the word of `by` does not count.
+  std::set<RunId> DoubtedDespite(const Speaker& by) const;
+
   // Two plants have streamed together. Only an operator ends that.
   bool contested() const { return !rivals_.empty(); }
   // The runs that have streamed since.
@@ -41,8 +56,10 @@ class Roll {
   bool Leads(RunId from, RunId to) const;
 
   // An operator's decision, which replaces this roll. The rivals and the `others` are barred, and their word
-  // is void, unless they share the plant's life and no clone does.
-  Roll Naming(const Speaker& plant, const std::vector<Speaker>& others, WallTime wall) const;
+  // is void, unless they share the plant's life and no clone does. It accepts the
+  // machine and the doubt in the plant's beacon, `named`.
+  Roll Naming(const Speaker& plant, const std::vector<Speaker>& others, WallTime wall,
+              const Beacon& named = {}) const;
   WallTime named_at() const { return named_at_; }  // The epoch if nobody has named a plant.
   RunId named() const { return named_; }
   bool Barred(const Speaker& speaker) const;
@@ -64,6 +81,9 @@ class Roll {
   std::map<RunId, Life> rivals_;
   bool twins_ = false;            // Two of them have one life, so lives do not tell the plants apart.
   std::map<RunId, Life> barred_;  // With no life if the plant has the same.
+  std::set<MachineId> machines_;
+  std::map<RunId, Life> doubted_;
+  uint32_t settled_ = 0;  // The doubt that the plant had when it was named.
 };
 
 }  // namespace pgdiode

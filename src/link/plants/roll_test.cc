@@ -68,6 +68,45 @@ TEST(RollTest, AnOldDiskDoesNotReopenWhatAnOperatorSettled) {
   EXPECT_FALSE(roll.Vouched(12));
 }
 
+Beacon From(const Speaker& speaker, MachineId machine, uint32_t doubt = 0) {
+  Beacon beacon = TestBeacon(speaker.run, 1);
+  beacon.plant->life = speaker.life;
+  beacon.machine = machine;
+  beacon.doubt.id = doubt;
+  return beacon;
+}
+
+TEST(RollTest, OnlyANewMachineInANewLifeIsDoubted) {
+  Roll roll;
+  roll.Vouch(kOriginal.run, kOriginal);
+  EXPECT_EQ(roll.Doubts(From(kClone, 7)), Unproven::kNo);  // As after the sender's upgrade.
+  roll.NoteMachines({.machine = 7, .spare_machine = 8});
+  for (const MachineId machine : {0, 7, 8}) EXPECT_EQ(roll.Doubts(From(kClone, machine)), Unproven::kNo);
+  EXPECT_EQ(roll.Doubts(From(kRestarted, 9)), Unproven::kNo);
+  EXPECT_EQ(roll.Doubts(From(kClone, 9)), Unproven::kNewMachine);
+
+  roll = roll.Naming(kClone, {}, kNoon, From(kClone, 9));
+  EXPECT_EQ(roll.Doubts(From({5, 300}, 9)), Unproven::kNo);
+  EXPECT_EQ(roll.Doubts(From({5, 300}, 7)), Unproven::kNewMachine);
+}
+
+TEST(RollTest, AnOperatorSettlesOneDoubtAtATime) {
+  Roll roll = Roll().Naming(kOriginal, {}, kNoon, From(kOriginal, 7, 41));
+  EXPECT_EQ(roll.Doubts(From(kRestarted, 7, 41)), Unproven::kNo);
+  EXPECT_EQ(roll.Doubts(From(kRestarted, 7, 42)), Unproven::kTwoPrimaries);
+  roll = roll.Naming(kClone, {}, kNoon, From(kClone, 7, 42));
+  EXPECT_EQ(roll.Doubts(From(kRestarted, 7, 41)), Unproven::kTwoPrimaries);
+}
+
+TEST(RollTest, AnotherPrimarysWordDoesNotVouchForARunThatStreamedInDoubt) {
+  Roll roll;
+  roll.NoteDoubted(kClone);
+  roll.Vouch(kClone.run, kOriginal);
+  EXPECT_FALSE(roll.Vouched(kClone.run));
+  roll.Vouch(kClone.run, {5, kClone.life});
+  EXPECT_TRUE(roll.Vouched(kClone.run));
+}
+
 RC_GTEST_PROP(RollTest, NodesAgreeWhateverTheOrderOfTheirNews, ()) {
   const auto any = [] { return Speaker{*rc::gen::inRange<RunId>(1, 6), *rc::gen::inRange<Life>(0, 3)}; };
   std::array<Roll, 3> rolls;
@@ -83,7 +122,8 @@ RC_GTEST_PROP(RollTest, NodesAgreeWhateverTheOrderOfTheirNews, ()) {
 }
 
 TEST(RollTest, ItsFileKeepsAllOfIt) {
-  Roll roll = Contest(kClone).Naming(kRestarted, {}, kNoon);
+  Roll roll = Contest(kClone).Naming(kRestarted, {}, kNoon, From(kRestarted, 7, 41));
+  roll.NoteDoubted({5, 300});
   roll.NoteTogether(kRestarted, kTwin);
   MemoryDisk disk;
   ASSERT_TRUE(RollFile(disk, "").Save(roll));

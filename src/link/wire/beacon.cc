@@ -78,8 +78,15 @@ Bytes Beacon::Sign(const Signer& signer) const {
   after.U64(shipped_run);
   after.Time(plant ? plant->clock : WallTime());
   if (plant) after.U32(plant->inventory);
-  out.Text(
-      trouble.substr(0, kMinSymbolSize - kSignatureSize - sizeof(uint32_t) - bytes.size() - tail.size()));
+  const auto fitted = [&](const std::string& text, size_t texts) {
+    return text.substr(
+        0, kMinSymbolSize - kSignatureSize - texts * sizeof(uint32_t) - bytes.size() - tail.size());
+  };
+  if (machine != 0 || spare_machine != 0 || doubt.id != 0) {
+    for (const uint32_t number : {machine, spare_machine, doubt.id}) after.U32(number);
+    if (doubt.id != 0) after.Text(fitted(doubt.text, 2));
+  }
+  out.Text(fitted(trouble, 1));
   out.Raw(tail);
   signer.Sign(kPurpose, bytes);
   return bytes;
@@ -110,8 +117,15 @@ std::optional<Beacon> Beacon::Parse(ByteView bytes, const Verifier& verifier) {
   if (!in.rest().empty()) beacon.boot = in.U64();
   if (!in.rest().empty()) (beacon.plant ? beacon.plant->life : beacon.last_life) = in.U64();
   if (!in.rest().empty()) beacon.shipped_run = in.U64();
-  if (!in.rest().empty() && beacon.plant) beacon.plant->clock = in.Time();
+  const WallTime clock = in.rest().empty() ? WallTime() : in.Time();
+  if (beacon.plant) beacon.plant->clock = clock;
   if (!in.rest().empty() && beacon.plant) beacon.plant->inventory = in.U32();
+  if (!in.rest().empty()) {
+    beacon.machine = in.U32();
+    beacon.spare_machine = in.U32();
+    beacon.doubt.id = in.U32();
+    if (beacon.doubt.id != 0) beacon.doubt.text = in.Text();
+  }
   return in.ok() ? std::optional(std::move(beacon)) : std::nullopt;
 }
 

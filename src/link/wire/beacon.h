@@ -26,6 +26,9 @@ struct Departure {
 // unknown.
 using Life = uint64_t;
 
+// Names the hardware of a sender's machine, which a copy of its disks does not bring along. Zero if unknown.
+using MachineId = uint32_t;
+
 struct Beacon {
   RunId run = 0;          // The run that carries the log now.
   uint64_t sequence = 0;  // Orders the beacons of one run.
@@ -87,9 +90,17 @@ struct Beacon {
   Life last_life = 0;     // In which it last streamed.
   RunId shipped_run = 0;  // One of its runs, in turn. Every other beacon names the one that reached furthest.
 
+  MachineId machine = 0;
+  MachineId spare_machine = 0;  // Of a spare sender that stands by.
+  // Another server has taken writes too, and nothing has proven the one that is shipped to be the plant.
+  struct Doubt {
+    uint32_t id = 0;  // Zero if there is none. It changes with the servers that are passed over.
+    std::string text;
+  } doubt;
+
   Life life() const { return plant ? plant->life : last_life; }
 
-  // Shortens `trouble` and coarsens `held` so that the result fits the smallest symbol.
+  // Shortens the texts and coarsens `held` so that the result fits the smallest symbol.
   Bytes Sign(const Signer& signer) const;
   static std::optional<Beacon> Parse(ByteView bytes, const Verifier& verifier);
 };

@@ -23,13 +23,21 @@ TEST(BeaconTest, KeepsEveryField) {
   sent.plant->life = 27;
   sent.plant->clock = kNoon + 28s;
   sent.shipped_run = 29;
-  const Bytes bytes = sent.Sign(PlantSigner());
-  EXPECT_EQ(Beacon::Parse(bytes, PlantVerifier())->Sign(PlantSigner()), bytes);
+  sent.machine = 30;
+  sent.spare_machine = 31;
+  sent.doubt = {32, "either"};
+  for (int turn = 0; turn < 2; ++turn, sent.plant.reset()) {
+    const Bytes bytes = sent.Sign(PlantSigner());
+    const Beacon heard = Beacon::Parse(bytes, PlantVerifier()).value();
+    EXPECT_EQ(heard.Sign(PlantSigner()), bytes);
+    EXPECT_EQ(std::tie(heard.machine, heard.spare_machine, heard.doubt.text), std::tuple(30U, 31U, "either"));
+  }
 }
 
 TEST(BeaconTest, FitsTheSmallestSymbolAndNeverUnderstatesWhatIsHeld) {
   Beacon sent = TestBeacon(1, 1);
   sent.trouble.assign(5000, 'x');
+  sent.doubt = {1, sent.trouble};
   sent.plant->held.clear();
   for (uint64_t at = 100; at < 1000; at += 10) sent.plant->held.add(Interval(at, at + 5));
   const Bytes bytes = sent.Sign(PlantSigner());

@@ -79,6 +79,8 @@ class SenderNode final : public Node {
     } else if (!HearsPrimary(beacon)) {
       health = {State::kStale, "plant_down",
                 beacon.trouble.empty() ? "the primary is silent" : beacon.trouble};
+    } else if (beacon.doubt.id != 0 && two_writable_) {
+      health = {State::kStale, kTwoPlantsCause, ""};
     } else if (role == Duty::Role::kSpare) {
       health = duty_->unfitness().value_or(Health{State::kSpare, "", beacon.trouble});
     } else if (const auto way = outflow_.WayOut(); !way) {
@@ -88,6 +90,9 @@ class SenderNode final : public Node {
     } else if (static_cast<double>(backlog) > config_.settings.budget.bytes_per_second) {
       health = {State::kCatchingUp, "backlog", "more than a second of WAL waits for the link"};
     }
+    if (beacon.plant && beacon.doubt.id != 0)
+      health.reason =
+          DoubtTrouble(beacon.doubt.text).Text() + (health.reason.empty() ? "" : "; ") + health.reason;
     Json status = StatusOf(config_.keys, health);
     status["plant"] = ToJson(beacon);
     if (const Ledger ledger = sender_->ledger(); !ledger.last_break.empty()) {
@@ -162,8 +167,9 @@ class SenderNode final : public Node {
     PrimaryConfig primary = config_.primary;
     if (connect_) return connect_(primary, stop);
     TRY(CheckSlotName(primary.slot));
-    primary.server = TRY(finder_.Find(sender_->ledger().shipped(), stop));
-    NoteDoubt();
+    const Result<ServerLife> found = finder_.Find(sender_->ledger().shipped(), stop);
+    NoteFindings();
+    primary.server = TRY(found);
     primary.has_shipped = sender_->yard().spool.bytes() > 0;
     primary.on_reload = [this] {
       NoteReload(*sender_);
@@ -184,23 +190,20 @@ class SenderNode final : public Node {
     return std::make_unique<PrimarySource>(std::move(source));
   }
 
-  void NoteDoubt() {
-    const std::optional<Error>& doubt = finder_.doubt();
-    sender_->troubles().Set("failover", doubt ? doubt->Text() : "");
-    sender_->yard().board.With([&](Board& board) {
-      if (!doubt) board.doubted_since.reset();
-      if (doubt && !board.doubted_since) board.doubted_since = Now() - PrimaryFinder::kReviewInterval;
-    });
+  void NoteFindings() {
+    two_writable_ = finder_.two_writable();
+    sender_->NoteFindings(finder_);
   }
 
   // Returns when to review again.
   Instant ReviewPrimary(Guarded<Result<>>& verdict, const std::stop_token& stop) {
     const Instant began = Now();
-    const Result<> reviewed = finder_.Review(sender_->ledger().shipped(), stop);
+    const Result<> reviewed = finder_.Review(sender_->ledger().shipped(), stop,
+                                             std::bind_front(&Sender::NoteSuspicion, sender_.get()));
     verdict.Set(reviewed);
     if (!reviewed) return Instant::max();
-    NoteDoubt();
-    return (finder_.doubt() ? Now() : began) + PrimaryFinder::kReviewInterval;
+    NoteFindings();
+    return (two_writable_ ? Now() : began) + PrimaryFinder::kReviewInterval;
   }
 
   // Returns only with an error.
@@ -237,7 +240,9 @@ class SenderNode final : public Node {
   const std::unique_ptr<Sender> sender_;
   std::optional<Duty> duty_;    // Only if it has a partner.
   Guarded<ServerLife> server_;  // The one that the log comes from. The board has no other's inventory.
-  PrimaryFinder finder_{config_.primary.conninfo};
+  PrimaryFinder finder_{config_.primary.conninfo, sender_->ledger().contest,
+                        !config_.primary.partner_slot.empty()};
+  std::atomic<bool> two_writable_ = false;
   std::optional<Escort> escort_;
   std::atomic<bool> reloaded_ = false;  // The mirrors grow older until the escort has read the new settings.
   Guarded<std::optional<Error>> fatal_;

@@ -2,8 +2,8 @@
 
 import psutil
 import pytest
-from kits.failovers import doubts, seen, start_for_a_drill
-from steps import follows, state, within
+from kits.failovers import doubts, name_as_hinted, seen, start_for_a_drill
+from steps import filler, follows, state, within
 from verdict import promise
 
 
@@ -27,4 +27,26 @@ def test_a_sender_that_restarts_in_a_drill_waits_for_a_plant_that_is_silent(new_
     doubts(h)
     during = seen(h)
     drill.stop()
+    name_as_hinted(h, primary)
     promise(follows(h, 45), f"during the drill: {during}. After it: {seen(h)}")
+
+
+@pytest.mark.long
+def test_mirrors_recover_from_a_long_drill_that_began_while_the_sender_was_down(new_lab):
+    """Both servers have all that was shipped, and the plant writes more than its slot may hold."""
+    h, primary, drill = start_for_a_drill(new_lab, max_slot_wal_keep_size="128MB")
+    h.sender.stop()
+    drill.catch_up()
+    drill.promote()
+    h.primary = primary
+    primary.sql("INSERT INTO marks VALUES (8, 1)")
+    h.sender.start()
+    doubts(h)
+    unread = "SELECT pg_current_wal_lsn() - min(restart_lsn) < 60e6 FROM pg_replication_slots"
+    for _ in range(12):
+        filler(h, 16)
+        promise(within(60, lambda: primary.value(unread)), f"the plant is not read: {seen(h)}")
+        primary.sql("CHECKPOINT")
+    drill.stop()
+    name_as_hinted(h, primary)
+    promise(follows(h, 45), seen(h))

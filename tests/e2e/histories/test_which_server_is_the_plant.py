@@ -3,15 +3,31 @@
 import time
 
 import pytest
-from kits.failovers import Proxy, bin_dir_of, start_with_listed_standby, upgrade
+from kits.failovers import (
+    Proxy,
+    asks_for_a_name,
+    bin_dir_of,
+    name_as_hinted,
+    start_with_listed_standby,
+    upgrade,
+)
 from psycopg.conninfo import make_conninfo
 from small_labs import FOR_PLANT, bring_up
 from steps import add_standby, brief, follows, serving, state, within
+from story import PROMISED
 from verdict import promise
 
 from lab import compare, copies, plant, wait_for
 from lab.disk import Snapshot
 from lab.plant import PATIENCE
+
+
+MARK = "INSERT INTO marks VALUES (7, 1)"
+
+
+def live_with(mirror, marks):
+    query = "SELECT current_setting('pgdiode.state'), count(*) FROM marks WHERE writer = 7"
+    return mirror.sql(query) == [("live", marks)]
 
 
 def assert_follows(h):
@@ -69,15 +85,91 @@ def test_mirrors_are_not_live_while_the_old_primary_runs_on(new_lab):
     check = h.sender.run("check", check=False)
     assert check.returncode != 0 and "the plant may be" in check.stdout
     old.stop()
+    name_as_hinted(h, new)
     assert_a_reseed_passes_the_fork(h)
 
 
-def test_a_synchronous_standby_is_followed_though_the_old_primary_runs_on(new_lab):
-    h, _, new = start_with_listed_standby(new_lab)
+def test_doubt_outlasts_the_new_primary_and_a_restart_of_the_sender(new_lab):
+    h, old, new = start_with_listed_standby(new_lab)
+    (mirror,) = h.mirrors
+    new.promote()
+    new.sql(MARK)
+    old.sql("INSERT INTO marks VALUES (8, 1)")  # From a client that has not moved.
+    asks_for_a_name(mirror, f"port {old.port} (shipped")
+    new.stop()
+    h.sender.kill()
+    h.sender.start()
+    asks_for_a_name(mirror, "away")
+    promise(not within(20, lambda: live_with(mirror, 0)), brief(mirror))
+    assert mirror.status().get("lag_seconds") > 20
+
+    # It was a drill after all. The operator's word holds through restarts on both sides.
+    h.primary = old
+    name_as_hinted(h, old)
+    assert_follows_unbroken(h)
+    for node in (h.sender, *h.receivers):
+        node.stop()
+        node.start()
+    old.restart()
+    assert_follows_unbroken(h)
+
+
+@pytest.mark.parametrize("was", ["failover", "drill"])
+def test_a_promoted_synchronous_standby_is_followed_only_once_it_is_named(new_lab, was):
+    """The old primary runs on, and can commit nothing."""
+    h, old, new = start_with_listed_standby(new_lab)
+    (mirror,) = h.mirrors
     new.become_synchronous()
     assert_follows(h)
     new.promote()
-    assert_follows_unbroken(h)
+    new.sql(MARK)
+    asks_for_a_name(mirror, f"port {new.port} (shipped")
+    promise(not within(3, lambda: mirror.value("SELECT count(*) FROM marks WHERE writer = 7")), brief(mirror))
+    if was == "failover":
+        name_as_hinted(h, new)
+        return assert_follows_unbroken(h)
+    h.primary = old
+    plant.reload(old, synchronous_standby_names="")
+    new.stop()
+    new.follow()
+    assert_follows(h)
+    assert live_with(mirror, 0)
+
+
+def test_a_drill_is_not_followed_while_the_plant_is_down(new_lab):
+    h, primary, drill = start_with_listed_standby(new_lab)
+    (mirror,) = h.mirrors
+    drill.promote()
+    drill.sql(MARK)
+    h.primary = primary
+    name_as_hinted(h, primary)
+    assert_follows(h)
+    primary.stop()
+    asks_for_a_name(mirror, f"port {drill.port} (shipped")
+    promise(not within(3, lambda: mirror.value("SELECT count(*) FROM marks WHERE writer = 7")), brief(mirror))
+    plant.start(primary)
+    drill.stop()
+    assert_follows(h)
+    assert live_with(mirror, 0)
+
+
+@pytest.mark.timed
+@pytest.mark.parametrize("delay", ["one_address", "silent_host"])
+def test_a_mirror_is_not_live_without_an_older_commit_of_the_new_primary(new_lab, cleanup, delay):
+    lab = new_lab(FOR_PLANT, primary_settings={"wal_keep_size": "128MB"})
+    h, mirror = lab.historian, lab.historian.mirrors[0]
+    new = add_standby(lab)
+    if delay == "one_address":
+        port = cleanup.enter_context(Proxy(h)).address.split(":")[1]
+        h.sender.configure({"primary.conninfo": make_conninfo(h.primary.sender_dsn, port=port)})
+    else:
+        cleanup.enter_context(add_standby(lab, 2).frozen())
+    bring_up(lab)
+    copies.wait_until_sent(h)
+    new.promote()
+    new.sql(MARK)
+    time.sleep(PROMISED)
+    promise(not within(1, lambda: live_with(mirror, 0)), brief(mirror))
 
 
 def test_the_sender_goes_back_to_an_old_primary_only_by_order(new_lab):
@@ -115,7 +207,12 @@ def test_a_standby_that_is_promoted_for_a_drill_is_never_followed(new_lab, sende
     primary.restart(crash=True)
     h.sender.resume()
     assert_is_stale_and_names(h.sender, primary.port, drill.port)
-    drill.pause() if sender_down else drill.stop()  # A machine that is switched off answers nothing.
+    if sender_down:
+        drill.pause()  # A machine that is switched off answers nothing.
+        name_as_hinted(h, primary)
+    else:
+        drill.stop()
+        drill.follow()  # That is proof, so no command is needed.
     assert_follows_unbroken(h)
     assert h.mirrors[0].sql("SELECT writer FROM marks WHERE writer > 0") == [(8,)]
 

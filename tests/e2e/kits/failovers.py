@@ -1,6 +1,7 @@
 """Plants with a standby, for failovers and drills."""
 
 import os
+import re
 import socket
 import subprocess
 import threading
@@ -13,7 +14,7 @@ from small_labs import FOR_PLANT, bring_up
 from steps import add_standby, brief, follows, within
 from story import wait_for_copy
 
-from lab import copies, plant
+from lab import copies, plant, wait_for
 
 
 def bin_dir_of(major):
@@ -64,6 +65,28 @@ def seen(h):
 
 def doubts(h):
     return within(20, lambda: "the plant may be" in str(brief(h.sender)))
+
+
+def asks_for_a_name(node, *words):
+    """Waits until its reason has all the words, and gives the run that it would have named."""
+    status = node.wait_until(
+        lambda status: status["cause"] == "two_plants"
+        and all(str(word) in status["reason"] for word in ("name-plant", *words)),
+        "ask for the plant's name",
+        plant.PATIENCE,
+    )
+    return re.search("name-plant ([0-9a-f]+)", status["reason"])[1]
+
+
+def name_as_hinted(h, server):
+    """Once that server is the one that is shipped, and only from the corporate side."""
+    (mirror,) = h.mirrors
+
+    def named():  # The command fails if the sender has lost its stream since the status.
+        run = asks_for_a_name(mirror, f"port {server.port} (shipped")
+        return mirror.run("name-plant", run, check=False).returncode == 0
+
+    wait_for(named, "the plant to be named", plant.PATIENCE)
 
 
 def start_for_a_failover(new_lab, **options):

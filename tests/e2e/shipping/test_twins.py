@@ -13,7 +13,7 @@ from steps import add_standby, brief, lsn_number, noise, pgdiode, serving, shows
 from story import NO_CHANCE_BURSTS, assert_mirrored, commit, newest_row, wait_for_row
 from verdict import promise
 
-from lab import Load
+from lab import Load, wait_for
 from lab.disk import BadDisk
 from lab.plant import fail_over, recycle_wal
 
@@ -43,6 +43,24 @@ def test_the_sender_that_holds_the_wal_gets_the_work_after_a_switchover(new_lab)
     promise(back, f"with both senders up for {back or 60} s the mirror is {brief(mirror)}")
     h.primary.sql("SELECT pg_switch_wal()")  # The stale one's log begins with the next segment.
     assert h.wait_for_spare() == (current, away)
+
+
+def test_a_spare_that_has_never_worked_is_no_new_machine(new_lab):
+    """One machine has the primary and the working sender, and fails."""
+    lab = new_lab(FOR_RECORDER, senders=2, primary_settings={"wal_keep_size": "128MB"})
+    h = lab.historian
+    standby = add_standby(lab)
+    standby.become_synchronous()
+    bring_up(lab)
+    working, _ = h.wait_for_spare()
+    h.sync()
+    working.pause()
+    h.primary.kill()
+    working.kill()
+    standby.promote()
+    h.primary.sql("INSERT INTO r_log VALUES (1, 1)")
+    wait_for(lambda: serving(h.mirrors[0]) and h.mirrors[0].value("SELECT count(*) FROM r_log"), "the row")
+    assert "new machine" not in h.mirrors[0].log()
 
 
 PORT = """ip link add eth2 type veth peer name far2

@@ -1,0 +1,39 @@
+# A sender names its machine
+
+## The problem
+
+The disks of a plant and its sender are copied and started while the original is silent. To the corporate side that was [the same as a power cut](what-no-node-can-know-of-a-clone.md), and mirrors served the clone's rows as `live` after 2 s.
+
+## Who decides
+
+| Option | Outcome |
+|---|---|
+| An operator's word for each new life of the primary | Every reboot and failover would be an outage |
+| The sender records its machine, and is silent on any other until somebody adopts it there | A plant that is moved or restored from afar would cost a journey |
+| **Beacons name the machine, and the corporate side doubts a new machine in a new life** | Chosen. The sender goes on, receivers store its frames, and `name-plant` lets mirrors take them |
+
+Either sign alone is ordinary. A new life on a known machine is a reboot or a failover. A new machine in a known life is a sender that has moved, and is learnt.
+
+## What names a machine
+
+| Source | Outcome |
+|---|---|
+| `/etc/machine-id` | It is on the disk, so a copy has it. Where it is not, it changes at each boot |
+| The firmware's UUID | Only root may read it, and the service is not root |
+| All network addresses | Bridges, containers and USB adapters come and go, and each would be a false alarm |
+| **The lowest address that is built into a fixed card** | Chosen. A hypervisor must give a clone a new one, or the two could not share a network |
+
+A sender that finds none says 0, as one of release 0.5.1 does, and is taken as before. The first machine that a roll hears of is believed, so an upgrade raises no alarm.
+
+## The spare
+
+A spare says nothing on the link until it takes over, and it may first do so in a failover: a new machine in a new life. So the working sender names it beforehand.
+The two share only a notice of 25 bytes, which is full. A spare has no use for the field of the last copy, and puts its machine there behind a mark.
+
+## The roll
+
+The roll lies in the middle of the channel's messages, and nodes are upgraded one at a time. So machines and doubts are written as entries of its list of vouched runs, with a voucher that no run can be. An older node passes them on.
+
+## What is left
+
+A clone that keeps the original's addresses or its memory sends just what the original would. And if every corporate node returns with a disk from before it heard any machine, the first that it hears is the plant.
