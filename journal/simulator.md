@@ -184,5 +184,6 @@ A batch of 100 seeds once failed and named none. A rare path had never run, and 
 | 20,000 from 540,000,001, at `b387502d` | 7 | 1,268 | 47, 2 | All fixed |
 | 12,000 from 541,000,001, with the first fixes | 5 | 798 | 23, 2 | All fixed, one in the checker |
 
-Seed 542006296 still ends in a needless halt, as it does at `b387502d`. Both full receivers have evicted WAL that the mirrors need and that the checker holds to be repairable. So does seed 542008135.
-In both, a sender that was restored with the plant ships again from below the mirrors' position, with a backlog, and the mirrors halt on a gap before it reaches them. No fix has been tried.
+Seeds 542006296 and 542008135 ended in a needless halt, as at `b387502d`. Full receivers had evicted WAL that the mirrors needed, and that the checker held to be repairable.
+In both, a sender that was restored with the plant ships again from below the mirrors' position, with a backlog, and the mirrors halted on a gap before it reached them.
+The checker was right. Receivers refuse evicted WAL by run, but a mirror took the floor of its own run for that of the new run too. It now counts only below where the present run begins, unless the mirror cannot use that run.

@@ -97,9 +97,12 @@ Intervals Repairable(const Situation& situation, const SenderRuns& runs) {
   const Outlook& outlook = situation.outlook;
   const Beacon::Plant& plant = *situation.plant();
   const Catalog& catalog = outlook.catalog;
-  const Interval evicted(
-      0, std::max({catalog.EvictedOf(situation.log.run), catalog.EvictedOf(outlook.heard->beacon.run),
-                   std::min(catalog.EvictedOf(0), plant.run_start)}));
+  // But the present run brings it again from its own start, as after a restore of the sender, unless only the
+  // mirror's own run will do.
+  const RunId present = outlook.heard->beacon.run;
+  const Lsn own = situation.CanUse(present) ? 0 : catalog.EvictedOf(situation.log.run);
+  const Lsn earlier = std::max(catalog.EvictedOf(situation.log.run), catalog.EvictedOf(0));
+  const Interval evicted(0, std::max({own, catalog.EvictedOf(present), std::min(earlier, plant.run_start)}));
   return (plant.held & runs.Usable(situation)) - evicted;
 }
 

@@ -1,6 +1,5 @@
 // Seeds that once failed. Each must still meet the faults that made it fail, or it would pass for nothing.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <spdlog/sinks/ostream_sink.h>
 
 #include <sstream>
@@ -273,12 +272,11 @@ TEST(PinnedScenarioTest, NoMirrorWaitsForTheBackfillOfAnEarlierFailover) {
                       /*maintenance=*/true);
 }
 
-// The README's known issues have it.
-TEST(PinnedScenarioTest, SeedsOfOpenBugsAreExpectedToFail) {
-  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(542006296), {}, /*maintenance=*/true),
-                          "needless halt");
-  EXPECT_NONFATAL_FAILURE(ExpectToPassThrough(Plan::FromSeed(542008135), {}, /*maintenance=*/true),
-                          "needless halt");
+// A sender that was restored with the plant has a backlog, and has yet to reach the mirrors' position.
+TEST(PinnedScenarioTest, NoMirrorHaltsOnEvictedWalThatThePresentRunWillBringAgain) {
+  for (const uint64_t seed : {542006296, 542008135})
+    ExpectToPassThrough(Plan::FromSeed(seed), {"with its sender", "the log outruns the link"},
+                        /*maintenance=*/true);
 }
 
 }  // namespace
