@@ -156,11 +156,15 @@ bool NamesUs(std::string_view standby_names) {
 }
 
 Result<std::optional<SlotState>> ReadSlot(Connection& sql, const std::string& slot) {
-  const Rows rows = TRY(
-      sql.Query("SELECT slot_type, wal_status, restart_lsn, greatest(pg_current_wal_lsn() - restart_lsn, 0),"
-                " restart_lsn - (restart_lsn - '0/0') % pg_size_bytes(current_setting('wal_segment_size'))"
-                " > pg_current_wal_insert_lsn(), temporary FROM pg_replication_slots WHERE slot_name = $1",
-                {slot}));
+  const Rows rows = TRY(sql.Query(R"(
+      SELECT slot_type, wal_status, restart_lsn,
+             greatest(CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_lsn() END
+                      - restart_lsn, 0),
+             CASE WHEN NOT pg_is_in_recovery() THEN
+               restart_lsn - (restart_lsn - '0/0') % pg_size_bytes(current_setting('wal_segment_size'))
+                 > pg_current_wal_insert_lsn() END,
+             temporary FROM pg_replication_slots WHERE slot_name = $1)",
+                                  {slot}));
   if (rows.empty()) return std::nullopt;
   const Row row = TRY(OnlyRow(rows, 6));
   if (row[0] != "physical") {
@@ -170,6 +174,15 @@ Result<std::optional<SlotState>> ReadSlot(Connection& sql, const std::string& sl
   // A slot outlives pg_wal, and the WAL that is begun in place of that may end before its segment.
   if (row[1] == "lost" || row[2].empty() || row[4] == "t") return SlotState{};
   return SlotState{TRY(ParseLsn(row[2])), static_cast<uint64_t>(TRY(ParseInteger(row[3]))), row[5] == "t"};
+}
+
+Result<> CheckRoomForSlot(Connection& sql, const std::string& slot) {
+  if (TRY(sql.QueryValue("SELECT count(*) < current_setting('max_replication_slots')::int"
+                         " FROM pg_replication_slots WHERE slot_name <> $1",
+                         {slot})) == "t")
+    return {};
+  return Fail(fmt::format("slot \"{}\" cannot be made, because all replication slots are taken", slot),
+              "drop one that is unused, or raise max_replication_slots and restart the server");
 }
 
 Result<std::optional<uint64_t>> ReadSlotLimit(Connection& sql) {

@@ -36,5 +36,7 @@ Result<std::optional<uint64_t>> ReadSlotLimit(Connection& sql);
 
 // Yields nothing if there is no such slot. Fails with kUnsafe if it is a logical one, so somebody else's.
 Result<std::optional<SlotState>> ReadSlot(Connection& sql, const std::string& slot);
+// Fails unless the slot exists or can be made.
+Result<> CheckRoomForSlot(Connection& sql, const std::string& slot);
 
 }  // namespace pgdiode

@@ -23,6 +23,7 @@ struct PrimaryConfig {
   Duration keep_old_rows{};
   Path setting_names;  // A file in which to remember the names of the server's custom settings. May be empty.
   std::string partner_slot;  // That of the historian's other sender, if it has two.
+  Path data_dir;             // The sender's.
 
   // The sender fills in the rest.
   ServerLife server;                        // The one to use. If unknown, it is looked for.

@@ -54,7 +54,7 @@ tl::unexpected<Error> LogShipper::Break(const std::string& reason, WallTime wall
   checks_.clear();
   reach_ = Reach::kAnchor;
   proves_by_slot_ = false;
-  readable_from_ = backfill_from_ = overflow_from_ = dated_ = 0;
+  readable_from_ = backfill_from_ = overflow_from_ = 0;
   yard_.board.With([&](Board& board) {
     Ledger& ledger = board.ledger;
     if (forked_by && ledger.log) ledger.left = {ledger.log->furthest_run, *forked_by};
@@ -184,7 +184,7 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   if (std::exchange(life_, source.life()) != source.life()) {
     reach_ = Reach::kAnchor;
     proves_by_slot_ = false;
-    readable_from_ = backfill_from_ = dated_ = 0;
+    readable_from_ = backfill_from_ = 0;
   }
   // A primary that was deposed may boot again. While it can commit nothing, it is not the plant.
   const auto fork = [&](const std::string& reason, Lsn forked_by) -> Result<> {
@@ -336,15 +336,7 @@ Result<> LogShipper::Check(ByteView wal, WallTime wall) {
     if (kinship == Kinship::kUnproven && life_ != 0 && yard_.board.Get().ledger.life == life_ &&
         !std::exchange(proves_by_slot_, true))
       return Fail(Error{"the WAL must be read again from the slot to prove the log", {}, kRetry});
-    if (kinship == Kinship::kUnproven && check.lsn != dated_) {
-      // A backup has segments of its own, as has the shutdown of a primary that archives, and those may be
-      // all that a promoted standby has. No two histories do either at the same position in the same second.
-      if (checker_->dated() && timelines_.spans.back().begin > plan_.from) {
-        dated_ = check.lsn;
-        if (reach_ == Reach::kLastSegment) return checks_.pop_front(), Result<>();
-        reach_ = Reach::kLastSegment;  // So that the frames go on with the anchor that was shipped.
-        return Fail(Error{"the last WAL must be read again to continue the log", {}, kRetry});
-      }
+    if (kinship == Kinship::kUnproven) {
       return Break(fmt::format("the log has a gap: no commit is left before {} to prove it the same WAL",
                                FormatLsn(check.lsn)),
                    wall);

@@ -109,7 +109,6 @@ class LogShipper {
   enum class Reach { kAnchor, kSlot, kDigest, kLastDigest, kLastSegment } reach_ = Reach::kAnchor;
   Lsn readable_from_ = 0;        // The same, if there is no log.
   bool proves_by_slot_ = false;  // That WAL holds no commit.
-  Lsn dated_ = 0;                // Nor does that before this, but a checkpoint there has proven it.
   Lsn overflow_from_ = 0;        // The disk has failed to hold a long record before this.
 
   // The connection.

@@ -438,18 +438,15 @@ TEST_F(SenderTest, AStandbyWithOnlyTheLastSegmentIsBelievedOnlyIfThatHoldsACommi
   }
 }
 
-TEST_F(SenderTest, AStandbyWithOnlyTheSegmentOfAShutdownIsBelievedAndItsFramesKeepTheAnchor) {
+// Two histories can shut down at the same position in the same second.
+TEST_F(SenderTest, AStandbyWithOnlyTheSegmentOfAShutdownIsNotBelieved) {
   plant.Fill(kWalSegment);
   plant.SwitchSegment();
   plant.Start();
   Run(2s);
   plant.Failover(plant.flushed(), plant.flushed());
-  Restart();
   Run(2s);
-  EXPECT_EQ(ledger().last_break, "");
-  Spool::Cursor cursor;
-  const Frame frame = sender->yard().spool.Read(Describe().run, plant.flushed() - 1, cursor)->value();
-  EXPECT_EQ(frame.Notes()->earlier, LogDigest::Hash{});
+  EXPECT_THAT(ledger().last_break, HasSubstr("the log has a gap: no commit is left"));
 }
 
 TEST_F(SenderTest, ALostSlotWithRecycledWalIsAGap) {

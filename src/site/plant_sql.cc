@@ -17,7 +17,7 @@
 namespace pgdiode {
 namespace {
 
-constexpr int kUsualSlotLimitGb = 50;
+constexpr uint64_t kUsualSlotLimitMb = 50 << 10;
 
 // What libpq takes from the environment to find a server and to trust it.
 constexpr auto kServerVariables =
@@ -155,12 +155,13 @@ std::string ConninfoValue(const std::string& value) {
   return "'" + boost::replace_all_copy(boost::replace_all_copy(value, "\\", "\\\\"), "'", "\\'") + "'";
 }
 
-DatabaseSql SlotLimitSql(int gigabytes) {
+DatabaseSql SlotLimitSql(uint64_t megabytes) {
   return {
       "postgres",
-      {fmt::format("-- The most disk that a dead sender can cost. It destroys ANY slot that falls further "
-                   "behind.\nALTER SYSTEM SET max_slot_wal_keep_size = '{}GB';\n",
-                   gigabytes),
+      {fmt::format(
+           "-- The most disk that a dead sender can cost. It destroys ANY slot that falls further "
+           "behind.\nALTER SYSTEM SET max_slot_wal_keep_size = '{}';\n",
+           megabytes % 1024 == 0 ? fmt::format("{}GB", megabytes / 1024) : fmt::format("{}MB", megabytes)),
        "SELECT pg_catalog.pg_reload_conf();\n"}};
 }
 
@@ -170,7 +171,7 @@ std::string ForPsql(const DatabaseSql& step) {
                      fmt::join(step.reports, ""));
 }
 
-Result<std::vector<DatabaseSql>> PlantSql(const PlantGrants& grants, std::optional<int> slot_limit_gb) {
+Result<std::vector<DatabaseSql>> PlantSql(const PlantGrants& grants) {
   std::vector<DatabaseSql> steps = {{"postgres",
                                      {kSession, fmt::format(kRoles, TRY(ScramVerifier(grants.password))),
                                       fmt::format(kOnce, "'sender'", kSenderGrants)}}};
@@ -191,32 +192,62 @@ Result<std::vector<DatabaseSql>> PlantSql(const PlantGrants& grants, std::option
     }
     steps.push_back({database, {kSession, sql}, reports});
   }
-  if (slot_limit_gb) steps.push_back(SlotLimitSql(*slot_limit_gb));
   return steps;
+}
+
+ConnectOptions SuperuserSession(const std::string& database, const char* kind, Duration timeout) {
+  return {.keywords = {{"dbname", database}, {"target_session_attrs", kind}, {"client_encoding", "UTF8"}},
+          .timeout = timeout};
 }
 
 Result<Connection> ConnectAsSuperuser(const std::string& conninfo, const std::string& database) {
   constexpr const char* kHint = "give a superuser's connection string with --primary, or use --sql=print";
-  ConnectOptions options{
-      .keywords = {{"dbname", database}, {"target_session_attrs", "primary"}, {"client_encoding", "UTF8"}},
-      .timeout = 60s};
+  ConnectOptions options = SuperuserSession(database, "primary", 60s);
   if (TRY(WithHint(ListAddresses(conninfo, {}), kHint)).size() > 1)
     options.keywords.merge(TRY(WithHint(FindPrimary(conninfo, {}), kHint)).address);
   return WithHint(Connection::Open(conninfo, options), kHint);
 }
 
-// Nothing if the server's limit is to stay.
-Result<std::optional<int>> ChooseSlotLimit(const PlantGrants& grants, const std::string& conninfo) {
-  if (grants.slot_limit_gb) return grants.slot_limit_gb;
-  Connection sql = TRY(ConnectAsSuperuser(conninfo, "postgres"));
-  TRY(sql.Query(kSession));
+// In megabytes. Nothing if the server's limit is to stay.
+Result<std::optional<uint64_t>> ChooseSlotLimit(const PlantGrants& grants, Connection& sql,
+                                                uint64_t usual_mb) {
+  if (grants.slot_limit_gb) return uint64_t{1024} * *grants.slot_limit_gb;
   if (TRY(ReadSlotLimit(sql))) return std::nullopt;
   const std::string slots =
       TRY(sql.QueryValue("SELECT string_agg(slot_name, ', ') FROM pg_replication_slots"));
-  if (slots.empty()) return kUsualSlotLimitGb;
+  if (slots.empty()) return usual_mb;
   return Fail(
       fmt::format("the sender needs max_slot_wal_keep_size, and that would also bind these slots: {}", slots),
       "choose a limit that suits them all with --slot-limit-gb. Nothing was changed on the server");
+}
+
+struct SlotLimitChange {
+  Connection sql;
+  uint64_t megabytes = 0;
+};
+
+// The sender keeps a slot on each standby too, and ALTER SYSTEM does not reach those. The check that follows
+// names a standby that does not answer here.
+Result<std::vector<SlotLimitChange>> ChooseSlotLimits(const PlantGrants& grants,
+                                                      const std::string& conninfo) {
+  std::vector<Connection> servers;
+  servers.push_back(TRY(ConnectAsSuperuser(conninfo, "postgres")));
+  for (ServerAddress address : TRY(ListAddresses(conninfo, {}))) {
+    if (LeadsTo(address, servers[0].server())) continue;
+    ConnectOptions options = SuperuserSession("postgres", "standby", 10s);
+    options.keywords.merge(address);
+    if (auto standby = Connection::Open(conninfo, options)) servers.push_back(std::move(*standby));
+  }
+  for (Connection& sql : servers) TRY(sql.Query(kSession));
+  // A standby's disk may be as small as the primary's limit suggests.
+  const uint64_t usual_mb =
+      std::min(kUsualSlotLimitMb, TRY(ReadSlotLimit(servers[0])).value_or(UINT64_MAX) >> 20);
+  std::vector<SlotLimitChange> changes;
+  for (Connection& sql : servers) {
+    if (const auto limit = TRY(ChooseSlotLimit(grants, sql, usual_mb)))
+      changes.push_back({std::move(sql), *limit});
+  }
+  return changes;
 }
 
 }  // namespace
@@ -226,14 +257,16 @@ std::string RandomPassword() { return fmt::format("{:016x}{:016x}", RandomNumber
 Result<std::string> PlantScript(const PlantGrants& grants) {
   std::string script = "\\set ON_ERROR_STOP on\n";
   if (!grants.slot_limit_gb) script += ForPsql({"postgres", {kSession, kChooseSlotLimit}});
-  for (const DatabaseSql& step : TRY(PlantSql(grants, grants.slot_limit_gb))) script += ForPsql(step);
-  if (!grants.slot_limit_gb)
-    script += fmt::format("\n\\if :no_slot_limit{}\\endif\n", ForPsql(SlotLimitSql(kUsualSlotLimitGb)));
-  return script;
+  for (const DatabaseSql& step : TRY(PlantSql(grants))) script += ForPsql(step);
+  script += grants.slot_limit_gb
+                ? ForPsql(SlotLimitSql(uint64_t{1024} * *grants.slot_limit_gb))
+                : fmt::format("\n\\if :no_slot_limit{}\\endif\n", ForPsql(SlotLimitSql(kUsualSlotLimitMb)));
+  return script + "-- Set max_slot_wal_keep_size on each standby too, and reload there.\n";
 }
 
 Result<> ApplyPlantSql(const PlantGrants& grants, const std::string& conninfo) {
-  const std::vector<DatabaseSql> steps = TRY(PlantSql(grants, TRY(ChooseSlotLimit(grants, conninfo))));
+  const std::vector<DatabaseSql> steps = TRY(PlantSql(grants));
+  std::vector<SlotLimitChange> limits = TRY(ChooseSlotLimits(grants, conninfo));
   // A misspelt database is found before anything changes.
   for (const DatabaseSql& step : steps) TRY(ConnectAsSuperuser(conninfo, step.database));
   for (const DatabaseSql& step : steps) {
@@ -242,6 +275,9 @@ Result<> ApplyPlantSql(const PlantGrants& grants, const std::string& conninfo) {
     for (const std::string& report : step.reports) {
       for (const Row& row : TRY(sql.Query(report))) fmt::print("{}.\n", Printable(row.at(0)));
     }
+  }
+  for (auto& [sql, megabytes] : limits) {
+    for (const std::string& query : SlotLimitSql(megabytes).queries) TRY(sql.Query(query));
   }
   return {};
 }

@@ -33,5 +33,21 @@ TEST(PlantSqlTest, TheScriptSetsASlotLimitUnaskedOnlyIfThereIsNeitherALimitNorAS
   EXPECT_EQ(limit(), "70GB");
 }
 
+TEST(PlantSqlTest, EachListedStandbyGetsALimitOnSlotsNoHigherThanThePrimarys) {
+  const PostgresServer plant({.settings = {{"max_slot_wal_keep_size", "300MB"}}});
+  const PostgresServer standby(StandbyOf(plant));
+  standby.Set("max_slot_wal_keep_size", "-1");
+  const auto apply = [&] {
+    return ApplyPlantSql({"secret", {"postgres"}, {"public"}},
+                         fmt::format("host=127.0.0.1,127.0.0.1,127.0.0.1 port={},{},{} user=postgres",
+                                     standby.port(), FreePort(), plant.port()));
+  };
+  standby.Sql("SELECT pg_create_physical_replication_slot('cascade')");
+  EXPECT_THAT(apply().error().message, testing::HasSubstr("would also bind these slots: cascade"));
+  standby.Sql("SELECT pg_drop_replication_slot('cascade')");
+  EXPECT_TRUE(apply());
+  EXPECT_TRUE(Eventually([&] { return standby.Sql("SHOW max_slot_wal_keep_size") == "300MB"; }));
+}
+
 }  // namespace
 }  // namespace pgdiode

@@ -17,7 +17,7 @@ from lab.installation import Lab
 from lab.node import Node
 from lab.primary import Postgres, Primary
 from lab.site import Command
-from lab.waiting import wait_for
+from lab.waiting import LabError, wait_for
 
 PATIENCE = 120  # For what has no promised time, on a small and busy machine.
 
@@ -67,13 +67,19 @@ class Spare(_Relative):
         super().__init__(lab, f"h1-spare-{number}", number)
         for sender in lab.historian.senders:
             sender.configure({"primary.conninfo": with_port(sender.config()["primary.conninfo"], self.port)})
+        self._unaware = {sender.pid for sender in lab.historian.senders}
 
     def follow(self) -> None:
+        """Gives a sender that knows of it a few seconds to make its slot there."""
         self.wipe()
         self.clone(self._historian.primary)
         self.configure({"synchronous_standby_names": ""})
         self.start()
         self.wait_until_ready()
+        aware = sum(sender.pid not in (None, *self._unaware) for sender in self._historian.senders)
+        slots = "SELECT count(*) FROM pg_replication_slots"
+        with contextlib.suppress(LabError):
+            wait_for(lambda: self.value(slots) >= aware, f"the senders' slots on {self.name}", 15)
 
     def catch_up(self) -> None:
         lsn = self._historian.primary.lsn()

@@ -102,10 +102,7 @@ void LogHasher::Add(ByteView wal) {
     if (!anchor_.here) {
       // Bytes that are not WAL hold no commit.
       std::ignore = scanner_.Feed(part, [&](const WalRecord& record) {
-        const RecordHeader header{.info = record.info, .rmid = record.rmid};
-        if (header.IsCheckpoint()) checkpoint_ = record.start;
-        if (header.ShutsDown() || header.IsXlog(pg::kXlogBackupEnd)) ordered_checkpoint_ = checkpoint_;
-        anchor_.here |= header.EndsTransaction();
+        anchor_.here |= RecordHeader{.info = record.info, .rmid = record.rmid}.EndsTransaction();
       });
     }
     position_ += part.size();
@@ -115,10 +112,6 @@ void LogHasher::Add(ByteView wal) {
 
 void LogHasher::Learn(const std::optional<LogDigest::Hash>& earlier) {
   if (!anchor_.earlier) anchor_.earlier = earlier;
-}
-
-bool LogHasher::dated() const {
-  return ordered_checkpoint_ != 0 && ordered_checkpoint_ + 2 * Lsn{layout_.segment_bytes} >= segment_end_;
 }
 
 LogDigest LogHasher::digest() const { return {previous_, LogDigest::HashOf(current_)}; }

@@ -83,9 +83,6 @@ class LogHasher {
   Anchor NextAnchor() const;
   // Where to begin reading in order to know `earlier`: the last segment before this one that has a commit.
   std::optional<Lsn> anchor_segment() const { return anchor_segment_; }
-  // Whether the WAL of the digest, if it has no commit, holds a checkpoint that PostgreSQL's timer did not
-  // begin: a shutdown's, or a backup's with that backup's end.
-  bool dated() const;
 
  private:
   WalLayout layout_;
@@ -96,8 +93,6 @@ class LogHasher {
   RecordScanner scanner_;  // Of this segment, up to its first commit.
   Anchor anchor_;
   std::optional<Lsn> anchor_segment_;
-  Lsn checkpoint_ = 0;  // Where the last begins, and the last of those two kinds.
-  Lsn ordered_checkpoint_ = 0;
 };
 
 }  // namespace pgdiode

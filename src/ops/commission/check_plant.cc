@@ -6,21 +6,18 @@
 #include "primary/plant_checks.h"
 #include "primary/plant_survey.h"
 #include "primary/primary.h"
+#include "primary/slot_survey.h"
 
 namespace pgdiode {
 namespace {
 
 Result<> CheckSlot(Connection& sql, const std::string& name, bool running, Checklist& found) {
   const std::optional<SlotState> slot = TRY(ReadSlot(sql, name));
-  const Row row =
-      TRY(OnlyRow(TRY(sql.Query("SELECT count(*) < current_setting('max_replication_slots')::int,"
-                                " max(active_pid) FILTER (WHERE slot_name = $1) FROM pg_replication_slots",
-                                {name})),
-                  2));
-  if (!slot && row[0] != "t") {
-    return Fail(fmt::format("slot \"{}\" cannot be made, because all replication slots are taken", name),
-                "drop one that is unused, or raise max_replication_slots and restart the server");
-  }
+  TRY(CheckRoomForSlot(sql, name));
+  const Row row = TRY(OnlyRow(TRY(sql.Query("SELECT max(to_jsonb(s)->>'invalidation_reason'), max(active_pid)"
+                                            " FROM pg_replication_slots s WHERE slot_name = $1",
+                                            {name})),
+                              2));
   if (!running && !row[1].empty()) {
     return Fail(
         fmt::format("slot \"{}\" is in use by process {}, and this sender is not running", name, row[1]),
@@ -29,7 +26,9 @@ Result<> CheckSlot(Connection& sql, const std::string& name, bool running, Check
   if (slot && !slot->restart_lsn) {
     found.Add(Finding::kWarning, "slot",
               {fmt::format("slot \"{}\" has lost its WAL, so the sender will send a new base copy", name),
-               "reseed any mirror that halts, and raise max_slot_wal_keep_size"});
+               fmt::format("reseed any mirror that halts, and {}",
+                           row[0] == "idle_timeout" ? "set idle_replication_slot_timeout = 0"
+                                                    : "raise max_slot_wal_keep_size")});
   } else {
     found.Ok("slot", slot ? fmt::format("\"{}\" holds {} of WAL", name,
                                         FormatBytes(static_cast<double>(slot->held_bytes)))
@@ -103,31 +102,19 @@ Result<> Advise(Connection& sql, const PrimaryConfig& config, Checkup& checkup) 
   return {};
 }
 
-// Its settings are its own, and count from the moment when it is promoted.
-Result<> CheckStandby(const PrimaryConfig& config, const ServerAddress& address, Checklist& found) {
-  const std::string name = fmt::format(
-      "{} port {}", address.at(address.at("host").empty() ? "hostaddr" : "host"), address.at("port"));
-  const auto add = [&](Finding::Level level, const Error& error) {
-    found.Add(level, "standby", {name + ": " + error.message, error.hint});
-  };
-  ConnectOptions options = PlantSession({address});
-  options.keywords["target_session_attrs"] = "any";
-  Result<Connection> sql = Connection::Open(config.conninfo, options);
-  if (!sql) {
-    add(Finding::kWarning, {sql.error().message, "run this again once it answers"});
-    return {};
+Result<> CheckFailovers(const PrimaryConfig& config, Checklist& found) {
+  const SlotSurvey survey = TRY(SurveySlots(config, {}));
+  for (const Error& fault : survey.primary_faults) found.Add(Finding::kFailure, "slot", fault);
+  for (const auto& [name, silence, faults] : survey.others) {
+    for (const Error& fault : faults) found.Add(Finding::kFailure, "standby", fault);
+    if (silence) {
+      found.Add(Finding::kWarning, "standby",
+                {name + ": " + silence->message, "run this again once it answers"});
+    } else if (faults.empty()) {
+      found.Ok("standby", name + " has safe settings, admits the role to replication, and can keep its slot");
+    }
   }
-  TRY(sql->LearnLife());
-  if (sql->server() == config.server) return {};
-  const Result<> safe = CheckPlant(*sql, config.slot);
-  if (!safe) add(Finding::kFailure, safe.error());
-  if (TRY(sql->QueryValue("SHOW wal_keep_size")) == "0") {
-    add(Finding::kWarning,
-        {"wal_keep_size is 0, so at a failover it may discard WAL that is yet to be shipped",
-         "set wal_keep_size there to a few minutes of WAL, and reload"});
-  } else if (safe) {
-    found.Ok("standby", name + " has safe settings");
-  }
+  if (survey.unreached) found.Add(Finding::kFailure, "standby", *survey.unreached);
   return {};
 }
 
@@ -148,10 +135,7 @@ void CheckPrimary(PrimaryConfig config, const Shipped& shipped, Checkup& checkup
   found.Expect(CheckSlot(*sql, config.slot, checkup.running, found), "slot");
   found.Expect(CheckConfirming(*sql, found), "commits");
   found.Expect(Advise(*sql, config, checkup), "primary");
-  if (const auto servers = ListServers(config.conninfo); servers && servers->size() > 1) {
-    for (const ServerAddress& address : *servers)
-      found.Expect(CheckStandby(config, address, found), "standby");
-  }
+  found.Expect(CheckFailovers(config, found), "standby");
 }
 
 Result<Checklist> CheckDestination(const Endpoint& to, const LinkBudget& budget) {

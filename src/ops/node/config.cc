@@ -129,6 +129,7 @@ Result<SenderConfig> LoadSenderConfig(const Path& path) {
                                 BytesOf(values, "copy.patch_from_mb")};
   const NodeConfig node = TRY(common.Finish(Role::kSender));
   primary.setting_names = node.data_dir / "setting-names";
+  primary.data_dir = node.data_dir;
   return SenderConfig{node, primary, to, settings, BackupOptions{BytesOf(values, "copy.max_mb_per_s")}};
 }
 

@@ -23,7 +23,10 @@ void NoteReload(Sender& sender) {
 }
 
 Escort::Escort(Sender& sender, Duty* duty, PrimaryConfig config)
-    : sender_(sender), duty_(duty), config_(std::move(config)) {
+    : sender_(sender),
+      duty_(duty),
+      config_(std::move(config)),
+      standby_slots_(config_, SlotOwner::Load(RealDisk(), config_.data_dir, sender.yard().signer.ids())) {
   sender_.NoteLease(InventoryLease(Now()));
   sender_.NotePlant("", 0, 0);
   sender_.yard().board.With([](Board& board) { board.rights_pieces.clear(); });
@@ -31,6 +34,11 @@ Escort::Escort(Sender& sender, Duty* duty, PrimaryConfig config)
   Doubt();
   monitoring_.emplace(std::bind_front(&Escort::Monitor, this));
   reporting_rights_.emplace(ReportRights(sender_, config_));
+  tending_slots_.emplace([this](const std::stop_token& stop) {
+    const Instant next = standby_slots_.Tend(Now(), stop);
+    sender_.troubles().Set("keeping WAL", standby_slots_.trouble());
+    return next;
+  });
 }
 
 std::optional<Error> Escort::TakeUnsafe() {

@@ -2,6 +2,7 @@
 
 #include "base/task.h"
 #include "primary/plant_monitor.h"
+#include "primary/standby_slots.h"
 #include "sender/duty.h"
 
 namespace pgdiode {
@@ -9,8 +10,8 @@ namespace pgdiode {
 // Tells the sender that the plant's settings may have changed. Thread-safe.
 void NoteReload(Sender& sender);
 
-// All that goes on beside the stream of WAL, for one life of one server: the monitor, the readers' rights and
-// the roster. It talks to no other server, and nothing that it has learnt outlives it. For the log's thread.
+// All that goes on beside the stream of WAL, for one life of one server: the monitor, the readers' rights,
+// the roster and the standbys' slots. Nothing that it has learnt outlives it. For the log's thread.
 class Escort {
  public:
   // The one before must be gone. `duty` is null without a partner.
@@ -42,9 +43,11 @@ class Escort {
   bool renewed_ = false;   // The lease is for that one.
   RunId run_ = 0;
   const std::shared_ptr<SlotGuard> guard_ = std::make_shared<SlotGuard>();
+  StandbySlots standby_slots_;  // For its own task.
   std::jthread in_line_;
   std::optional<Task> monitoring_;
   std::optional<Task> reporting_rights_;
+  std::optional<Task> tending_slots_;
 };
 
 }  // namespace pgdiode

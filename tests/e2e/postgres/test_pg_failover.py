@@ -3,6 +3,7 @@
 import pytest
 from plant_tools import (
     PATIENCE,
+    SMALL_SEGMENTS,
     Reader,
     Spare,
     Writer,
@@ -12,6 +13,7 @@ from plant_tools import (
     copy_run,
     fail_over,
     rebuild,
+    recycle_wal,
     wait_for_break,
     write_and_sync,
     write_wal,
@@ -20,6 +22,8 @@ from steps import lsn_number, replayed
 
 from lab import wait_for
 from lab.plant import reload
+
+OUR_SLOTS = "pg_replication_slots WHERE slot_name ~ 'pgdiode'"
 
 
 @pytest.fixture
@@ -64,52 +68,86 @@ def test_a_standby_that_was_made_a_moment_ago_is_promoted(plant):
     assert_crossed(h, 2, first_copy)
 
 
-@pytest.mark.parametrize("beyond", [False, True], ids=["to its end", "beyond"])
-@pytest.mark.parametrize("away, back", [("pause", "resume"), ("stop", "start")])
-def test_a_failover_to_a_standby_whose_backup_holds_no_commit(plant, away, back, beyond):
-    h, spare, _ = plant
+def wait_for_slots(server, *slots):
+    query = "SELECT array_agg(slot_name::text ORDER BY slot_name) FROM " + OUR_SLOTS
+    wait_for(lambda: server.value(query) == list(slots), f"{server.name} to have the slots {slots}", PATIENCE)
+
+
+@pytest.mark.parametrize("senders", [1, 2])
+def test_a_switchover_and_back_lose_no_wal_while_the_senders_are_down(create_lab, senders):
+    """No server has wal_keep_size. The old primary returns as a standby, with the slots that it had."""
+    lab = create_lab(senders=senders, initdb_args=SMALL_SEGMENTS, primary_settings={"min_wal_size": "2MB"})
+    h = lab.historian
+    first, second = h.primary, Spare(lab, 1)
+    second.follow()
+    lab.start()
+    lab.wait_until_ready()
     first_copy = copy_run(h)
+    oldest = "SELECT min(restart_lsn) > %s::pg_lsn FROM " + OUR_SLOTS
+    for old, new in (first, second), (second, first):
+        wait_for_slots(new, *["pgdiode", "pgdiode_2"][:senders])
+        shipped = old.lsn()
+        recycle_wal(old)
+        wait_for(lambda: new.value(oldest, shipped), "the standby's slots to let go of that WAL", PATIENCE)
+        for sender in h.senders:
+            sender.stop()
+        with Writer(h) as writer:
+            writer.goes_on()
+        recycle_wal(old)
+        old.stop()
+        new.site.run([new.bin_dir / "pg_ctl", "promote", "-D", new.home / "data", f"--timeout={PATIENCE}"])
+        h.primary = new
+        recycle_wal(new)
+        (old.data_dir / "standby.signal").touch()
+        (old.data_dir / "postgresql.auto.conf").write_text(f"primary_conninfo = '{new.sender_dsn}'\n")
+        old.start()
+        old.wait_until_ready()
+        for sender in h.senders:
+            sender.start()
+        write_and_sync(h)
+    assert_crossed(h, 3, first_copy)
+    assert not any("keeping WAL" in sender.log() for sender in h.senders)
+
+
+def test_checkpoints_alone_do_not_prove_a_promoted_standby_the_same_history(plant):
+    """Two histories can begin a backup at the same position in the same second."""
+    h, spare, _ = plant
+    copy_run(h)
     reload(h.primary, autovacuum="off", wal_keep_size="64MB")
     write_and_sync(h)
     heartbeat = "EXECUTE ON FUNCTION txid_current()"
     h.primary.sql(f"REVOKE {heartbeat} FROM PUBLIC")
     h.sender.wait_until(lambda status: "txid_current" in str(status), "fail to commit", PATIENCE)
     spare.follow()
-    if beyond:
-        h.primary.sql("CHECKPOINT")
     end = h.primary.lsn()
     h.mirrors[0].wait_until(lambda _: replayed(h.mirrors[0]) >= lsn_number(end), "have the backup", PATIENCE)
-    getattr(h.sender, away)()
+    h.sender.stop()
     spare.catch_up()
     h.primary.kill()
     spare.promote()
     spare.sql(f"GRANT {heartbeat} TO PUBLIC")
-    getattr(h.sender, back)()
-    assert h.sender.wait_for_state("live", timeout=PATIENCE).get("last_break") is None
-    assert_crossed(h, 2, first_copy)
+    h.sender.start()
+    wait_for_break(h, "no commit is left")
+    assert_stays_halted(h, "gap")
+    assert_reseed_cures(h)
 
 
 @pytest.mark.parametrize("away, back", [("pause", "resume"), ("stop", "start")])
-def test_a_switchover_that_leaves_no_commit_to_compare(plant, away, back):
-    """A primary that archives shuts down in a segment of its own, and its heir recycles the one before."""
+def test_a_switchover_leaves_a_commit_to_compare(plant, away, back):
+    """A primary that archives shuts down in a segment of its own. Only a slot keeps the one before."""
     h, spare, _ = plant
     first_copy = copy_run(h)
     h.primary.configure({"archive_mode": "on", "archive_command": "true"})
     h.primary.restart()
     spare.follow()
+    wait_for_slots(spare, "pgdiode")
     write_and_sync(h)
     h.primary.stop()
     spare.wait_until_ready()
     h.mirrors[0].wait_for_lsn(spare.value("SELECT pg_last_wal_receive_lsn()::text"))
     getattr(h.sender, away)()
     spare.promote()
-
-    def recycled():
-        spare.sql("CHECKPOINT")
-        return spare.value("SELECT min(name) FROM pg_ls_waldir() WHERE length(name) = 24")[8:] == last[8:]
-
-    last = spare.value("SELECT pg_walfile_name(pg_current_wal_lsn())")
-    wait_for(recycled, "the segments with commits to go", PATIENCE)
+    recycle_wal(spare)
     getattr(h.sender, back)()
     assert h.sender.wait_for_state("live", timeout=PATIENCE).get("last_break") is None
     assert_crossed(h, 2, first_copy)
@@ -141,7 +179,7 @@ def test_the_first_copy_of_the_history_is_lost(plant):
 def test_two_failovers_in_a_row_and_then_an_empty_mirror(plant, sender_down):
     h, *spares = plant
     mirror, first_copy = h.mirrors[0], copy_run(h)
-    # No slot follows a failover, so only this keeps WAL for a sender that is away.
+    # A standby that is made while the sender is away has no slot, so only this keeps its WAL.
     h.primary.configure({"wal_keep_size": "256MB"})
     with Writer(h) as writer, Reader(mirror):
         for spare in spares:

@@ -23,6 +23,7 @@ from plant_tools import (
 from psycopg.conninfo import make_conninfo
 
 from lab import wait_for
+from lab.plant import reload
 
 LIMIT_MB = 48
 TIGHT = {"max_slot_wal_keep_size": f"{LIMIT_MB}MB", "max_wal_size": "16MB", "min_wal_size": "2MB"}
@@ -130,3 +131,20 @@ def test_a_sender_that_cannot_keep_up_warns_before_the_limit(start_lab):
     lsn, mirror = h.primary.lsn(), h.mirrors[0]
     wait_for(lambda: mirror.has_replayed(lsn) or mirror.status()["cause"] == "gap", "an ending", PATIENCE)
     assert_reseed_cures(h)
+
+
+def test_a_timeout_for_idle_slots_fails_the_check_and_warns_both_sides(create_lab):
+    lab = create_lab()
+    h = lab.historian
+    if int(h.primary.value("SHOW server_version_num")) < 180000:
+        pytest.skip("the setting is new in PostgreSQL 18")
+    reload(h.primary, idle_replication_slot_timeout="1h")
+    lab.start()
+    lab.wait_until_ready()
+    checked = h.sender.run("check", check=False)
+    assert checked.returncode == 1 and "set idle_replication_slot_timeout = 0" in checked.stdout
+    for node in h.sender, h.mirrors[0]:
+        wait_for_trouble(node, "idle_replication_slot_timeout is '1h'")
+    write_and_sync(h)
+    reload(h.primary, idle_replication_slot_timeout=0)
+    h.sender.wait_until(lambda status: not status["plant"]["trouble"], "be well again", PATIENCE)

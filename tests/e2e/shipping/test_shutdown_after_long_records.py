@@ -7,7 +7,7 @@ from steps import brief, follows, within
 from verdict import promise
 
 from lab import wait_for
-from lab.plant import PATIENCE, Spare, walsender
+from lab.plant import PATIENCE, Spare, recycle_wal, walsender
 
 
 def test_a_switchover_of_a_plant_that_archives_leaves_no_gap(new_lab, segment_mb=64):
@@ -26,14 +26,7 @@ def test_a_switchover_of_a_plant_that_archives_leaves_no_gap(new_lab, segment_mb
     wait_for(lambda: "Connection refused" in h.sender.log(), "the sender to miss the primary", PATIENCE)
     with h.sender.frozen():
         standby.promote()
-        last = standby.value("SELECT pg_walfile_name(pg_current_wal_lsn())")
-
-        def recycled():
-            standby.sql("CHECKPOINT")
-            oldest = standby.value("SELECT min(substr(name, 9)) FROM pg_ls_waldir() WHERE length(name) = 24")
-            return oldest >= last[8:]
-
-        wait_for(recycled, "the earlier segments to go", PATIENCE)
+        recycle_wal(standby)
     broke = h.sender.wait_for_state("live", timeout=PATIENCE).get("last_break")
     promise(not broke and follows(h, PATIENCE), f"{broke}: {brief(h.mirrors[0])}")
 

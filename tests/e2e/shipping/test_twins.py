@@ -15,7 +15,7 @@ from verdict import promise
 
 from lab import Load, wait_for
 from lab.disk import BadDisk
-from lab.plant import fail_over, recycle_wal
+from lab.plant import fail_over, recycle_wal, reload
 
 
 def test_the_sender_that_holds_the_wal_gets_the_work_after_a_switchover(new_lab):
@@ -23,6 +23,7 @@ def test_the_sender_that_holds_the_wal_gets_the_work_after_a_switchover(new_lab)
     lab = new_lab(FOR_RECORDER, senders=2)
     h = lab.historian
     standby = add_standby(lab)
+    reload(standby, max_slot_wal_keep_size=-1)  # So it has no slots, which would keep the WAL for both.
     bring_up(lab)
     mirror = h.mirrors[0]
     current, away = h.wait_for_spare()
@@ -34,6 +35,7 @@ def test_the_sender_that_holds_the_wal_gets_the_work_after_a_switchover(new_lab)
     time.sleep(3)
     h.sync()
     current.stop()
+    reload(standby, max_slot_wal_keep_size="1GB")
     h.primary.sql("INSERT INTO r_log VALUES (1, 1)")
     fail_over(h, standby, crash=False)
     for sender in (away, current):

@@ -1,0 +1,47 @@
+# Slots on standbys
+
+## The problem
+
+A physical slot does not reach a standby. With the default `wal_keep_size` of 0, a standby keeps only the WAL since its last restartpoint.
+So we stopped the sender, switched four segments, made a checkpoint and switched over, and the mirror halted at a gap of five segments. `check` had only warned.
+Two smaller faults had the same root. A promoted standby could have every unshipped byte, but no commit by which to prove it the same history. And to get an ordinary switchover past that,
+the sender took a shutdown checkpoint for proof, though its time is only in seconds.
+
+Three set-ups took the slot away even on the primary, or made a standby useless, and nothing warned: Patroni, `idle_replication_slot_timeout`, and a standby's own `pg_hba.conf`.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Require `wal_keep_size` on each standby | It holds its whole size at all times, so nobody sets it to the slot's 50 GB. It remains the way out for a standby that the sender cannot reach |
+| PostgreSQL's own synchronized slots | Only logical ones, from 17 on |
+| Stream from each standby through a slot | A WAL sender and the whole log's traffic for each, and a frozen sender would hold up each one's shutdown |
+| Temporary slots on standbys | They go just when they are needed |
+| **Copy the primary's slot's position to each listed standby, in a brief session every 3 s** | Chosen. The same story now shows the row 3 s after the sender's start |
+
+The position is read from the primary, and not from the sender's memory. So the code needs nothing of the stream, and serves a spare alike.
+
+## What it took besides
+
+- `pg_replication_slot_advance()` stops at the standby's replay position, which would lose the owner's mark. So a standby that lags gets a marked position in an earlier segment.
+- A standby with no limit gets no slot. The primary's guard lets a slot stand while the sender runs, but nothing would watch a standby's after the sender had died.
+- A standby that is down must raise no warning, since the old primary is down after each failover. But one that refuses the sender looks the same from outside, as libpq gives no SQLSTATE for a refusal.
+  Counting streams from both ends tells them apart, and also finds standbys behind one address, unlisted ones, and those without `hot_standby`. A test for a forwarded address would have missed a floating one, and blamed a lone server in a container.
+- Our first idea was to drop the slot of any address that left the list. A failed lookup of a name would then have dropped it too. Only the hosts of `primary.conninfo` count, and only at a start.
+
+## Patroni
+
+| Way to know that it spares the slot | Outcome |
+|---|---|
+| Make a slot, and see whether it is dropped | Patroni lists slots again only after it has changed one, so the trial passes for days |
+| A custom setting as the operator's word | It proves nothing, and would cross to the mirrors |
+| An entry under `slots` | Patroni 3.0 keeps that on the primary only, and drops it on replicas |
+| **Read `ignore_slots` in `patroni.dynamic.json`** | Chosen. It needs a grant of `pg_read_file`, which the operator makes |
+
+With Patroni 3.0.2 on three nodes, the sender was stopped for 160 MB of WAL and a switchover, and again for a crash of the leader. Neither left a gap.
+
+## What it costs
+
+- Two logins on each standby, and one on the primary, every 3 s.
+- The proof by a checkpoint is gone. A standby that is promoted with no shipped commit since its backup began is now a gap. That takes a failover within a second of the backup, or a sender with no heartbeat.
+- A plant whose standby is neither listed nor covered by `wal_keep_size` gets a warning at its upgrade, even if that standby is only for reports. Nothing in SQL says that a standby will never be promoted.
