@@ -12,20 +12,15 @@ extern "C" {
 #include <access/amapi.h>
 #include <access/genam.h>
 #include <access/table.h>
+#include <catalog/dependency.h>
 #include <catalog/pg_amproc.h>
 #include <catalog/pg_opfamily.h>
 #include <catalog/pg_proc.h>
+#include <commands/extension.h>
 }
 
 namespace pgdiode {
 namespace {
-
-bool IsListed(std::string_view list, std::string_view name) {
-  for (size_t end = 0; (end = list.find('\n')) != std::string_view::npos; list.remove_prefix(end + 1)) {
-    if (end == name.size() && strncasecmp(list.data(), name.data(), end) == 0) return true;
-  }
-  return false;
-}
 
 const char* StringOf(Datum value) { return TextDatumGetCString(value); }  // NOLINT(performance-no-int-to-ptr)
 
@@ -47,6 +42,14 @@ bool ListsIndexOptions(Oid function) {
   systable_endscan(scan);
   table_close(table, AccessShareLock);
   return lists;
+}
+
+// The plant can install a package and create its extension before the sender has looked again.
+bool IsOfUncomparedExtension(Oid function) {
+  if (ReadList("compared_extensions").empty()) return false;
+  const Oid extension = getExtensionOfObject(ProcedureRelationId, function);
+  const char* const name = extension == InvalidOid ? nullptr : get_extension_name(extension);
+  return name != nullptr && !IsListed(ReadList("compared_extensions"), name);
 }
 
 // Calls `stock` while the active snapshot is a copy that `change` has changed.
@@ -116,7 +119,7 @@ void RestoreImportedSnapshot() {
 }
 
 void RefuseOtherLibrary(Oid function) {
-  if (!WorksForReader() || ReadList("libraries").empty()) return;
+  if (!WorksForReader() || function < FirstNormalObjectId) return;
   HeapTuple row = SearchSysCache1(PROCOID, ObjectIdGetDatum(function));
   if (row == nullptr) return;
   bool has_none = false;
@@ -126,10 +129,16 @@ void RefuseOtherLibrary(Oid function) {
   if (path == nullptr) return;
   const char* const slash = strrchr(path, '/');
   const char* const library = slash == nullptr ? path : slash + 1;
-  if (!IsListed(ReadList("libraries"), library)) return;
+  const bool differs = IsListed(ReadList("libraries"), library);
+  if (!differs && !IsOfUncomparedExtension(function)) return;
   // A worker cannot see its leader's socket, but no reader logs in as a superuser.
   if (IsParallelWorker() && superuser_arg(GetAuthenticatedUserId())) return;
   if (ListsIndexOptions(function)) return;
+  if (!differs) {
+    ereport(ERROR, errcode(ERRCODE_SYSTEM_ERROR),
+            errmsg_internal("library \"%s\" is new on the plant, and has yet to be compared", library),
+            errhint("Try again in a few seconds."));
+  }
   ereport(ERROR, errcode(ERRCODE_SYSTEM_ERROR),
           errmsg_internal("library \"%s\" has another version than on the plant", library),
           errhint("Give this mirror's machine and the plant's the same package of that extension."));

@@ -21,7 +21,7 @@ Datum ExportSnapshot(FunctionCallInfo call, PGFunction stock);
 void RestoreImportedSnapshot();
 
 // Call before a function is prepared or run. It fails a reader's statement if the function is in a library
-// whose version is not the plant's.
+// whose version is not known to be the plant's.
 void RefuseOtherLibrary(Oid function);
 
 // A JIT-compiled expression bypasses the table of built-in functions. Returns whether it must call `function`

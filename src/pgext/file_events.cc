@@ -11,11 +11,20 @@ namespace pgdiode {
 void RefuseMissingZone(const char* name) {
   // An error would end the postmaster, or a login of the mirror's own.
   if (!IsTransactionState() || (!IsNormalProcessingMode() && !IsReader())) return;
-  // The mirror must see PostgreSQL reject the setting that names it.
-  if (IsOwnSession() && ReadList("named_zones").find(psprintf("\n%s\n", name)) != std::string_view::npos)
+  // The mirror's own checks must see PostgreSQL reject the setting that names it.
+  if (IsOwnSession() && std::string_view(application_name) == "pgdiode" &&
+      ReadList("named_zones").find(psprintf("\n%s\n", name)) != std::string_view::npos)
     return;
   ereport(ERROR, errcode(ERRCODE_SYSTEM_ERROR),
           errmsg_internal("time zone \"%s\" is not as on the plant", name), errhint("%s", kCureOfZones));
+}
+
+void RefuseWithheldAbbreviation(const char* directory) {
+  if (!std::string_view(directory).ends_with("/UTC") || ReadList("abbreviations").empty()) return;
+  if (!IsTransactionState()) return;
+  ereport(ERROR, errcode(ERRCODE_SYSTEM_ERROR),
+          errmsg_internal("a time zone abbreviation is not as on the plant"),
+          errhint("Copy the plant's files of timezonesets to this mirror's machine."));
 }
 
 void FailForUnopenedSegment(const char* path) {

@@ -8,6 +8,10 @@ inline constexpr const char* kCureOfZones = "Install the plant's release of tzda
 // Left to itself, PostgreSQL would read a name such as EST5EDT as a rule.
 void RefuseMissingZone(const char* name);
 
+// A withheld abbreviation follows a zone beneath "UTC". That is a file, so PostgreSQL lists it as a directory
+// only to find such a zone. Left to itself, it would then report bad input, which a query can pass over.
+void RefuseWithheldAbbreviation(const char* directory);
+
 // Left to itself, PostgreSQL would leave out the rows from that segment on, and replay could skip a
 // truncation.
 void FailForUnopenedSegment(const char* path);

@@ -17,7 +17,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory, version, superuser, l
                                                 settings_trouble, settings_cure, tablespaces, unseen,
                                                 zone_grids, rule_zones, abbreviations, collators,
                                                 sender_version, collation_digests, unusual_zones,
-                                                extension_packages)
+                                                extension_packages, all_packages, format_digests)
 
 namespace {
 

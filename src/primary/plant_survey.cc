@@ -1,6 +1,7 @@
 #include "primary/plant_survey.h"
 
 #include "primary/collations.h"
+#include "primary/format_digests.h"
 #include "primary/plant_checks.h"
 #include "primary/plant_session.h"
 #include "primary/visit.h"
@@ -38,6 +39,13 @@ void AddCollations(Inventory& inventory, const CollationUsers& users) {
     if (!databases.contains(kTemplate) && databases.size() <= kMostListed)
       inventory.collation_users[collation.Key()] = databases;
   }
+}
+
+void DropUnusedPackages(Inventory& inventory) {
+  inventory.all_packages = false;
+  std::erase_if(inventory.extension_packages, [&](const auto& package) {
+    return std::ranges::count(inventory.extensions, package.first, &Inventory::Extension::name) == 0;
+  });
 }
 
 Result<std::map<std::string, int64_t>> ReadNumbers(Connection& sql, const char* query) {
@@ -108,18 +116,16 @@ std::filesystem::file_time_type PlantSurvey::TimeOfPackages() const {
 
 Result<> PlantSurvey::AddPackages(Inventory& inventory, Connection& sql) {
   time_of_packages_ = TimeOfPackages();
-  std::set<std::string> names;
-  for (const Inventory::Extension& extension : inventory.extensions) names.insert(extension.name);
-  names.erase("plpgsql");  // It is part of the server.
-  if (names.empty()) return {};
-  const Result<Rows> rows = sql.Query("SELECT name, default_version FROM pg_available_extensions()");
+  // plpgsql is part of the server.
+  const Result<Rows> rows =
+      sql.Query("SELECT name, default_version FROM pg_available_extensions() WHERE name <> 'plpgsql'");
   // One control file that is malformed or forbidden fails the list, and is no reason to stop mirroring.
   if (!rows && (rows.error().code.starts_with("42") || rows.error().code.starts_with("22") ||
                 rows.error().code.starts_with("58")))
     return {};
-  for (const Row& row : TRY(rows)) {
-    if (names.contains(row.at(0))) inventory.extension_packages[row[0]] = row.at(1);
-  }
+  // Mirrors thus compare an extension before the plant creates it.
+  for (const Row& row : TRY(rows)) inventory.extension_packages[row.at(0)] = row.at(1);
+  inventory.all_packages = true;
   return {};
 }
 
@@ -249,6 +255,8 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
   TRY(AddZones(inventory, sql, local, meanwhile));
   dictionary_digests_ = dictionary_files_.Take(dictionaries_);
   inventory.dictionary_digests = PackDigests(dictionary_digests_);
+  inventory.format_digests = TRY(TakeFormatDigests(sql, inventory.settings));
+  if (EncodeInventory(inventory).size() > kMaxInventoryBytes) DropUnusedPackages(inventory);
   FitInFrame(inventory);
   return inventory;
 }

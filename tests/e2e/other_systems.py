@@ -82,14 +82,14 @@ def programs_in(root):
     return int(prefix.name.removeprefix("pgsql-")), "/" / prefix.relative_to(root) / "bin"
 
 
-def move_plant(primary, root):
-    """Replaces the primary with a new one that runs in `root`, and sorts by LOCALE."""
+def move_plant(primary, root, locale=LOCALE):
+    """Replaces the primary with a new one that runs in `root`, and sorts by `locale`."""
     primary.stop()
     shutil.rmtree(primary.data_dir)
     primary.bin_dir = primary.home / "bin"
     primary.bin_dir.mkdir()
     enter = ["unshare", "--map-current-user", "--keep-caps", "--mount", "sh", "-ec", _ENTER, str(root)]
-    for name, options in (("postgres", ""), ("initdb", f"--locale={LOCALE}")):
+    for name, options in (("postgres", ""), ("initdb", f"--locale={locale}")):
         command = shlex.join([*enter, str(programs_in(root)[1] / name)])
         (primary.bin_dir / name).write_text(f'#!/bin/sh\nexec {command} "$@" {options}\n')
         (primary.bin_dir / name).chmod(0o755)

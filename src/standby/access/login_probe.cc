@@ -76,8 +76,16 @@ std::string OidArray(const Admissions& admissions, Oid Admission::*field) {
   return "{" + text + "}";
 }
 
-Result<> AskAQuery(const std::string& conninfo, const std::stop_token& stop) {
-  Connection session = TRY(Connection::Open(conninfo, {.timeout = kPatience}, stop));
+// A standby refuses a transaction at that level, so each reader of such a plant chooses another.
+bool DefaultsToSerializable(const Inventory& plant) {
+  const auto level = plant.settings.find("default_transaction_isolation");
+  return level != plant.settings.end() && level->second == "serializable";
+}
+
+Result<> AskAQuery(const std::string& conninfo, const Inventory& plant, const std::stop_token& stop) {
+  ConnectOptions options{.timeout = kPatience};
+  if (DefaultsToSerializable(plant)) options.settings["default_transaction_isolation"] = "repeatable read";
+  Connection session = TRY(Connection::Open(conninfo, options, stop));
   return session.Analyze("SELECT 1");  // An audit must not show a statement that this reader never ran.
 }
 
@@ -219,6 +227,14 @@ Result<LoginProbe::Report> LoginProbe::Round(const Orders& orders, const std::st
   TRY(ListTrials(orders.readers, report.refusals));
   Try(orders, stop);
   report.verdict = TRY(Conclude(orders.readers));
+  if (DefaultsToSerializable(*orders.plant)) {
+    report.verdict->warnings.emplace_back(
+        "the plant's transactions are serializable by default, which a standby refuses, so a reader's fail "
+        "unless "
+        "it chooses another level. Hint: on the plant, set default_transaction_isolation = 'repeatable read' "
+        "for "
+        "the readers' roles");
+  }
   return report;
 }
 
@@ -395,7 +411,7 @@ void LoginProbe::Try(const Orders& orders, const std::stop_token& stop) {
     if (trial->due > began && (sampled || !passed)) continue;
     if (!passed && Now() - began > kTimePerRound) continue;
     sampled |= passed;
-    const Result<> outcome = AskAQuery(directory_.Conninfo(*role, *database), stop);
+    const Result<> outcome = AskAQuery(directory_.Conninfo(*role, *database), *orders.plant, stop);
     const Setback setback = outcome ? Setback::kOther : SetbackIn(outcome.error());
     if (setback == Setback::kInTheWay || setback == Setback::kNoLogin ||
         (!outcome && WasDropped(outcome.error()))) {
@@ -413,7 +429,7 @@ void LoginProbe::Try(const Orders& orders, const std::stop_token& stop) {
       trial->for_its_route = RefusedByFunction(*trial->failure) &&
                              AsksForRoute(orders, *database, stop).value_or(was_fit || trial->for_its_route);
     }
-    if (trial->failure && setback == Setback::kOther) TryOthers(*database, *trial, stop);
+    if (trial->failure && setback == Setback::kOther) TryOthers(orders, *database, *trial, stop);
     if (!trial->failure || setback != Setback::kOther) trial->stand_in.reset();
     if (outcome || at_its_limit ? was_fit : !passed) continue;
     // The others may have changed alike.
@@ -433,13 +449,14 @@ std::optional<bool> LoginProbe::AsksForRoute(const Orders& orders, const std::st
 }
 
 // A login trigger or a privilege may single one reader out. Each call goes on where the last one stopped.
-void LoginProbe::TryOthers(const std::string& database, Trial& trial, const std::stop_token& stop) {
+void LoginProbe::TryOthers(const Orders& orders, const std::string& database, Trial& trial,
+                           const std::stop_token& stop) {
   const std::optional<std::string> last = std::exchange(trial.stand_in, {});
   for (size_t tried = 0; tried < std::min(kOthersPerTrial, trial.others.size());
        ++tried, ++trial.next_other) {
     // From the newest, which is the least like the first.
     const std::string& role = trial.others[trial.others.size() - 1 - trial.next_other % trial.others.size()];
-    const Result<> outcome = AskAQuery(directory_.Conninfo(role, database), stop);
+    const Result<> outcome = AskAQuery(directory_.Conninfo(role, database), *orders.plant, stop);
     const Setback setback = outcome ? Setback::kOther : SetbackIn(outcome.error());
     if (outcome || (role == last && !TellsOfServer(setback))) trial.stand_in = role;
     if (trial.stand_in || setback == Setback::kSlow) return;

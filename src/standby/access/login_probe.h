@@ -84,7 +84,8 @@ class LoginProbe {
   void Try(const Orders& orders, const std::stop_token& stop);
   std::optional<bool> AsksForRoute(const Orders& orders, const std::string& database,
                                    const std::stop_token& stop) const;
-  void TryOthers(const std::string& database, Trial& trial, const std::stop_token& stop);
+  void TryOthers(const Orders& orders, const std::string& database, Trial& trial,
+                 const std::stop_token& stop);
   Result<Answerability> Conclude(const Admissions& readers);
   void Publish(Report report);
   Instant NextDue() const;

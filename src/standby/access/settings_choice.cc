@@ -78,10 +78,6 @@ SettingsChoice ChooseSettings(const Inventory& inventory, const std::map<std::st
     if (kind != known.end() && IsWritableCustomName(name) && !IsServers(name, kind->second))
       choice.values[name] = value;
   }
-  // A standby refuses every query at that level. This one takes the same snapshot.
-  const auto isolation = choice.values.find("default_transaction_isolation");
-  if (isolation != choice.values.end() && isolation->second == "serializable")
-    isolation->second = "repeatable read";
   return choice;
 }
 

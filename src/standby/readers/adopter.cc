@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "primary/format_digests.h"
 #include "primary/zone_survey.h"
 #include "standby/access/settings_choice.h"
 #include "standby/readers/fitness.h"
@@ -36,7 +37,8 @@ Adopter::Adopter(const DataDirectory& directory, const RootDirectory& root, std:
                  std::function<Result<Connection>()> connect)
     : directory_(directory), root_(root), reload_(std::move(reload)), connect_(std::move(connect)) {}
 
-Result<> Adopter::Adopt(const Inventory& inventory, Connection& session) {
+Result<> Adopter::Adopt(const Inventory& inventory, std::set<std::string> unlike_providers,
+                        Connection& session) {
   std::map<std::string, SettingKind> known;
   for (const Row& row : TRY(session.Query("SELECT name, context, category FROM pg_settings")))
     known[row.at(0)] = {row.at(1), row.at(2)};
@@ -44,6 +46,8 @@ Result<> Adopter::Adopt(const Inventory& inventory, Connection& session) {
   removed_ = custom_;
   std::erase_if(removed_, [&](const std::string& name) { return choice.values.contains(name); });
   if (!removed_.empty()) choice.values["jit"] = "off";  // Compiled expressions would bypass the library.
+  unlike_formats_ = TRY(FindUnlikeFormats(session, inventory.format_digests));
+  unlike_providers_ = std::move(unlike_providers);
   inventory_ = inventory;
   older_release_ = WarningOfOlderRelease(inventory, session.server_version());
   TRY(Shade(session));
@@ -119,6 +123,12 @@ std::optional<std::string> Adopter::warning() const {
                     "the same package",
                     fmt::join(shaded_->other_extensions, ", ")));
   }
+  if (!unlike_formats_.empty()) {
+    warnings.push_back(fmt::format(
+        "queries fail if they need a locale's format that is not as the plant's: {}. Hint: copy the "
+        "plant's files of that locale, and restart the mirror",
+        fmt::join(unlike_formats_, ", ")));
+  }
   if (shaded_ && !shaded_->withheld.empty()) {
     constexpr size_t kMostNamed = 10;
     const std::span names(shaded_->withheld);
@@ -138,7 +148,12 @@ Result<> Adopter::Shade(Connection& session) {
   }
   Shadows::Choice choice = shadows_->Choose(*inventory_);
   choice.files[fmt::format("zone/{}", kProofZone)] = kProofZone;
-  if (!removed_.empty()) choice.files["list/removed"] = fmt::format("{}\n", fmt::join(removed_, "\n"));
+  const auto add_list = [&](const char* name, const auto& lines) {
+    if (!lines.empty()) choice.files[name] = fmt::format("{}\n", fmt::join(lines, "\n"));
+  };
+  add_list("list/removed", removed_);
+  add_list("list/providers", unlike_providers_);
+  add_list("list/formats", unlike_formats_);
   if (choice == shaded_) return {};
   shaded_.reset();
   TRY(directory_.WriteShadows(choice.files));

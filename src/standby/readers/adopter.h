@@ -17,8 +17,9 @@ class Adopter {
   Adopter(const DataDirectory& directory, const RootDirectory& root, std::function<Result<>()> reload,
           std::function<Result<Connection>()> connect);
 
-  // Afterwards new sessions have the inventory's settings, unless there is an objection.
-  Result<> Adopt(const Inventory& inventory, Connection& session);
+  // Afterwards new sessions have the inventory's settings, unless there is an objection. Queries fail if
+  // their tables have a collation of one of `unlike_providers`.
+  Result<> Adopt(const Inventory& inventory, std::set<std::string> unlike_providers, Connection& session);
   // Follows changes to this machine's files. Call it often. Yields why the server can take no reload, if so:
   // it then keeps old settings.
   Result<std::optional<std::string>> Tend(Connection& session);
@@ -44,6 +45,8 @@ class Adopter {
   std::optional<SettingValues> adopted_;  // If the server has taken all that it had to.
   std::set<std::string> custom_;
   std::set<std::string> removed_;
+  std::set<std::string> unlike_providers_;
+  std::vector<std::string> unlike_formats_;  // Keys of Inventory::format_digests.
   std::optional<Inventory> inventory_;
   std::optional<Shadows> shadows_;
   std::optional<Shadows::Choice> shaded_;    // If the server has been seen to read them.

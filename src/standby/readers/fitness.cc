@@ -96,4 +96,17 @@ Result<Objections> ObjectionsOfServer(const Inventory& inventory, const CLibrary
   return objections;
 }
 
+Result<std::set<std::string>> UnlikeProviders(const Inventory& inventory, const CLibrary& libc,
+                                              Connection& session) {
+  std::set<std::string> providers;
+  Rows icu;
+  for (const Inventory::Collation& collator : inventory.collators) {
+    if (collator.version.empty()) continue;
+    if (collator.provider == "libc" ? collator.version != TRY(libc.Version())
+                                    : TRY(ObjectionToIcu(collator, libc.root(), session, icu)).has_value())
+      providers.insert(collator.provider);
+  }
+  return providers;
+}
+
 }  // namespace pgdiode

@@ -25,4 +25,8 @@ struct Objections {
 // Why it cannot, judging by the running standby too. Fails if the standby does not answer.
 Result<Objections> ObjectionsOfServer(const Inventory& inventory, const CLibrary& libc, Connection& session);
 
+// The providers of collations whose version here is not the plant's, whether or not a database uses them.
+Result<std::set<std::string>> UnlikeProviders(const Inventory& inventory, const CLibrary& libc,
+                                              Connection& session);
+
 }  // namespace pgdiode

@@ -18,7 +18,7 @@ Result<> InventoryCheck::Check(const std::shared_ptr<const Inventory>& inventory
   }
   if (!objection) {
     TRY(CheckLibraries(*inventory, session));
-    TRY(adopter_.Adopt(*inventory, session));
+    TRY(adopter_.Adopt(*inventory, TRY(UnlikeProviders(*inventory, libc_, session)), session));
   }
   objection_ = objection;
   inventories_ += std::exchange(checked_, inventory) != inventory;

@@ -86,8 +86,14 @@ void Shadows::ChooseExtensions() {
     // A library such as timescaledb-2.9.3 is that version everywhere.
     if (own.empty() || own == plants || library.ends_with('-' + own)) continue;
     choice_.files["list/libraries"] += (library.empty() ? name : library) + '\n';
-    choice_.other_extensions.push_back(fmt::format("{} is {} here and {} on the plant", name, own, plants));
+    if (std::ranges::count(facts_->plant.extensions, name, &Inventory::Extension::name) > 0)
+      choice_.other_extensions.push_back(fmt::format("{} is {} here and {} on the plant", name, own, plants));
   }
+  if (!facts_->plant.all_packages) return;
+  std::string& compared = choice_.files["list/compared_extensions"] = "plpgsql\n";
+  for (const auto& [name, version] : facts_->plant.extension_packages) compared += name + '\n';
+  // The plant may have lost the control file of an extension that it still uses.
+  for (const Inventory::Extension& extension : facts_->plant.extensions) compared += extension.name + '\n';
 }
 
 void Shadows::ChooseZones() {
@@ -165,12 +171,13 @@ void Shadows::ChooseAbbreviations() {
       const auto found = own.find(abbreviation);
       const auto meaning = Define(abbreviation, plants, found == own.end() ? "" : found->second);
       if (!meaning) withheld.insert(abbreviation);
-      // PostgreSQL looks for the zone only when the abbreviation is used.
-      given[abbreviation] = meaning.value_or("not_as_on_the_plant");
+      // PostgreSQL looks for the zone only when the abbreviation is used, and the extension then refuses.
+      given[abbreviation] = meaning.value_or("UTC/not_as_on_the_plant");
       file += fmt::format("{} {}\n", abbreviation, given[abbreviation]);
     }
     choice_.differs |= given != own;
   }
+  if (!withheld.empty()) choice_.files["list/abbreviations"] = fmt::format("{}\n", fmt::join(withheld, "\n"));
   choice_.withheld.insert(choice_.withheld.end(), withheld.begin(), withheld.end());
 }
 

@@ -1,30 +1,11 @@
-"""What is left of the differences in locales, and in time zones behind PgBouncer."""
+"""What is left of the differences in time zones behind PgBouncer."""
 
-import shutil
-
-import pytest
 from kits.pgbouncer import count, rows_before_the_refreshers_next_look
-from kits.zone_files import LOCALES, own_directory
-from small_labs import bring_up
-from steps import ask, within
+from steps import within
 from verdict import open_bug, promise
 
 from lab import wait_for
 from lab.plant import PATIENCE
-
-
-@pytest.mark.cold
-@open_bug("only a locale's order and cases are compared")
-def test_money_has_the_plants_format(create_lab, monkeypatch):
-    lab = create_lab(receivers=1, primary_settings={"lc_monetary": "en_US.UTF-8"})
-    h = lab.historian
-    own = own_directory(h.mirrors[0], LOCALES, monkeypatch)
-    for name in "C.utf8", "en_US.utf8":
-        shutil.copytree(LOCALES / name, own / name)
-    shutil.copy(LOCALES / "en_GB.utf8/LC_MONETARY", own / "en_US.utf8")
-    bring_up(lab)
-    price, _ = ask(h.mirrors[0], "SELECT 1::money")
-    promise(price in (h.primary.value("SELECT 1::money"), None), price)
 
 
 @open_bug("a mirror that has just started does not know the old zone", race=True)

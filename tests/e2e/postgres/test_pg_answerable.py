@@ -94,10 +94,19 @@ def is_answered(mirror: Mirror) -> bool:
     return False
 
 
-def test_a_serializable_server_is_answered_and_one_such_role_shuts_out_no_other(start_lab: StartLab) -> None:
-    h = start_lab(lambda h: reload(h.primary, default_transaction_isolation="serializable")).historian
+def test_a_serializable_default_fails_only_the_transactions_that_have_it(start_lab: StartLab) -> None:
+    h = start_lab().historian
     mirror = h.mirrors[0]
-    assert mirror.value("SHOW transaction_isolation") == "repeatable read"
+    reload(h.primary, default_transaction_isolation="serializable")
+    wait_for(lambda: "serializable by default" in str(mirror.status()["warnings"]), "a warning", NOTICE)
+    assert health(mirror, "fresh")[0] == 200
+    with mirror.connect() as session:
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="serializable"):
+            session.execute("SELECT 1")
+        session.execute("SET default_transaction_isolation = 'repeatable read'")
+        assert session.execute("SELECT 1").fetchone() == (1,)
+
+    reload(h.primary, default_transaction_isolation="read committed")
     h.primary.sql("CREATE ROLE odd LOGIN PASSWORD 'secret' IN ROLE pgdiode_readers")
     h.primary.sql("ALTER ROLE odd SET default_transaction_isolation = serializable")
     wait_for_health(mirror, "role odd cannot be answered")

@@ -5,6 +5,7 @@ import shutil
 import pytest
 from kits.rights import postgres_from
 from kits.zone_files import LOCALES, own_directory
+from small_labs import bring_up
 from steps import ask
 
 from lab import wait_for
@@ -60,3 +61,34 @@ def test_only_the_databases_that_use_it_are_refused(create_lab, monkeypatch, maj
     mirror.start()
     for name in DATABASES:
         wait_for(lambda: outcome(name) == "ch d", f"{name} to answer", PATIENCE)
+
+
+FORMATS = {
+    "lc_monetary": ("1::money", "'$1.00'::money::numeric", "to_char(1, 'L9')"),
+    "lc_numeric": ("to_char(1234.5, '9G999D9')", "to_number('1,234.5', '9G999D9')"),
+    "lc_time": ("to_char(date '2022-10-01', 'TMMonth')", "to_date('October 2022', 'TMMonth YYYY')"),
+}
+WITHOUT_A_LOCALE = "to_char(date '2022-10-01', 'Month DD') || to_char(1.5, '9.9')"
+
+
+@pytest.mark.parametrize("edited", FORMATS)
+def test_only_the_queries_that_need_another_format_fail(create_lab, monkeypatch, edited):
+    lab = create_lab(receivers=1, primary_settings=dict.fromkeys(FORMATS, "en_US.UTF-8"))
+    primary, mirror = lab.historian.primary, lab.historian.mirrors[0]
+    own = own_directory(mirror, LOCALES, monkeypatch)
+    for name in "C.utf8", "en_US.utf8":
+        shutil.copytree(LOCALES / name, own / name)
+    shutil.copy(LOCALES / "de_DE.utf8" / edited.upper(), own / "en_US.utf8")
+    bring_up(lab)
+
+    for setting, expressions in {**FORMATS, None: [WITHOUT_A_LOCALE]}.items():
+        for query in (f"SELECT {expression}" for expression in expressions):
+            value, error = ask(mirror, query)
+            if setting == edited:
+                assert f"formats of {edited}" in error, query
+            else:
+                assert value == primary.value(query), query
+    compiled = "-c jit=on -c jit_above_cost=0"
+    query = FORMATS[edited][0].replace("1::", "n::").replace("1234.5", "n").replace("-01'", "-01' + n")
+    assert "formats of" in ask(mirror, f"SELECT {query} FROM generate_series(1, 2) n", options=compiled)[1]
+    assert f"{edited}=en_US.UTF-8" in str(mirror.status()["warnings"])

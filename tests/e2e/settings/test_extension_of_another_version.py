@@ -89,3 +89,30 @@ def test_the_past_can_be_checked_with_another_package(create_lab, monkeypatch):
     wait_until_kept(h)
     with restore(h, moment) as past, closing(past.operator.connect()) as session:
         assert outcome_in(session, "SELECT in_worker()") == "bar"
+
+
+@pytest.mark.cold
+def test_a_new_extension_is_not_used_before_it_has_been_compared(create_lab, monkeypatch):
+    lab = create_lab(receivers=1)
+    h = lab.historian
+    primary, mirror = h.primary, h.mirrors[0]
+    directory = Path(fact(primary, "SHAREDIR"), "extension")
+    plants, own = (own_copy(daemon, directory, monkeypatch) for daemon in (primary, mirror))
+    update(own)
+    (own / "ltree.control").write_text(re.sub("'1\\..'", "'9.0'", (own / "ltree.control").read_text()))
+    (plants / "ltree.control").rename(plants / "later")
+    primary.restart()
+    bring_up(lab)
+    assert "extension" not in str(mirror.status()["warnings"])
+
+    def first_outcome(extension, query):
+        with closing(mirror.connect()) as session:
+            primary.sql(f"CREATE EXTENSION {extension}")
+            arrived = f"SELECT FROM pg_extension WHERE extname = '{extension}'"
+            wait_for(lambda: session.execute(arrived).fetchall(), "the extension", PATIENCE)
+            return outcome_in(session, query)
+
+    assert first_outcome("citext", "SELECT 'A'::citext = 'a'") == "t"
+    assert first_outcome("hstore", "SELECT hstore('unit', 'bar')->'unit'") == "ERROR 58000"
+    (plants / "later").rename(plants / "ltree.control")
+    assert first_outcome("ltree", "SELECT nlevel('a.b')") == "ERROR 58000"

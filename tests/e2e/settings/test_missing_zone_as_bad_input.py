@@ -2,15 +2,17 @@
 
 import shutil
 from contextlib import closing
+from pathlib import Path
 
 import pytest
+from files_tools import as_superuser
 from handlers import HANDLER, handled, outcome_in
 from kits.rights import postgres_from
-from kits.zone_files import own_copy, zone_directory
+from kits.zone_files import NAMES, fact, own_copy, zone_directory
 from small_labs import bring_up
 from steps import ask
 
-from lab import plant, wait_for
+from lab import LabError, plant, wait_for
 from lab.plant import PATIENCE
 
 QUERIES = (
@@ -83,3 +85,21 @@ def test_a_missing_zone_of_another_role_or_database_is_not_bad_input(create_lab,
     with closing(mirror.connect()) as session:
         valid = outcome_in(session, QUERIES[0].format("2022-07-01 12:00 US/Eastern"))
     assert valid == "ERROR 58000"
+    with pytest.raises(LabError, match="not as on the plant"):
+        as_superuser(lab.historian, mirror, QUERIES[0].format("2022-07-01 12:00 US/Eastern"))
+
+
+@pytest.mark.cold
+def test_a_withheld_abbreviation_is_not_bad_input(create_lab, monkeypatch):
+    lab = create_lab(receivers=1, pg_bin=postgres_from(17))
+    primary, mirror = lab.historian.primary, lab.historian.mirrors[0]
+    sets = own_copy(primary, Path(fact(primary, "SHAREDIR"), "timezonesets"), monkeypatch)
+    with (sets / "Default").open("a") as file:
+        file.write("WORKS Europe/Lisbon\n")
+    primary.restart()
+    primary.sql(HANDLER)
+    bring_up(lab)
+    for query, expected in zip(QUERIES, ["ERROR 58000", "ERROR 58000", "FATAL 58000"]):
+        with closing(mirror.connect()) as session:
+            assert outcome_in(session, query.format("2022-07-01 12:00 WORKS")) == expected
+    assert mirror.sql(NAMES) == primary.sql(NAMES)

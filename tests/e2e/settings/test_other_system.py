@@ -12,6 +12,7 @@ import psycopg
 import pytest
 from other_systems import LOCALE, make_it_differ, make_root, move_plant, programs_in, rename_glibc
 from restore_tools import KEEPS_PAST, wait_until_kept
+from small_labs import bring_up
 
 from lab import Options, build, compare, wait_for
 from lab.hub import major_of
@@ -184,3 +185,28 @@ def test_the_libraries_for_a_standby_need_no_glibc_after_2_28():
         "libc.so.6"
     }
     assert max(map(int, re.findall(r"GLIBC_2\.(\d+)", needs))) <= 28 and "GLIBC_ABI" not in needs
+
+
+@pytest.mark.cold
+@pytest.mark.parametrize("root", ["made up"], indirect=True)
+@pytest.mark.parametrize(
+    "definition", ['(name text COLLATE "en_US")', '(name text); CREATE INDEX ON tags (name COLLATE "en_US")']
+)
+def test_a_new_collation_of_another_version_is_never_used(create_lab, root, definition):
+    lab = create_lab(receivers=1)
+    h = lab.historian
+    move_plant(h.primary, root, locale="C.utf8")
+    h.primary.sql("CREATE TABLE bays AS SELECT 'north' AS name")
+    h.primary.sql(f"""CREATE COLLATION public."en_US" (locale = '{LOCALE}')""")
+    bring_up(lab)
+    with h.mirrors[0].connect() as session:
+        assert session.execute("SELECT name FROM bays ORDER BY 1").fetchall() == [("north",)]
+        h.primary.sql(f"CREATE TABLE tags {definition}")
+
+        def table_has_arrived():
+            with contextlib.suppress(psycopg.errors.UndefinedTable):
+                return session.execute("SELECT name FROM tags ORDER BY 1")
+
+        # The mirror also closes the database, and ends its sessions, within seconds.
+        with pytest.raises(psycopg.OperationalError):
+            wait_for(table_has_arrived, "the table")
