@@ -70,6 +70,26 @@ std::set<std::string> Grantees(const Privileges& privileges) {
   return roles;
 }
 
+// Lets a role that has been renamed see a relation that it could read then, and whose successors it may read.
+// An OID can be used again after a fork, so the relation is closed to the new name.
+void ListForRenamedRoles(ObjectId id, const CatalogObject& then, const Successors& successors,
+                         const std::map<std::string, std::string>& renamed, PrivilegePlan& plan) {
+  Privileges as_today;
+  for (Grant grant : then.privileges.grants) {
+    if (!renamed.contains(grant.role)) continue;
+    grant.role = renamed.at(grant.role);
+    as_today.grants.insert(std::move(grant));
+  }
+  Privileges& privileges = plan.privileges.at(id);
+  for (const Grant& grant : Common(as_today, successors).grants) {
+    if (privileges.grants.contains(grant)) continue;
+    const auto [closure, is_new] = plan.closures.try_emplace(id, Grantees(privileges));
+    if (is_new) closure->second.insert("pg_read_all_data");
+    if (is_new && std::ranges::count(plan.closed, then.name) == 0) plan.closed.push_back(then.name);
+    privileges.grants.insert(grant);
+  }
+}
+
 }  // namespace
 
 PrivilegePlan PlanPrivileges(const CatalogObjects& then, const Dependents& dependents,
@@ -92,12 +112,6 @@ PrivilegePlan PlanPrivileges(const CatalogObjects& then, const Dependents& depen
     if (is_allowed) users.merge(Grantees(object.privileges));
     const auto is_refused = [&](const Grant& grant) { return !users.contains(grant.role); };
     Privileges& privileges = plan.privileges.at(id);
-    // An OID can be used again after a fork, so the new name is not among `users`: it only sees the object.
-    for (Grant grant : object.privileges.grants) {
-      if (!renamed.contains(grant.role) || id.kind != ObjectId::kRelation || !is_gone(id)) continue;
-      grant.role = renamed.at(grant.role);
-      privileges.grants.insert(std::move(grant));
-    }
     if (!is_allowed && id.kind != ObjectId::kLargeObject &&
         std::ranges::any_of(privileges.grants, [&](const Grant& grant) {
           return is_refused(grant) && grant.role != privileges.owner;
@@ -136,6 +150,10 @@ PrivilegePlan PlanPrivileges(const CatalogObjects& then, const Dependents& depen
     ObjectId table = id;
     while (std::ranges::binary_search(dropped_partitions, table)) table.oid = then.at(table).parent;
     close(id, whole_readers.Of(table, Grantees(plan.privileges[id])));
+  }
+  for (const auto& [id, object] : then) {
+    if (id.kind == ObjectId::kRelation && object.relkind != 'S' && !renamed.empty())
+      ListForRenamedRoles(id, object, finder.Of(id, object), renamed, plan);
   }
   // `then` leaves out the built-in functions that had default privileges.
   for (const auto& [id, object] : today) {

@@ -55,6 +55,18 @@ TEST_F(PrivilegesTest, ANameOrAnOidAloneGivesNobodyANewRight) {
   EXPECT_EQ(ReadersOf(kTable), "");
 }
 
+TEST_F(PrivilegesTest, ARenamedRoleSeesARemadeTableThatItMayReadButDoesNotReadIt) {
+  const auto plan = [&] { return PlanPrivileges(then_, dependents_, today_, roles_, {}, {{"a", "c"}}); };
+  today_ = {{kOther, Object("s.t", "bc")}};
+  EXPECT_EQ(plan().privileges[kTable], Object("", "bc").privileges);
+  EXPECT_THAT(plan().closures[kTable], ElementsAre("b", "pg_read_all_data"));
+  EXPECT_THAT(plan().closed, ElementsAre("s.t"));
+
+  today_ = {{kOther, Object("s.t", "b")}};
+  EXPECT_EQ(plan().privileges[kTable], Object("", "b").privileges);
+  EXPECT_FALSE(plan().closures.contains(kTable));
+}
+
 TEST_F(PrivilegesTest, TheOwnerOfANamesakeDoesNotPassRowSecurity) {
   then_[kTable].definition = "a policy";
   today_ = {{kTable, Object("s.renamed", "ab", "a policy")}, {kOther, Object("s.t", "ab", "a policy")}};

@@ -81,13 +81,20 @@ CREATE FUNCTION total(OUT mwh bigint) LANGUAGE plpgsql AS $$ BEGIN
 END $$"""
 
 
-@pytest.mark.parametrize("renamed", [False, True])
-def test_a_dropped_table_is_still_listed_for_its_group(h, renamed):
+@pytest.mark.parametrize(
+    "change, renamed",
+    [
+        ("DROP TABLE month_1", False),
+        ("DROP TABLE month_1", True),
+        ("ALTER TABLE month_1 RENAME TO old", True),
+    ],
+)
+def test_an_old_table_is_still_listed_for_its_group(h, change, renamed):
     h.primary.sql(_MONTHS)
     moment = wait_until_kept(h)
     h.sync()
     assert h.mirrors[0].value("SELECT total()") == 300
-    h.primary.sql("DROP TABLE month_1")
+    h.primary.sql(change)
     if renamed:
         h.primary.sql("ALTER ROLE billing RENAME TO settlement")
     h.sync()
