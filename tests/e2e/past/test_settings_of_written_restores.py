@@ -65,7 +65,10 @@ def test_a_directory_answers_by_the_plants_settings(new_lab):
         "transform_null_equals": "on",
         "app.tenant": "north # 3",
     }
-    lab, h = start(new_lab, primary_settings={**settings, "work_mem": "77MB"})
+    lab = new_lab(FOR_READERS, config=KEEPS_PAST, primary_settings={**settings, "work_mem": "77MB"})
+    h = lab.historian
+    h.primary.sql("ALTER ROLE reader SET default_transaction_isolation = 'repeatable read'")
+    bring_up(lab)
     h.primary.sql("CREATE TABLE shift_log AS SELECT to_tsvector('Breaker 7 tripped') AS words")
     search = "SELECT count(*) FROM public.shift_log WHERE words @@ plainto_tsquery('tripped')"
     with written_out(lab) as server:

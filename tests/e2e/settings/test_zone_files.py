@@ -113,7 +113,7 @@ def test_abbreviations_follow_the_plants_reload_in_each_set(create_lab, monkeypa
     india = {"options": "-c timezone_abbreviations=India"}
     assert outcome(mirror, noon("IST"), **india) == [("2022-07-01 06:29:00",)]
     # SQL does not tell which zone one follows.
-    assert "not_as_on_the_plant" in outcome(mirror, noon("MSK"))
+    assert "not as on the plant" in outcome(mirror, noon("MSK"))
     mirror.wait_until(lambda status: "as the plant's: MSK. " in str(status["warnings"]), "name it")
 
 
