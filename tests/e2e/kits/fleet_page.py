@@ -4,10 +4,9 @@ import contextlib
 import tomllib
 
 from browser import start_browser
-from guided_site import get
 from mock_fleet import MockFleet
 
-from lab import fleet, wait_for
+from lab import fleet
 
 
 @contextlib.contextmanager
@@ -24,13 +23,3 @@ def watching(lab, names, hubs=()):
         with fleet.serve(lab.fleet_file) as (url, server):
             browser.driver.get(url)
             yield mocks, browser, server
-
-
-def on_the_page():
-    """North, as the fleet page has it."""
-
-    def historians():
-        with contextlib.suppress(OSError):
-            return get("http://10.1.0.11:6170/status")["historians"]
-
-    return wait_for(historians, "the fleet page", 120, interval=0.3)[0]

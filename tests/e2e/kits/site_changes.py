@@ -1,5 +1,8 @@
 """Applying changes of the site file."""
 
+import contextlib
+
+from guided_site import get
 from site_services import FOLLOW_FROM_THE_FILE, SiteService
 from small_labs import bring_up
 from small_site import APPLY, HUB, wait_to_read
@@ -78,3 +81,13 @@ def apply_without_corp_b(site):
     site.a.run("rm /run/machines/10.1.0.12")
     assert "corp-b" in site.a.attempt(APPLY).stdout
     site.a.run("ln -s corp-b /run/machines/10.1.0.12")
+
+
+def on_the_page():
+    """North, as the fleet page has it."""
+
+    def historians():
+        with contextlib.suppress(OSError):
+            return get("http://10.1.0.11:6170/status")["historians"]
+
+    return wait_for(historians, "the fleet page", 120, interval=0.3)[0]

@@ -1,7 +1,7 @@
 """An address or a name in the site file leads to the machine that was meant."""
 
 import pytest
-from kits.fleet_page import on_the_page
+from kits.site_changes import on_the_page
 from small_site import APPLY, BALANCER, FLEET, HUB, MIRROR, ORDINARY, STRICT, read, wait_to_read
 from steps import within
 from verdict import promise

@@ -1,7 +1,7 @@
 """A balancer serves only its own machine, as for a PgBouncer there, and the fleet page runs on another."""
 
 import pytest
-from kits.fleet_page import on_the_page
+from kits.site_changes import on_the_page
 from small_site import FLEET, STRICT, wait_to_read
 from steps import within
 from verdict import promise
