@@ -12,6 +12,7 @@ constexpr Duration kSiblingRest = 1s;
 constexpr Duration kAnswerInBacklog = 100ms;  // So a sibling's pass reads 10 MB/s here at most.
 constexpr Duration kAfterFailedCopy = 10s;
 constexpr Duration kBetweenSaves = 1min;
+constexpr Duration kAfterFailedSave = 1s;
 // A sender's default is a copy at least every 30 days, so one that is lost or late raises no alarm.
 constexpr auto kProofOverdueAfter = std::chrono::days(75);
 
@@ -98,7 +99,8 @@ void Prover::EditNotes(const Lineage& database, const std::function<void(ProofNo
     if (state.notes.database == database) edit(state.notes);
     return state.notes;
   });
-  context_.troubles.Note("notes of proofs", edited.Save(RealDisk(), config_.data_dir));
+  const bool saved = context_.troubles.Note("notes of proofs", edited.Save(RealDisk(), config_.data_dir));
+  save_again_at_ = saved ? Instant::max() : Now() + kAfterFailedSave;
 }
 
 Result<> Prover::WithholdDoubted() {
@@ -193,6 +195,7 @@ void Prover::CompareWithSiblings(const std::stop_token& stop) {
   std::optional<Pass> pass;
   Instant next_hearing;
   const auto step = [&]() -> Result<Instant> {
+    if (Now() >= save_again_at_.load()) EditNotes({}, [](ProofNotes&) {});
     const OwnPages::Database database = TRY(FollowDatabase());
     TRY(WithholdDoubted());
     if (!database.readable()) return Instant::max();

@@ -76,6 +76,7 @@ class Prover {
   const OwnPages own_;
   std::atomic<bool> damaged_ = false;
   std::atomic<bool> pass_late_ = false;
+  std::atomic<Instant> save_again_at_ = Instant::max();  // While the notes on the disk are out of date.
   Guarded<std::set<Piece>> yielded_;  // Where this process has given up a database for being outvoted.
   std::mutex withholding_;            // Taken before `saving_`.
   std::mutex saving_;                 // Taken before `state_`.

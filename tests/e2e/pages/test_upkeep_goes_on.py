@@ -1,7 +1,7 @@
 """A mirror's scrub, its repair and its status get over an ordinary fault."""
 
 import pytest
-from files_tools import PAGE, builds, file_of, flip, flip_unseen, settle
+from files_tools import PAGE, as_superuser, builds, file_of, flip, flip_unseen, settle
 from small_labs import FOR_READERS, bring_up
 from steps import ask, brief, filler, restart_cleanly, serving, within
 from verdict import open_bug, promise
@@ -68,4 +68,22 @@ def test_a_cancelled_reseed_leaves_no_trouble(new_lab):
         mirror.run("reseed", "--cancel")
     h.proxy.mend()
     wait_for(lambda: serving(mirror), "the mirror to be live", PATIENCE)
+    promise(within(PATIENCE, lambda: not mirror.status().get("trouble", "no answer")), brief(mirror))
+
+
+def test_no_trouble_outlives_a_full_disk(new_lab):
+    """The next comparison, which would save its notes again, is a day away."""
+    lab = new_lab(FOR_READERS, receivers=2, mirrors=2)
+    h, (mirror, sibling) = lab.historian, lab.historian.mirrors
+    disk = BadDisk(mirror)
+    bring_up(lab)
+    sibling.stop()
+    h.primary.sql("CHECKPOINT")
+    mirror.wait_for_lsn(h.primary.lsn(), PATIENCE)
+    as_superuser(h, mirror, "CHECKPOINT")
+    with disk.suffering("full", then=lambda: add_old_table(h, "readings")):
+        sibling.start()
+        wait_for(lambda: serving(sibling), "the sibling to be live", PATIENCE)
+        as_superuser(h, sibling, "CHECKPOINT")
+        mirror.wait_until(lambda status: "notes of proofs" in str(status["trouble"]), "compare", PATIENCE)
     promise(within(PATIENCE, lambda: not mirror.status().get("trouble", "no answer")), brief(mirror))
