@@ -455,6 +455,9 @@ void Lifecycle::ReviewCurrent(const Outlook& outlook, Instant now) {
       (current.undecided || current.log.full || Staleness(outlook.For(current.log.run).heard, now));
   current_.ahead = HasMetFork(current) || blind ? Discontinuity::kFork : Discontinuity::kGap;
   notes_.descent = current.descent;
+  if (standby.unproven && health.state == State::kLive && !std::exchange(current_.unproven, true) &&
+      !notes_.order)
+    notes_.order = ReseedOrder();
   ReviewUnaskedOrder(outlook);
   ReviewOrder(outlook);
   if (WantsAnother()) {

@@ -98,6 +98,7 @@ class Lifecycle {
     bool outdated = false;      // A gap has kept it from what readers have seen, so it cannot open.
     Lsn shown_reach = 0;        // How far the receivers' WAL has led on from what they saw.
     bool passed_over = false;   // A new database that could not be proven to have that was given up.
+    bool unproven = false;      // As in StandbyStatus, once a new database has been ordered for that.
     std::set<RunId> abandoned;  // Runs that contradict it, but that the plant has left.
   };
   struct Staged : Running {

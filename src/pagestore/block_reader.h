@@ -26,7 +26,7 @@ namespace pgdiode {
 #endif
 
 // As Crc32c(), whose library the standby does not have.
-inline uint32_t InlineCrc32c(std::string_view bytes) {
+inline uint32_t InlineCrc32c(std::string_view bytes, uint32_t before = 0) {
   static constexpr auto kTable = [] {
     std::array<uint32_t, 256> table{};
     for (uint32_t byte = 0; byte < table.size(); ++byte) {
@@ -35,7 +35,7 @@ inline uint32_t InlineCrc32c(std::string_view bytes) {
     }
     return table;
   }();
-  uint32_t crc = UINT32_MAX;
+  uint32_t crc = ~before;
 #ifdef __x86_64__
   if (__builtin_cpu_supports("sse4.2")) crc = Crc32cOfWords(bytes, crc);
 #endif

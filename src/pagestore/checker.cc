@@ -29,6 +29,12 @@ FileChecker::FileChecker(Path pgdata, Manifest& manifest, const WalTracer::Serve
       wal_(wal),
       tracer_(std::in_place, manifest, server, control.redo) {}
 
+Result<> FileChecker::CatchUp(const std::stop_token& stop) {
+  const uint64_t seals_end = TRY(seal_log_.End());
+  TRY(TraceTo(wal_.Given(), stop));
+  return seal_log_.ApplyUpTo(seals_end, manifest_);
+}
+
 Result<> FileChecker::TraceTo(Lsn target, const std::stop_token& stop) {
   while (tracer_->position() < std::max(target, manifest_.position())) {
     if (stop.stop_requested()) return Fail("stopping");
@@ -63,15 +69,6 @@ Result<FileChecker::Checked> FileChecker::Check(std::string_view path, uint32_t 
   finding_.reset();
   const FileName name = FileName::Of(path);
   if (name.kind == FileName::kFreeSpaceMap) return Checked{};  // No answer depends on it.
-  if (name.kind == FileName::kCache) {
-    // Nothing tells a new one from an old one, so each is emptied when it is found, and the server makes
-    // another. It is not removed, since replay dies if a file goes from a directory that it is copying.
-    std::error_code error;
-    if (file_size(pgdata_ / path, error) > 0 && !error) resize_file(pgdata_ / path, 0, error);
-    if (error && error != std::errc::no_such_file_or_directory)
-      return Fail(fmt::format("cannot empty {}: {}", path, error.message()));
-    return Checked{};
-  }
   const Slice slice = TRY(ReadAndCompare(reader_, path, first_page, mode, stop));
   const uint64_t pages =
       std::max<uint64_t>(slice.file_bytes.value_or(0) / kPageBytes, ExpectedPages(manifest_, path));

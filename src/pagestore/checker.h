@@ -6,6 +6,7 @@
 #include "pagestore/comparison.h"
 #include "pagestore/control_file.h"
 #include "pagestore/peers.h"
+#include "pagestore/seals.h"
 #include "pagestore/slice_reader.h"
 #include "pagestore/wal_tracer.h"
 
@@ -39,7 +40,8 @@ class FileChecker {
   FileChecker(Path pgdata, Manifest& manifest, const WalTracer::Server& server, const ControlFile& control,
               WitnessWal& wal);
 
-  Result<> CatchUp(const std::stop_token& stop) { return TraceTo(wal_.Given(), stop); }
+  // Gives the manifest all WAL that the standby has had, and the seals of the pages that it has written.
+  Result<> CatchUp(const std::stop_token& stop);
   Result<> CatchUpTo(Lsn position, const std::stop_token& stop) {
     return TraceTo(std::min(position, wal_.Given()), stop);
   }
@@ -49,6 +51,7 @@ class FileChecker {
     return std::max(tracer_->position(), control_.redo) >= std::max(position, manifest_.position());
   }
   Lsn last_checkpoint() const { return tracer_->last_checkpoint(); }
+  SealLog& seal_log() { return seal_log_; }
 
   enum class Mode {
     kStopped,   // The standby is, so torn pages are mended and doubtful visibility bits are cleared.
@@ -91,6 +94,7 @@ class FileChecker {
   WitnessWal& wal_;
   std::optional<FileFinding> finding_;
   std::optional<WalTracer> tracer_;
+  SealLog seal_log_{pgdata_};
   SliceReader reader_{pgdata_};
   SliceReader table_reader_{pgdata_};  // While the other holds its map.
 };

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "pagestore/page_mask.h"
+#include "pagestore/seals.h"
 #include "pgformat/native.h"
 
 namespace pgdiode {
@@ -41,9 +41,11 @@ bool MayBeVisible(const Expectation* table, uint32_t index) {
   return table != nullptr && index < table->tags.size() && !(table->tags[index] & kNotAllVisible);
 }
 
-// The WAL has long since moved on from such a segment, and there can be gigabytes of them.
+// The WAL has long since moved on from such a segment, and there can be gigabytes of them. A copy's WAL may
+// still write to any segment of commit times, so only Manifest::Settle() turns those into digests.
 bool IsFinishedSegment(const Manifest& manifest, const Slice& slice, const FileName& name) {
-  return name.directory != kCommitLog && slice.bytes.size() == kLogSegmentBytes &&
+  return name.directory != kCommitLog && name.directory != kCommitTimes &&
+         slice.bytes.size() == kLogSegmentBytes &&
          manifest.Find(SegmentOfLog(name.directory, name.segment + 2, name.long_name)) != nullptr;
 }
 
@@ -74,21 +76,16 @@ bool IsOnItsWay(const Expectation& file, uint32_t index, PageTag found) {
          std::ranges::any_of(steps->second, fits, &Expectation::Step::before);
 }
 
-// No other machine is asked about such a page, so damage that passes its 16-bit checksum would never be
-// found.
-bool NeedsSeal(ByteView page) { return PageLsn(page) < kFirstComparedLsn || !HasMask(page); }
-
-// A seal is a CRC of the page's head, which has its LSN and checksum, and a CRC of the whole page. The server
-// gives a page a new head as it changes it, and the page then gets a new seal.
-bool KeepsSeal(Manifest& manifest, std::string_view path, uint32_t index, ByteView page, bool afresh) {
-  using Seal = std::array<uint32_t, 2>;
-  const Seal found{Crc32c(page.first(kChecksumOffset + sizeof(uint16_t))), Crc32c(page)};
-  const PagedArray<uint8_t>& seals = manifest.Find(path)->image;
-  std::array<uint8_t, sizeof(Seal)> bytes{};
-  if ((index + 1) * bytes.size() <= seals.size()) seals.bytes().Read(index * bytes.size(), bytes);
-  if (const auto known = std::bit_cast<Seal>(bytes); known[0] == found[0] && !afresh) return known == found;
-  manifest.Edit(path).image.Write(manifest.blocks(), index * bytes.size(),
-                                  std::bit_cast<decltype(bytes)>(found));
+// A page lacks the seal that it needs only if a release up to 0.5.1 wrote it, or the disk had no room for
+// that.
+bool KeepsSeal(Manifest& manifest, const Expectation& file, std::string_view path, uint32_t index,
+               ByteView page) {
+  const PageSeal known = SealOf(file, index);
+  const bool needs_seal = NeedsSeal(page.data());
+  if (!needs_seal && known == PageSeal()) return true;
+  const PageSeal found = PageSeal::Of(page.data());
+  if (known.head == found.head) return known == found;
+  if (needs_seal) SetSeal(manifest, path, index, found);
   return true;
 }
 
@@ -136,8 +133,7 @@ std::optional<Mismatch> ComparePages(Manifest& manifest, const Slice& slice, con
                    : state == PageState::kZero                ? "holds only zeros"
                                                               : "is not as the plant's WAL left it");
     }
-    if (state == PageState::kSound && NeedsSeal(page) &&
-        !KeepsSeal(manifest, slice.path, index, page, /*afresh=*/expected == kUnlearnedTag))
+    if (state == PageState::kSound && !KeepsSeal(manifest, file, slice.path, index, page))
       return wrong("has changed under the same checksum");
     // The WAL does not say this of a page that it gives as an image.
     if (IsAllVisible(page) && !MayBeVisible(known, index) && !marked)
@@ -196,15 +192,14 @@ std::optional<Mismatch> CompareImage(const Expectation& file, const Slice& slice
 }
 
 // By its bytes: pg_filenode.map ends with its own CRC, so the CRC of the whole is the same for every version.
-std::optional<Mismatch> CompareWhole(Manifest& manifest, const Slice& slice) {
+std::optional<Mismatch> CompareWhole(const Manifest& manifest, const Slice& slice) {
   const Expectation* file = manifest.Find(slice.path);
   if (file == nullptr || manifest.IsBusy(slice.path)) return std::nullopt;
   if (!slice.file_bytes) return Wrong(slice, "is missing");
-  const bool has_image = file->form == Expectation::kImage;  // A manifest of format 2 has only that CRC.
+  const bool has_image = file->form == Expectation::kImage;  // Release 0.2.0 kept only that CRC.
   if (has_image ? !std::ranges::equal(slice.bytes, file->image.ToVector())
                 : Crc32c(slice.bytes) != file->digest)
     return Wrong(slice, "has changed");
-  if (!has_image) LearnImage(manifest, slice);
   return std::nullopt;
 }
 
@@ -291,6 +286,7 @@ bool Learn(Manifest& manifest, const Slice& slice, Provenance provenance) {
     const PageState state = StateOfPage(page, name.segment * kPagesPerSegment + index);
     if (state != PageState::kInvalid) {
       file.tags.Set(manifest.blocks(), index, TagOfCopiedPage(page, state));
+      if (NeedsSeal(page.data())) SetSeal(manifest, slice.path, index, PageSeal::Of(page.data()));
       continue;
     }
     file.tags.Set(manifest.blocks(), index, kUnlearnedTag);

@@ -325,6 +325,37 @@ TEST_F(ComparisonTest, CommitTimesAreForeseenFromTheFirstSegmentThatTheWalBegins
   EXPECT_EQ(Compare(manifest_, {"pg_commit_ts/0001"}), kSound);
 }
 
+TEST_F(ComparisonTest, ACopysOldCommitTimesAreNeverLearnedAgain) {
+  Manifest manifest({.commit_times_from = 0});
+  Bytes segment(32 * kPageBytes);
+  segment[0] = 1;
+  const Bytes time = {1, 2, 3};
+  const Slice slice{"pg_commit_ts/0000", 0, segment.size(), segment};
+  Learn(manifest, {"pg_commit_ts/0002", 0, 0, {}}, Provenance::kPlant);
+  Learn(manifest, slice, Provenance::kPlant);
+  // A transaction that is older than the copy commits within its WAL, and another after that.
+  for (const uint32_t offset : {10, 20}) {
+    manifest.Apply(effect::Cells{slice.path, offset, 3, 0xFF, time}, offset);
+    manifest.Advance(offset);
+    manifest.Settle(offset);
+    std::ranges::copy(time, &segment[offset]);
+    segment[0] = 9;
+    EXPECT_NE(Compare(manifest, slice), kSound);
+    segment[0] = 1;
+    EXPECT_EQ(Compare(manifest, slice), kSound);
+  }
+}
+
+TEST_F(ComparisonTest, OnlyAManifestThatKnowsASmallFileByItsCrcIsUnproven) {
+  Log(effect::Whole{"global/pg_filenode.map", AsBytes("map")});
+  manifest_.Edit("pg_multixact/members/0000").form = Expectation::kDigest;
+  manifest_.NoteIfUnproven();
+  EXPECT_FALSE(manifest_.head().unproven);
+  manifest_.Edit("base/1/PG_VERSION").form = Expectation::kDigest;
+  manifest_.NoteIfUnproven();
+  EXPECT_TRUE(manifest_.head().unproven);
+}
+
 TEST_F(ComparisonTest, AStartGetsTheTransactionsPreparedBeforeItsRedoPointAndNotYetFinished) {
   const auto prepare = [&](uint32_t xid) {
     Bytes state(16);

@@ -4,6 +4,7 @@
 
 #include "pagestore/control_file.h"
 #include "pagestore/page_map_file.h"
+#include "pagestore/seals.h"
 
 namespace pgdiode {
 namespace {
@@ -15,17 +16,18 @@ Result<CopyListing> ListingOf(const CopySums& sums) {
   return listing;
 }
 
-// Whether Compare() would pass every slice of a file with those tags, and no replay from `redo` writes it.
-bool Matches(const Manifest& manifest, const std::string& path, const std::vector<PageTag>& tags, Lsn redo) {
+// Whether Compare() would pass every slice of a file with those pages, and no replay from `redo` writes it.
+bool Matches(const Manifest& manifest, const std::string& path, const KnownTags::Pages& pages, Lsn redo) {
+  const auto& [tags, seals] = pages;
   const Expectation* file = manifest.Find(path);
   if (file == nullptr || file->written_at > redo || tags.empty() || file->tags.size() != tags.size())
     return false;
-  if (!file->image.empty()) return false;  // It has seals, which only Compare() checks.
   const FileName name = FileName::Of(path);
   if (tags.size() < kPagesPerSegment && manifest.Find(SegmentOfFork(name.fork, name.segment + 1)) != nullptr)
     return false;
   for (size_t page = 0; page < tags.size(); ++page) {
     if (tags[page] == kUnlearnedTag || ((tags[page] ^ file->tags[page]) & ~kNotAllVisible) != 0) return false;
+    if ((page < seals.size() ? seals[page] : PageSeal()) != SealOf(*file, page)) return false;
   }
   return true;
 }

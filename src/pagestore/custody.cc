@@ -102,6 +102,7 @@ Result<> Custody::Load(const OnProgress& progress, const std::stop_token& stop) 
   saved_notes_ = notes_ = TRY(CustodyNotes::Load(RealDisk(), options_.pgdata));
   saved_withheld_ = withheld_ = TRY(LoadWithheld(options_.pgdata));
   manifest_ = TRY(file_.Load());
+  manifest_->NoteIfUnproven();
   LoadTagUndo(options_.pgdata, *manifest_);
   saved_position_ = manifest_->position();
   return {};
@@ -711,6 +712,7 @@ Result<> Custody::Rest(const std::stop_token& stop) {
   Sleep(kStampTick, {});
   TRY(SaveManifest());
   TRY(SaveNotes());
+  TRY(checker_->seal_log().RemoveIfApplied());
   return manifest_->undo_size() > kMostUndoSavedWhileRunning ? SaveTagUndo(options_.pgdata, *manifest_)
                                                              : Result<>();
 }
@@ -719,6 +721,7 @@ Result<> Custody::SaveManifest() {
   const Instant began = Now();
   TRY(wal_.Sync());
   TRY(file_.Save(*manifest_));
+  checker_->seal_log().FreeApplied();
   if (manifest_->undo_size() <= kMostUndoSavedWhileRunning)
     std::ignore = SaveTagUndo(options_.pgdata, *manifest_);
   next_save_ = Now() + (Now() - began) * kRestPerWork;

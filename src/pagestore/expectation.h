@@ -54,7 +54,7 @@ struct Expectation {
   std::set<uint32_t> early;   // Where the image has a word that the file may still lack.
   std::set<uint32_t> rotten;  // Pages that came so from the plant.
   // In another form than kImage, of a segment of commit times: just the commits that came since.
-  // In kTags: the seals of some pages, as in comparison.cc.
+  // In kTags: the seals of some pages, as in seals.h.
   PagedArray<uint8_t> image;
   uint32_t digest = 0;
 

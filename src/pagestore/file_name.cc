@@ -30,7 +30,6 @@ FileName FileName::Of(std::string_view path) {
     return file;
   }
   if (name == "PG_VERSION" || name == "pg_filenode.map") file.kind = kWhole;
-  if (name == "pg_internal.init") file.kind = kCache;
 
   uint32_t number = 0;
   const std::string_view database = file.directory.substr(file.directory.rfind('/') + 1);

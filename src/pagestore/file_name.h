@@ -21,7 +21,6 @@ struct FileName {
     kLog,      // A segment in one of the directories above, but for the next.
     kParents,  // A segment of pg_subtrans, which each start makes afresh.
     kWhole,    // Small, and only ever written whole.
-    kCache,    // Of the catalog. It has no checksum, and the server makes it again if it is gone.
   };
 
   // The views point into `path`.

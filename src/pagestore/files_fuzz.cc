@@ -2,8 +2,10 @@
 #include "pagestore/comparison.h"
 #include "pagestore/control_file.h"
 #include "pagestore/flat_manifest.h"
+#include "pagestore/seals.h"
 #include "pagestore/stamps.h"
 #include "pagestore/stand_in.h"
+#include "pgformat/native.h"
 
 // Everything that is read from a standby's directory or its log.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -27,6 +29,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     manifest.RestoreUndo(bytes.subspan(sizeof(uint64_t)));  // Both then begin with the position.
     manifest.ForgetUndo(manifest.position() / 2);
     manifest.prepared().Files({.redo = 8}, 18);
+    auto record = std::bit_cast<SealRecord>(LoadNative<std::array<uint8_t, sizeof(SealRecord)>>(page, 0));
+    record.crc = record.Crc();
+    ApplySealRecord(manifest, record);
     for (const std::string& path : manifest.Paths()) {
       const Slice slice{path, 0, kPageBytes, page};
       Compare(manifest, slice);

@@ -2,6 +2,7 @@
 
 #include "pagestore/copy_piece.h"
 #include "pagestore/expectation.h"
+#include "pagestore/page_seal.h"
 
 namespace pgdiode {
 
@@ -15,14 +16,24 @@ class KnownTags {
   // For a piece that has been settled against `own`. It replaces what was known of its place.
   void Note(const CopyPiece& piece, ByteView own);
   bool Has(const CopyPiece& piece) const;
-  void Forget(const std::string& path) { tags_.erase(path); }
-  // One for each page of the file, or none. Those of a piece that must be read are all kUnlearnedTag.
-  // It fails if any tag has been lost since the last call.
-  Result<std::vector<PageTag>> Take(std::string_view path);
+  void Forget(const std::string& path) { files_.erase(path); }
+
+  struct Pages {
+    // One for each page of the file, or none. Those of a piece that must be read are all kUnlearnedTag.
+    std::vector<PageTag> tags;
+    std::vector<PageSeal> seals;  // Zeros, or nothing, for a page that needs none.
+  };
+  // It fails if any tag or seal has been lost since the last call.
+  Result<Pages> Take(std::string_view path);
 
  private:
+  struct File {
+    PagedArray<PageTag> tags;
+    PagedArray<PageSeal> seals;
+  };
+
   BlockCache::Ptr blocks_ = BlockCache::Make();
-  std::map<std::string, PagedArray<PageTag>, std::less<>> tags_;
+  std::map<std::string, File, std::less<>> files_;
 };
 
 }  // namespace pgdiode

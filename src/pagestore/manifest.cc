@@ -63,7 +63,9 @@ void Manifest::SettleCommitTimes(bool within_copy) {
                Find(SegmentOfLog(kCommitTimes, FileName::Of(path).segment + 2)) != nullptr) {
       const uint32_t digest = DigestOfLog(file.image.ToVector());
       if (blocks_->failed()) return;
-      Edit(path) = {.form = Expectation::kDigest, .written_at = file.written_at, .digest = digest};
+      // Even one that no record has written is now at rest, so a later commit can be told from the rest.
+      Edit(path) = {
+          .form = Expectation::kDigest, .written_at = std::max<Lsn>(file.written_at, 1), .digest = digest};
     }
   }
 }
@@ -360,8 +362,14 @@ void Manifest::Unlearn(const std::string& path, uint32_t file_pages) {
     if (blocks_->failed()) return;
     for (PageTag& tag : tags) tag = (tag & kNotAllVisible) | kUnlearnedTag;
     file.tags = {*blocks_, tags};
+    if (file.form == Expectation::kTags) file.image = {};
     changed_.insert(name);
   }
+}
+
+void Manifest::NoteIfUnproven() {
+  for (const auto& [path, file] : files_)
+    head_.unproven |= file.form == Expectation::kDigest && FileName::Of(path).kind == FileName::kWhole;
 }
 
 std::vector<std::string> Manifest::Paths() const {

@@ -24,9 +24,9 @@ class Manifest {
  public:
   struct Head {
     uint64_t system_id = 0;
-    Lsn position = 0;              // The end of the last record applied.
-    bool unproven = false;         // Its pages got their checksums after they had lain on a mirror's disk.
-    bool full_page_writes = true;  // By the plant's last word of it.
+    Lsn position = 0;       // The end of the last record applied.
+    bool unproven = false;  // Release 0.1.0 or 0.2.0 built it, so some files were learned from its disk.
+    bool full_page_writes = true;          // By the plant's last word of it.
     std::optional<Lsn> commit_times_from;  // While the plant keeps them. 0 if it did so before the copy.
   };
 
@@ -65,9 +65,11 @@ class Manifest {
   const Expectation* Find(std::string_view path) const;
   // For what is learned from the file itself.
   Expectation& Edit(std::string_view path);
-  // It has been wrong about that file, which has so many pages. That file, and every page's LSN, are learned
-  // again as they are next seen.
+  // It has been wrong about that file, which has so many pages. That file, and every page's LSN and seal, are
+  // learned again as they are next seen.
   void Unlearn(const std::string& path, uint32_t file_pages);
+  // Sets Head::unproven if release 0.2.0 has stored this, which knew small files only by their CRC.
+  void NoteIfUnproven();
   std::vector<std::string> Paths() const;
   PreparedTransactions& prepared() { return prepared_; }
 

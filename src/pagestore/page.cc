@@ -69,7 +69,8 @@ bool SetChecksum(MutableBytes page, uint32_t block) {
 }
 
 Lsn PageLsn(ByteView page) {
-  return Lsn{LoadNative<uint32_t>(page, 0)} << 32 | LoadNative<uint32_t>(page, 4);
+  CHECK(page.size() >= sizeof(Lsn));
+  return page_layout::LsnOf(page.data());
 }
 
 bool IsAllVisible(ByteView page) { return Field(page, kFlags) & kAllVisible; }

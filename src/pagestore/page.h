@@ -5,12 +5,11 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "pagestore/page_kind.h"
 #include "pgformat/lsn.h"
 
 namespace pgdiode {
 
-inline constexpr size_t kPageBytes = 8192;
-inline constexpr size_t kPageHeaderBytes = 24;
 inline constexpr uint32_t kPagesPerSegment = 131072;  // A relation is kept in files of 1 GB.
 
 enum class PageState { kZero, kSound, kInvalid };

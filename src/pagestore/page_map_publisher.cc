@@ -63,8 +63,6 @@ Withheld* AddWithheld(PageLedger& shared, const std::string& path, uint32_t firs
 
 }  // namespace
 
-static_assert(PageLedger::kPageBytes == kPageBytes);
-
 Result<std::unique_ptr<PageMapPublisher>> PageMapPublisher::Make(const FileStamps& files,
                                                                  BlockCache& blocks) {
   constexpr const char* kHint =
@@ -85,11 +83,12 @@ Result<std::unique_ptr<PageMapPublisher>> PageMapPublisher::Make(const FileStamp
   std::unique_ptr<PageMapPublisher> made(
       new PageMapPublisher(std::move(descriptor), static_cast<PageLedger*>(memory), blocks));
   PageLedger& shared = *made->shared_;
+  shared.cache_epoch() = WallNow().time_since_epoch() / 1ns;
   for (const auto& [path, stamp] : files) {
     if (stamp == FileStamp{}) continue;
     if (FileName::Of(path).kind == FileName::kLog) made->slrus_.push_back(path);
     const auto pages = static_cast<uint32_t>(std::min<uint64_t>(stamp.bytes / kPageBytes, kPagesPerSegment));
-    const PageLedger::File file = shared.Add(path, pages);
+    const PageLedger::File file = shared.Add(path, path.ends_with(PageLedger::kFilenodeMap) ? 1 : pages);
     if (shared.IsMap(file)) {
       PageLedger::Record& record = shared.records_[file.number - 1];
       record.first = made->AllocateTags(pages);
@@ -116,13 +115,25 @@ Result<> PageMapPublisher::Publish(const Manifest& manifest) {
   // First all that can fail, so that a failure publishes nothing.
   std::vector<std::vector<PageLedger::TagRun>> runs;
   runs.reserve(files_.size());
-  for (const auto& [path, start] : files_) runs.push_back(FindRuns(manifest, path));
+  std::map<std::string_view, PageLedger::Mark> filenode_maps;  // Those that replay will not write again.
+  for (const auto& [path, start] : files_) {
+    runs.push_back(FindRuns(manifest, path));
+    const Expectation* file = manifest.Find(path);
+    if (file != nullptr && file->form == Expectation::kImage && !manifest.IsBusy(path))
+      filenode_maps[path] = PageLedger::MarkOfBytes(AsText(file->image.ToVector()));
+  }
   TRY(blocks_->Check());
   shared_->settled_ = manifest.settled();
   shared_->stand_in_ = manifest.stand_in();
   for (size_t i = 0; i < files_.size(); ++i) {
-    if (const Expectation* file = manifest.Find(files_[i].first))
-      PublishFile(files_[i].second, *file, runs[i]);
+    const auto& [path, start] = files_[i];
+    if (const auto map = filenode_maps.find(path); map != filenode_maps.end()) {
+      PageLedger::Record& record = shared_->records_[start.number - 1];
+      record.first = map->second;
+      record.published = true;
+    } else if (const Expectation* file = manifest.Find(path); file && file->form == Expectation::kTags) {
+      PublishFile(start, *file, runs[i]);
+    }
   }
   PublishDigests(manifest);
   has_published_ = true;

@@ -6,11 +6,9 @@
 namespace pgdiode {
 namespace {
 
+using namespace page_layout;
+
 // From storage/bufpage.h and storage/itemid.h.
-constexpr size_t kBoundsOffset = 12;
-struct Bounds {
-  uint16_t lower, upper, special, size_and_version;
-};
 constexpr uint16_t kSizeAndVersion = kPageBytes | 4;
 constexpr uint32_t kPointerState = 3 << 15, kNormalPointer = 1 << 15;
 
@@ -21,60 +19,7 @@ constexpr uint16_t kComboCommand = 0x0020, kXminBits = 0x0300, kXmaxHints = 0x0C
 constexpr uint16_t kSpeculativeToken = 0xFFFE;
 using TupleId = std::array<uint16_t, 3>;  // The block's two halves, and the item.
 
-// The last word of an index's page tells its access method. B-trees and BRIN have their flags before it.
-constexpr size_t kLastWord = kPageBytes - 2, kFlagsWord = kPageBytes - 4;
 constexpr size_t kIndexTupleHeaderBytes = 8;
-
-// From access/nbtree.h. The last word is a cycle id.
-constexpr size_t kTreeSpecial = kPageBytes - 16;
-constexpr uint16_t kMaxCycleId = 0xFF7F;
-constexpr uint16_t kDeleted = 4, kMeta = 8, kHalfDead = 16, kSplitEnd = 32, kHasGarbage = 64;
-
-// From access/brin_page.h and access/spgist_private.h.
-constexpr size_t kShortSpecial = kPageBytes - 8, kBrinMetaBytes = 16;
-constexpr uint16_t kBrinMetaType = 0xF091, kBrinRegularType = 0xF093, kBrinEvacuate = 1;
-constexpr uint16_t kSpgistId = 0xFF82, kSpgistMeta = 1;
-
-// From access/hash.h and access/gist.h. Their special space is as long as a B-tree's.
-constexpr uint16_t kHashId = 0xFF80, kHashTuples = 1 | 2, kHashBitmapOrMeta = 4 | 8, kHashHasDead = 128;
-constexpr uint16_t kGistId = 0xFF81, kGistDeleted = 2;
-constexpr uint16_t kGistTuplesDeleted = 4, kGistFollowRight = 8, kGistHasGarbage = 16;
-
-// From access/ginblock.h. The last word has its flags.
-constexpr uint16_t kGinData = 1, kGinDeleted = 4, kGinMeta = 8, kGinFlags = 0xFF;
-constexpr uint64_t kSequenceMagic = 0x1717;
-
-// The content of kPlain is all that lies before pd_lower. kItems has line pointers, and no hints.
-enum class Kind { kHeap, kBtree, kBrin, kHash, kGist, kPlain, kItems };
-
-// A meta page that an old version has made may have its content beyond pd_lower, which is then left out.
-std::optional<Kind> KindOfGin(uint16_t flags) {
-  if (flags & kGinDeleted) return std::nullopt;
-  return flags & (kGinData | kGinMeta) ? Kind::kPlain : Kind::kItems;
-}
-
-std::optional<Kind> KindOf(ByteView page, const Bounds& bounds) {
-  if (bounds.special == kPageBytes) return Kind::kHeap;
-  const auto last = LoadNative<uint16_t>(page, kLastWord);
-  if (const auto flags = LoadNative<uint16_t>(page, kFlagsWord); bounds.special == kTreeSpecial) {
-    if (last <= kMaxCycleId && !(flags & (kDeleted | kMeta | kHalfDead))) return Kind::kBtree;
-    if (last == kHashId && (flags & kHashTuples)) return Kind::kHash;
-    if (last == kHashId && (flags & kHashBitmapOrMeta)) return Kind::kPlain;
-    if (last == kGistId && !(flags & kGistDeleted)) return Kind::kGist;
-  }
-  if (bounds.special != kShortSpecial) return std::nullopt;
-  // CREATE DATABASE can log a page without what lies between pd_lower and pd_upper. That is all of a BRIN
-  // range map's page, and of a meta page from before version 11, so those differ on a sound standby. A wrong
-  // entry in the range map loses no row: brinGetTupleForHeapBlock() checks the summary that it leads to.
-  if (last == kBrinRegularType) return Kind::kBrin;
-  if (last == kBrinMetaType && bounds.lower == kPageHeaderBytes + kBrinMetaBytes) return Kind::kPlain;
-  // SP-GiST's meta page holds only hints for inserts, and they change without WAL.
-  if (last == kSpgistId && !(LoadNative<uint16_t>(page, kShortSpecial) & kSpgistMeta)) return Kind::kItems;
-  // A primary's sequence moves on without WAL, and a standby's is ahead of it.
-  if (last <= kGinFlags && LoadNative<uint64_t>(page, kShortSpecial) != kSequenceMagic)
-    return KindOfGin(last);
-  return std::nullopt;
-}
 
 // Lock bits stay, though heap_mask() clears them: replay restores them, and a row's life depends on them.
 void MaskTuple(MutableBytes tuple, uint32_t block, uint16_t item) {
@@ -96,12 +41,10 @@ bool IsMainFork(std::string_view path) {
   return name.kind == FileName::kPages && name.fork == name.relation;
 }
 
-bool HasMask(ByteView page) { return KindOf(page, LoadNative<Bounds>(page, kBoundsOffset)).has_value(); }
-
 bool MaskPage(ByteView page, uint32_t block, MutableBytes masked) {
   CHECK(page.size() == kPageBytes && masked.size() == kPageBytes);
   const auto bounds = LoadNative<Bounds>(page, kBoundsOffset);
-  const std::optional<Kind> kind = KindOf(page, bounds);
+  const std::optional<Kind> kind = KindOf(page.data());
   if (!kind || bounds.size_and_version != kSizeAndVersion || bounds.lower < kPageHeaderBytes ||
       (bounds.lower % 4 != 0 && kind != Kind::kPlain) || bounds.lower > bounds.upper ||
       bounds.upper > bounds.special) {

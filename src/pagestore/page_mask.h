@@ -14,9 +14,6 @@ namespace pgdiode {
 
 using PageDigest = Sha256::Value;
 
-// Lower ones are of pages that were never logged, or count something else, as a GiST build's do.
-inline constexpr Lsn kFirstComparedLsn = 1001;
-
 // Whether the path is that of a segment of a relation's main fork.
 bool IsMainFork(std::string_view path);
 
@@ -31,9 +28,6 @@ bool IsMainFork(std::string_view path);
 //   - an SP-GiST index's that is not its meta page;
 //   - a hash, GIN or GiST index's that is in use.
 [[nodiscard]] bool MaskPage(ByteView page, uint32_t block, MutableBytes masked);
-
-// Whether the page is of one of those kinds.
-bool HasMask(ByteView page);
 
 // SHA-256 of the masked page, if it has a mask.
 std::optional<PageDigest> DigestPage(ByteView page, uint32_t block);

@@ -11,6 +11,7 @@
 #include <span>
 #include <string_view>
 
+#include "pagestore/page_seal.h"
 #include "pagestore/page_tag.h"
 #include "pagestore/write_marks.h"
 
@@ -30,8 +31,7 @@ class PageLedger {
   static constexpr int kFd = 6;
   static constexpr const char* kName = "pgdiode-page-map";
   static constexpr uint32_t kMaxFiles = WriteMarks::kMaxFiles;  // Of relations.
-  static constexpr size_t kPageBytes = 8192;
-  static constexpr uint32_t kSlruPages = 32;  // In an SLRU segment.
+  static constexpr uint32_t kSlruPages = 32;                    // In an SLRU segment.
   using Name = std::array<char, 96>;
 
   // Nothing is known through one whose file has been removed, even if another now has that path.
@@ -66,6 +66,7 @@ class PageLedger {
     record.path = {};
     std::ranges::copy(path, record.path.begin());
     record.is_map = path.find("_vm", path.rfind('/')) != std::string_view::npos;
+    record.is_filenode_map = path.ends_with(kFilenodeMap);
     record.segment = 0;
     if (const size_t dot = path.find('.', path.rfind('/')); dot != std::string_view::npos)
       std::from_chars(path.begin() + dot + 1, path.end(), record.segment);
@@ -143,7 +144,8 @@ class PageLedger {
     if (!record.has_chunks) return;
     uint32_t page = pages;
     for (; page < kFilePages && page % WriteMarks::kChunkPages != 0; ++page) {
-      if (written_.HasChunk(file.number - 1, page)) Note(file, page, MarkOf(file, kZeroHead.data()));
+      if (written_.HasChunk(file.number - 1, page))
+        Note(file, page, MarkOfBytes({kZeroHead.data(), kHeadBytes}));
     }
     for (; page < kFilePages; page += WriteMarks::kChunkPages) written_.ClearChunk(file.number - 1, page);
   }
@@ -167,6 +169,27 @@ class PageLedger {
     }
     return mark != kUnwritten && mark != (kTagged | kUnlearnedTag) && IsLive(file) ? mark : kUnknown;
   }
+  // A pg_filenode.map counts as a relation's file with one page, of any length. It is read and written whole.
+  static constexpr std::string_view kFilenodeMap = "/pg_filenode.map";
+  bool IsFilenodeMap(File file) const {
+    return file && !IsSlru(file) && records_[file.number - 1].is_filenode_map;
+  }
+  void NoteFilenodeMap(File file, std::string_view written) { Note(file, 0, MarkOfBytes(written)); }
+  bool FitsFilenodeMap(File file, std::string_view bytes) const {
+    const Record& record = records_[file.number - 1];
+    Mark mark = record.first_written[0];
+    if (mark == kUnwritten) mark = record.tagged_pages > 0 && record.published ? record.first : kUnknown;
+    return mark == kUnknown || mark == MarkOfBytes(bytes) || !IsLive(file);
+  }
+  // A cache of the catalogs counts only under the value that this had when the cache was written. Each start
+  // begins with another, and each removal of a cache moves it on.
+  std::atomic<uint64_t>& cache_epoch() { return cache_epoch_; }
+  // The counts of records that have been appended to the log of seals, and that have been synced.
+  std::atomic<uint64_t>& seals_logged() { return seals_logged_; }
+  std::atomic<uint64_t>& seals_synced() { return seals_synced_; }
+  // Of a relation's file.
+  const Name& PathOf(File file) const { return records_[file.number - 1].path; }
+
   // Has the disk fetch what Expected() will need, beside the page itself.
   void Prefetch(File file, uint32_t page, BlockReader& reader) {
     Expected(file, page, reader, BlockReader::Wait::kNo);
@@ -178,9 +201,7 @@ class PageLedger {
     if (IsMap(file)) return tag == TagOfMap(bytes);
     // PostgreSQL refuses any other page that begins so.
     if (memcmp(bytes, kZeroHead.data(), kHeadBytes) == 0) return tag == kZeroTag;
-    std::array<uint32_t, 2> halves{};
-    memcpy(halves.data(), bytes, sizeof halves);
-    const uint64_t lsn = uint64_t{halves[0]} << 32 | halves[1];
+    const uint64_t lsn = page_layout::LsnOf(bytes);
     return tag == TagOfPage(lsn, bytes) || tag == TagOfLsn(lsn) || ((mark & kOrUnsettled) && lsn > settled_);
   }
   // The file is at least so long. A visibility map may lose any part of itself.
@@ -190,7 +211,8 @@ class PageLedger {
       while (pages > 0 && !(slrus_[file.number - kMaxFiles - 1][pages - 1] & kWritten)) --pages;
       return pages;
     }
-    const uint32_t pages = !file || IsMap(file) ? 0 : records_[file.number - 1].pages.load();
+    const uint32_t pages =
+        !file || IsMap(file) || IsFilenodeMap(file) ? 0 : records_[file.number - 1].pages.load();
     return IsLive(file) ? pages : 0;
   }
   static bool IsSlru(File file) { return file.number > kMaxFiles; }
@@ -326,12 +348,12 @@ class PageLedger {
     std::atomic<uint32_t> next;  // In its chain, or among the free ones.
     std::atomic<uint32_t> pages;
     std::atomic<uint32_t> tagged_pages;  // Those that it had at the start, and has not lost since.
-    // Of a visibility map, `first` is in `tags_`, with one for each page. Of any other file, in
-    // `tag_blocks_`.
+    // Of a visibility map, `first` is in `tags_`, with one for each page. Of a pg_filenode.map it is the
+    // mark of the bytes. Of any other file, it is in `tag_blocks_`.
     uint32_t first, first_run, runs;
     std::atomic<bool> published;   // Those three are set.
     std::atomic<bool> has_chunks;  // In `written_`. Even to read shared memory takes it.
-    bool is_map;
+    bool is_map, is_filenode_map;
     std::array<std::atomic<Mark>, kFirstPages> first_written;
   };
   enum class Post : uint8_t { kEmpty, kFilling, kFull };
@@ -346,8 +368,10 @@ class PageLedger {
     }
     return static_cast<uint32_t>(hash * 0x9E3779B97F4A7C15 >> 32);
   }
-  static Mark MarkOf(File file, const char* bytes) {
-    return kWritten | Hash({bytes, IsSlru(file) ? kPageBytes : kHeadBytes});
+  static Mark MarkOfBytes(std::string_view bytes) { return kWritten | Hash(bytes); }
+  // Replay must not build on a damaged page that needs a seal, since the result would get one.
+  Mark MarkOf(File file, const char* bytes) const {
+    return MarkOfBytes({bytes, IsSlru(file) || (!IsMap(file) && NeedsSeal(bytes)) ? kPageBytes : kHeadBytes});
   }
 
   // No answer depends on a free space map.
@@ -355,7 +379,8 @@ class PageLedger {
     std::string_view name = path;
     name.remove_prefix(path.rfind('/') + 1);
     return (path.starts_with("base/") || path.starts_with("global/") || path.starts_with("pg_tblspc/")) &&
-           path.size() < Name().size() && !name.empty() && name[0] >= '0' && name[0] <= '9' &&
+           path.size() < Name().size() && !name.empty() &&
+           ((name[0] >= '0' && name[0] <= '9') || path.ends_with(kFilenodeMap)) &&
            name.find("_fsm") == std::string_view::npos && path.find("/pgsql_tmp") == std::string_view::npos;
   }
   // Any process may make an SLRU's file, so each has a place of its own.
@@ -444,6 +469,8 @@ class PageLedger {
   std::atomic<bool> withholds_all_;
   std::atomic<bool> awaits_tags_;
   std::atomic<uint64_t> maps_judged_to_;
+  std::atomic<uint64_t> cache_epoch_;
+  std::atomic<uint64_t> seals_logged_, seals_synced_;
 };
 
 }  // namespace pgdiode

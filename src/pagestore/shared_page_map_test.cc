@@ -70,6 +70,35 @@ class SharedPageMapTest : public testing::Test {
   PageLedger::File table_;
 };
 
+TEST_F(SharedPageMapTest, AFilenodeMapMustBeAsTheWalOrTheLastWriteLeftIt) {
+  const std::string settled = "global/pg_filenode.map";
+  const std::string unsettled = "base/5/pg_filenode.map";
+  manifest_.Apply(effect::Whole{settled, AsBytes("new")}, 1008);
+  manifest_.Settle(1008);
+  manifest_.Apply(effect::Whole{unsettled, AsBytes("new")}, 1016);
+  publisher_ =
+      PageMapPublisher::Make({{settled, {1, 1, 3}}, {unsettled, {2, 1, 3}}}, manifest_.blocks()).value();
+  ASSERT_TRUE(publisher_->Publish(manifest_));
+  const auto fits = [&](const std::string& path, const char* bytes) {
+    return shared().FitsFilenodeMap(shared().Find(path), bytes);
+  };
+  EXPECT_TRUE(fits(settled, "new"));
+  EXPECT_FALSE(fits(settled, "old"));
+  EXPECT_TRUE(fits(unsettled, "old"));
+  shared().NoteFilenodeMap(shared().Find(unsettled), "new");
+  EXPECT_TRUE(fits(unsettled, "new"));
+  EXPECT_FALSE(fits(unsettled, "old"));
+}
+
+TEST_F(SharedPageMapTest, AWrittenPageThatNeedsASealIsHeldToAllOfItsBytes) {
+  std::string page = PageAt(5000);
+  page[14] = 100;  // It is in use, and of no known kind.
+  Write(table_, 0, page);
+  EXPECT_TRUE(Passes(table_, 0, page));
+  page[4000] = 1;
+  EXPECT_FALSE(Passes(table_, 0, page));
+}
+
 TEST_F(SharedPageMapTest, APageMustBeAsItWasLastWritten) {
   for (const uint32_t page : {0U, 31U, 32U, 1024U, kPagesPerSegment - 1}) {
     EXPECT_TRUE(page < kPages ? KnowsNothing(table_, page) : MustBeZeros(table_, page));

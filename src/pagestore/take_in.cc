@@ -6,6 +6,7 @@
 #include "pagestore/checker.h"
 #include "pagestore/control_file.h"
 #include "pagestore/page_map_file.h"
+#include "pagestore/seals.h"
 #include "pagestore/slice_reader.h"
 #include "pagestore/stamps.h"
 
@@ -44,6 +45,17 @@ Result<> RemoveHiddenSegments(const Path& pgdata) {
   return {};
 }
 
+// No map is believed, and an earlier attempt may have mended them. A sum beyond the file's end is of an
+// earlier pass of the copy.
+Result<> CheckSum(const Slice& slice, const PieceSums& sums) {
+  const FileName name = FileName::Of(slice.path);
+  if (slice.bytes.empty() || (name.has_pages() && name.kind != FileName::kPages)) return {};
+  const uint32_t index = slice.first_page / Slice::kPages;
+  const std::optional<uint32_t> sum = sums.Find(std::string(slice.path), index);
+  if (!sum || *sum == Crc32c(slice.bytes)) return {};
+  return FailDamaged(fmt::format("MiB {} of {} has changed on this disk", index, slice.path));
+}
+
 Result<> LearnPrepared(const Path& pgdata, PreparedTransactions& prepared) {
   const Path directory = pgdata / kPreparedDirectory;
   for (const std::string& name : TRY(RealDisk().List(directory))) {
@@ -72,12 +84,13 @@ std::vector<std::string> HiddenSegments(const std::map<std::string, uint64_t>& s
   return hidden;
 }
 
-Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_token& stop, KnownTags known) {
+Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_token& stop, KnownTags known,
+                const PieceSums& sums) {
   const ControlFile control = TRY(ReadControlFile(pgdata));
   const Provenance provenance = control.unstarted_copy ? Provenance::kPlant : Provenance::kInherited;
   Manifest manifest({.system_id = control.system_id,
                      .position = control.redo,
-                     .unproven = provenance == Provenance::kInherited && !control.has_checksums,
+                     .unproven = provenance == Provenance::kInherited,
                      .full_page_writes = control.full_page_writes,
                      .commit_times_from = control.keeps_commit_times ? std::optional<Lsn>(0) : std::nullopt});
   PageMapFile page_map(RealDisk(), pgdata);
@@ -102,17 +115,21 @@ Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_tok
   uint64_t done = 0;
   for (const std::string_view path : paths) {
     const bool has_pages = FileName::Of(path).has_pages();
-    const std::vector<PageTag> tags = TRY(known.Take(path));
+    const auto [tags, seals] = TRY(known.Take(path));
     const bool same_size = tags.size() * kPageBytes == files.at(std::string(path)).bytes;
     for (uint32_t page = 0; page < kPagesPerSegment; page += Slice::kPages) {
       if (stop.stop_requested()) return Fail("stopping");
       if (same_size && page < tags.size() && tags[page] != kUnlearnedTag) {
         const size_t count = std::min<size_t>(Slice::kPages, tags.size() - page);
         manifest.Edit(path).tags.Write(manifest.blocks(), page, std::span(tags).subspan(page, count));
+        for (uint32_t index = page; index < std::min(page + count, seals.size()); ++index) {
+          if (seals[index] != PageSeal()) SetSeal(manifest, path, index, seals[index]);
+        }
         if (count < Slice::kPages) break;
         continue;
       }
       const Slice slice = TRY(reader.Read(path, page, SliceReader::From::kCache));
+      TRY(CheckSum(slice, sums));
       if (has_pages && !control.has_checksums)
         TRY(AddChecksums(pgdata, slice, reader.buffer().first(slice.bytes.size())));
       if (!Learn(manifest, slice, provenance)) doubtful.emplace(path);

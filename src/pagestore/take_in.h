@@ -5,8 +5,8 @@
 #include <stop_token>
 
 #include "base/disk.h"
+#include "pagestore/copy_sums.h"
 #include "pagestore/flat_manifest.h"
-#include "pagestore/known_tags.h"
 
 namespace pgdiode {
 
@@ -20,10 +20,11 @@ std::vector<std::string> HiddenSegments(const std::map<std::string, uint64_t>& s
 using OnBytes = std::function<void(uint64_t, uint64_t)>;
 
 // For a plant's base copy that has just been unpacked, or the stopped standby of a release that kept no
-// manifest. It reads all that is not `known`, and if those pages have no checksums, writes them. After a
-// crash or a failure, call it again if there is no manifest yet.
+// manifest. It reads all that is not `known`, and if those pages have no checksums, writes them. What it
+// reads must have its sum, if `sums` has one. After a crash or a failure, call it again if there is no
+// manifest yet.
 Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_token& stop,
-                KnownTags known = {});
+                KnownTags known = {}, const PieceSums& sums = {});
 
 // For a sibling's copy, with the sibling's ExportFlat() from after the copy's end. All its files
 // will be held against that before they are served.

@@ -75,6 +75,15 @@ TEST_F(TakeInTest, WhenInterruptedItLeavesADirectoryThatRunsAndCanBeTakenInLater
   EXPECT_TRUE(PageMapFile(RealDisk(), pgdata_).Load().value().head().unproven);
 }
 
+TEST_F(TakeInTest, NothingIsLearnedFromBytesThatLackTheirSum) {
+  PieceSums sums;
+  sums.Set("pg_xact/0000", 0, Crc32c(AsBytes(RealDisk().ReadFile(pgdata_ / "pg_xact/0000").value())) ^ 1);
+  const Result<> taken = TakeIn(
+      pgdata_, [](uint64_t, uint64_t) {}, {}, {}, sums);
+  ASSERT_FALSE(taken);
+  EXPECT_EQ(taken.error().message, "MiB 0 of pg_xact/0000 has changed on this disk");
+}
+
 TEST_F(TakeInTest, ADamagedControlFileIsNotGivenAFreshChecksum) {
   ASSERT_TRUE(
       RealDisk().Open(pgdata_ / "global/pg_control", Disk::Mode::kWrite).value()->Write(42, AsBytes("xy")));

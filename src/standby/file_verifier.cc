@@ -282,8 +282,9 @@ void FileVerifier::Describe(StandbyStatus& status) const {
     }
     if (summary.unproven) {
       status.warnings.emplace_back(
-          "its pages had no checksums before the upgrade, so it seeds no sibling. Hint: run `pgdiode reseed` "
-          "when it suits you");
+          "release 0.1.0 or 0.2.0 built its database, which cannot be proven sound. It seeds no sibling, and "
+          "serves until a new one is built. Hint: if none is being built, run `pgdiode resend --copy` on the "
+          "plant");
     }
     if (!summary.wrong_maps.empty()) {
       status.warnings.push_back(

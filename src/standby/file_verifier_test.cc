@@ -47,15 +47,14 @@ TEST_F(FileVerifierTest, AnOlderReleasesDatabaseGetsChecksumsAndIsServedButSeeds
   EXPECT_EQ(Ask("SHOW data_checksums"), "on");
   EXPECT_FALSE(standby_->Status().checked);
   EXPECT_FALSE(standby_->ExportManifest({}));
-  EXPECT_THAT(standby_->Status().warnings,
-              testing::Contains(HasSubstr("had no checksums before the upgrade")));
+  EXPECT_THAT(standby_->Status().warnings, testing::Contains(HasSubstr("cannot be proven sound")));
 }
 
-TEST_F(FileVerifierTest, AnOlderReleasesDatabaseWithSoundChecksumsSeedsOthers) {
+TEST_F(FileVerifierTest, AnOlderReleasesDatabaseIsUnprovenEvenWithSoundChecksums) {
   ForgetTheManifest();
   ASSERT_TRUE(Opens());
-  EXPECT_TRUE(standby_->Status().checked);
-  EXPECT_TRUE(standby_->ExportManifest({}));
+  EXPECT_TRUE(standby_->Status().unproven);
+  EXPECT_FALSE(standby_->ExportManifest({}));
 }
 
 TEST_F(FileVerifierTest, AnOlderReleasesBadPageIsNotGivenAFreshChecksum) {

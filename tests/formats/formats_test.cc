@@ -224,7 +224,9 @@ TEST_P(Formats, MirrorsManifestAndStamps) {
   if (!file.Exists()) return;
   ASSERT_TRUE(file.Load());  // Converts a pgdiode.manifest.
   EXPECT_FALSE(RealDisk().Exists(pgdata / "pgdiode.manifest"));
-  const Manifest manifest = file.Load().value();
+  Manifest manifest = file.Load().value();
+  manifest.NoteIfUnproven();
+  EXPECT_EQ(manifest.head().unproven, GetParam() == "v2");
   EXPECT_EQ(std::tie(manifest.head().system_id, manifest.head().position), std::tie(system_id, to));
   ASSERT_THAT(manifest.Paths(), ::testing::UnorderedElementsAre("global/pg_filenode.map", "base/1/2"));
   EXPECT_THAT(manifest.Find("base/1/2")->tags.ToVector(), ElementsAre(kZeroTag, TagOfLsn(to)));

@@ -138,13 +138,13 @@ std::unique_ptr<Transfer> Assembly::Finish(const Workshop& workshop, const Path&
           TRY(workshop.Save(notes));
         }
         const OnBytes ignore = [](uint64_t, uint64_t) {};
-        if (!WasTakenIn(workshop.pgdata())) {
-          if (notes.summed) {
-            const SumsFile sums = TRY(SumsFile::Open(workshop.sums()));
-            TRY(TrimToListing(workshop.pgdata(), sums.found()));
-            TRY(check->Prove(sums.found(), thread.Checking(), stop));
-          }
-          TRY(TakeIn(workshop.pgdata(), ignore, stop, notes.summed ? check->TakeTags() : KnownTags()));
+        if (!WasTakenIn(workshop.pgdata()) && notes.summed) {
+          const SumsFile sums = TRY(SumsFile::Open(workshop.sums()));
+          TRY(TrimToListing(workshop.pgdata(), sums.found()));
+          TRY(check->Prove(sums.found(), thread.Checking(), stop));
+          TRY(TakeIn(workshop.pgdata(), ignore, stop, check->TakeTags(), sums.found().pieces));
+        } else if (!WasTakenIn(workshop.pgdata())) {
+          TRY(TakeIn(workshop.pgdata(), ignore, stop));
         }
         return workshop.Deliver(*notes.branch, directory);
       });

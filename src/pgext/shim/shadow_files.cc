@@ -21,6 +21,7 @@
 
 #include "pgext/shared/shim.h"
 #include "pgext/shim/bulletin_calls.h"
+#include "pgext/shim/catalog_caches.h"
 #include "pgext/shim/named_files.h"
 #include "pgext/shim/snapshot_reads.h"
 #include "pgext/shim/storage_calls.h"
@@ -121,6 +122,7 @@ void* OpenStream(const char* path, const char* mode) {
   if (const auto text = ShadowOf(path)) return text->empty() ? nullptr : pgdiode::StreamOf(*text);
   if (!pgdiode::MayOpen(path) || !pgdiode::server_calls.before_fopen(path, mode)) return nullptr;
   if (pgdiode::IsNeedless(path)) path = "/dev/null";
+  if (pgdiode::IsCatalogCache(path)) return pgdiode::OpenCatalogCache(path, mode);
   return reinterpret_cast<decltype(&OpenStream)>(dlsym(RTLD_NEXT, "fopen"))(path, mode);
 }
 

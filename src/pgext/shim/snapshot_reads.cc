@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "pagestore/page_kind.h"
 #include "pgext/shared/shim.h"
 #include "pgext/shared/snapshot_overlay.h"
 #include "pgext/shim/inherited.h"
@@ -17,7 +18,7 @@ namespace {
 
 using File = SnapshotOverlay::File;
 using Slot = SnapshotOverlay::Slot;
-constexpr size_t kPageBytes = SnapshotOverlay::kPageBytes;
+static_assert(kPageBytes == SnapshotOverlay::kPageBytes);
 static_assert(SnapshotOverlay::kFd == PageLedger::kFd);
 
 SnapshotOverlay* overlay = nullptr;

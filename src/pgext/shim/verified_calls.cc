@@ -11,6 +11,7 @@
 #include <span>
 
 #include "pagestore/page_checksum.h"
+#include "pgext/shim/catalog_caches.h"
 #include "pgext/shim/inherited.h"
 #include "pgext/shim/page_reads.h"
 #include "pgext/shim/snapshot_reads.h"
@@ -19,24 +20,27 @@
 namespace pgdiode {
 namespace {
 
-constexpr off_t kPageBytes = PageLedger::kPageBytes;
+constexpr off_t kPageSize = kPageBytes;
 
 PageLedger* shared = nullptr;
 std::array<PageLedger::File, 1 << 16> open_files;  // By descriptor.
 
 constinit BlockReader blocks;
+int seal_log = -1;
 
 [[gnu::constructor]] void MapLedger() {
   shared = MapInherited<PageLedger>();
-  if (shared != nullptr)
-    blocks.Open(static_cast<int>(syscall(SYS_openat, AT_FDCWD, kPageMapName, O_RDONLY | O_CLOEXEC)));
+  if (shared == nullptr) return;
+  blocks.Open(static_cast<int>(syscall(SYS_openat, AT_FDCWD, kPageMapName, O_RDONLY | O_CLOEXEC)));
+  seal_log = static_cast<int>(
+      syscall(SYS_openat, AT_FDCWD, kSealLogName, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
 }
 
 bool IsReplay() { return server_calls.is_replay(); }
 bool HasPlace(int fd) { return fd >= 0 && fd < std::ssize(open_files); }
 PageLedger::File FileOf(int fd) { return HasPlace(fd) ? open_files[fd] : PageLedger::File{}; }
 uint32_t PageAt(off_t offset) {
-  return static_cast<uint32_t>(std::min<off_t>(offset / kPageBytes, UINT32_MAX));
+  return static_cast<uint32_t>(std::min<off_t>(offset / kPageSize, UINT32_MAX));
 }
 
 int Refuse(PageLedger::File file, uint32_t page, PageLedger::Mark expected = 0) {
@@ -50,8 +54,8 @@ bool ForEachPage(std::span<const iovec> parts, off_t offset, ssize_t size, auto 
   const off_t end = offset + size;
   for (const iovec& part : parts) {
     const off_t part_end = offset + static_cast<off_t>(part.iov_len);
-    for (off_t at = (offset + kPageBytes - 1) / kPageBytes * kPageBytes;
-         at + kPageBytes <= std::min(part_end, end); at += kPageBytes) {
+    for (off_t at = (offset + kPageSize - 1) / kPageSize * kPageSize;
+         at + kPageSize <= std::min(part_end, end); at += kPageSize) {
       if (!visit(at, static_cast<char*>(part.iov_base) + (at - offset))) return false;
     }
     offset = part_end;
@@ -63,7 +67,7 @@ bool Passes(int fd, PageLedger::File file, off_t offset, char* bytes) {
   const uint32_t page = PageAt(offset);
   if (PageLedger::Withheld* piece = shared->FindWithheld(file, page)) {
     if (shared->IsMap(file) || !IsReplay()) {
-      memset(bytes, 0, kPageBytes);
+      memset(bytes, 0, kPageSize);
       errno = EIO;
       return shared->IsMap(file);
     }
@@ -75,13 +79,13 @@ bool Passes(int fd, PageLedger::File file, off_t offset, char* bytes) {
   if (shared->Fits(file, shared->Expected(file, page, blocks), bytes)) return true;
   // pg_prewarm can read a page while it is being written.
   const PageLedger::Mark expected = shared->Expected(file, page, blocks);
-  const bool whole = syscall(SYS_pread64, fd, bytes, kPageBytes, offset) == kPageBytes;
+  const bool whole = syscall(SYS_pread64, fd, bytes, kPageSize, offset) == kPageSize;
   const PageLedger::Mark later = shared->Expected(file, page, blocks);
   const bool written =
       later != expected && later != PageLedger::kUnreadable && expected != PageLedger::kUnreadable;
   if (whole && (written || shared->Fits(file, expected, bytes))) return true;
   Refuse(file, page, expected);
-  memset(bytes, 0, kPageBytes);
+  memset(bytes, 0, kPageSize);
   return shared->IsMap(file);  // A clear bit is always safe.
 }
 
@@ -89,7 +93,7 @@ ssize_t CheckRead(int fd, std::span<const iovec> parts, off_t offset, ssize_t si
   const PageLedger::File file = FileOf(fd);
   if (!file || size < 0) return size;
   // Replay would take that for zeros.
-  if (size < kPageBytes && lseek(fd, 0, SEEK_END) < 0) return -1;
+  if (size < kPageSize && lseek(fd, 0, SEEK_END) < 0) return -1;
   const auto passes = [&](off_t at, char* bytes) { return Passes(fd, file, at, bytes); };
   return ForEachPage(parts, offset, size, passes) ? size : -1;
 }
@@ -137,7 +141,7 @@ uint32_t DigestOfSegment(std::string_view bytes) {
 bool VerifySegment(PageLedger::File file, const char* path) {
   const std::optional<uint32_t> digest = shared->PendingDigest(file);
   if (!digest) return true;
-  static std::array<char, PageLedger::kSlruPages * kPageBytes> bytes;
+  static std::array<char, PageLedger::kSlruPages * kPageSize> bytes;
   const auto fd = syscall(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC);
   if (fd < 0 && errno != ENOENT) return false;
   const ssize_t size = fd < 0 ? 0 : syscall(SYS_pread64, fd, bytes.data(), bytes.size(), off_t{0});
@@ -148,8 +152,8 @@ bool VerifySegment(PageLedger::File file, const char* path) {
     Refuse(file, 0);
     return false;
   }
-  for (uint32_t page = 0; page < size / kPageBytes; ++page)
-    shared->PublishSlru(file, page, &bytes[page * kPageBytes]);
+  for (uint32_t page = 0; page < size / kPageSize; ++page)
+    shared->PublishSlru(file, page, &bytes[page * kPageSize]);
   return true;
 }
 
@@ -163,6 +167,40 @@ ssize_t WriteAtPosition(int fd, const iovec* part, int /*count*/, off_t /*offset
   return syscall(SYS_write, fd, part->iov_base, part->iov_len);
 }
 
+// A full disk must not stop a write that needs no room. The page is then sealed when it is first checked.
+void LogSeal(PageLedger::File file, uint32_t page, const char* bytes, bool copied) {
+  if (PageLedger::IsSlru(file) || shared->IsMap(file) || !NeedsSeal(bytes)) return;
+  SealRecord record{shared->PathOf(file), page_layout::LsnOf(bytes), PageSeal::Of(bytes), page, copied};
+  record.crc = record.Crc();
+  const int errno_before = errno;
+  syscall(SYS_write, seal_log, &record, sizeof record);
+  errno = errno_before;
+  ++shared->seals_logged();
+}
+
+// The server holds a lock that keeps its reads of this file apart from replay's writes.
+ssize_t ReadFilenodeMap(int fd, void* data, size_t size) {
+  const bool first = syscall(SYS_lseek, fd, off_t{0}, SEEK_CUR) == 0;
+  const ssize_t got = syscall(SYS_read, fd, data, size);
+  if (!first || got < 0 || shared->FitsFilenodeMap(FileOf(fd), {static_cast<char*>(data), size_t(got)}))
+    return got;
+  return Refuse(FileOf(fd), 0);
+}
+
+ssize_t WriteFilenodeMap(int fd, const void* data, size_t size) {
+  shared->NoteFilenodeMap(FileOf(fd), {static_cast<const char*>(data), size});
+  return syscall(SYS_write, fd, data, size);
+}
+
+bool IsFilenodeMap(int fd) { return FileOf(fd) && shared->IsFilenodeMap(FileOf(fd)); }
+
+// From PostgreSQL 16 on, replay writes a pg_filenode.map under a longer name, and then renames it. Without
+// O_TRUNC, it is copying one that a crash has left behind.
+std::string_view FinalName(std::string_view path, int flags) {
+  if ((flags & O_TRUNC) && path.ends_with("/pg_filenode.map.tmp")) path.remove_suffix(strlen(".tmp"));
+  return path;
+}
+
 }  // namespace
 
 PageLedger* LedgerOfMirror() { return shared; }
@@ -171,24 +209,26 @@ int OpenVerified(const char* path, int flags, unsigned mode) {
   const auto open = [&] { return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, flags, mode)); };
   if (IsTemporary(path)) return OpenTemporary(path, flags, mode);
   if (shared == nullptr) return open();
-  if ((flags & O_CREAT) && IsReplay() && !shared->Find(path) && access(path, F_OK) != 0 && errno == ENOENT &&
-      !shared->Add(path) && shared->IsFull()) {
+  const std::string_view name = FinalName(path, flags);
+  if ((flags & O_CREAT) && IsReplay() && !shared->Find(name) && access(path, F_OK) != 0 && errno == ENOENT &&
+      !shared->Add(name) && shared->IsFull()) {
     errno = EDQUOT;
     return -1;
   }
   for (;;) {
-    const PageLedger::File file = shared->Find(path);
+    const PageLedger::File file = shared->Find(name);
     if (flags & O_TRUNC) shared->Cut(file, 0);
     if (!VerifySegment(file, path)) return -1;
     const uint32_t pages_before = shared->LeastPages(file);
     const int fd = open();
     // Replay has made or removed it meanwhile, so this may be another file.
-    if (shared->Find(path) != file) {
+    if (shared->Find(name) != file) {
       if (fd >= 0) close(fd);
       continue;
     }
     // Whoever only reads a relation's file is copying it, and only replay has any regard for its writers.
-    if (!file || (!PageLedger::IsSlru(file) && (flags & O_ACCMODE) == O_RDONLY && !IsReplay())) return fd;
+    const bool is_relation = !PageLedger::IsSlru(file) && !shared->IsFilenodeMap(file);
+    if (!file || (is_relation && (flags & O_ACCMODE) == O_RDONLY && !IsReplay())) return fd;
     if (fd < 0) return std::min(pages_before, shared->LeastPages(file)) > 0 ? FailToOpen(file, path) : fd;
     if (!HasPlace(fd)) {
       close(fd);
@@ -205,25 +245,37 @@ ssize_t WriteAndMark(WriteCall write, int fd, const iovec* parts, int count, off
   if (!file || count <= 0 || offset < 0) return write(fd, parts, count, offset);
   off_t end = offset;
   for (const iovec& part : std::span(parts, count)) end += static_cast<off_t>(part.iov_len);
-  for (off_t at = offset - offset % kPageBytes; at < end; at += kPageBytes) {
+  for (off_t at = offset - offset % kPageSize; at < end; at += kPageSize) {
     if (shared->BeginWrite(file, PageAt(at))) continue;
     errno = ENOMEM;
     return -1;
   }
   // Others go on changing an SLRU's page while it is written.
-  std::array<char, kPageBytes> copy;
+  std::array<char, kPageSize> copy;
   const iovec copied{copy.data(), copy.size()};
   if (PageLedger::IsSlru(file)) {
     if (count != 1 || parts->iov_len != copy.size()) return write(fd, parts, count, offset);
     memcpy(copy.data(), parts->iov_base, copy.size());
     parts = &copied;
   }
+  ForEachPage(std::span(parts, count), offset, end - offset, [&](off_t at, const char* bytes) {
+    LogSeal(file, PageAt(at), bytes, /*copied=*/write == WriteAtPosition);
+    return true;
+  });
   const ssize_t size = write(fd, parts, count, offset);
   ForEachPage(std::span(parts, count), offset, size, [&](off_t at, const char* bytes) {
     shared->EndWrite(file, PageAt(at), bytes);
     return true;
   });
   return size;
+}
+
+void SyncSealsBefore(int fd) {
+  if (!FileOf(fd)) return;
+  const uint64_t logged = shared->seals_logged();
+  // A failure costs no more than the seals, and only if the power fails too.
+  if (shared->seals_synced() < logged && syscall(SYS_fdatasync, seal_log) == 0)
+    shared->seals_synced() = logged;
 }
 
 void PrefetchPageMap(int fd, off_t offset) {
@@ -237,6 +289,7 @@ void NoteCut(const char* path, off_t length) {
 
 void NoteRemoval(const char* path) {
   if (IsTemporary(path)) return ForgetTemporary(path);
+  NoteCacheRemoval(path);
   if (shared != nullptr && IsReplay()) return shared->Remove(shared->Find(path));
   NoteCut(path, 0);
 }
@@ -274,12 +327,14 @@ ssize_t ReadParts(int fd, const iovec* parts, int count, off_t offset) {
 ssize_t ReadOn(int fd, void* data, size_t size) {
   const iovec part{data, size};
   if (pgdiode::IsSnapshotFile(fd)) return pgdiode::ReadOnThroughSnapshot(fd, part);
+  if (pgdiode::IsFilenodeMap(fd)) return pgdiode::ReadFilenodeMap(fd, data, size);
   const off_t offset = pgdiode::OffsetInCopy(fd);
   const ssize_t got = syscall(SYS_read, fd, data, size);
   return offset < 0 ? got : pgdiode::CheckRead(fd, {&part, 1}, offset, got);
 }
 
 ssize_t WriteOn(int fd, const void* data, size_t size) {
+  if (pgdiode::IsFilenodeMap(fd)) return pgdiode::WriteFilenodeMap(fd, data, size);
   const iovec part{const_cast<void*>(data), size};
   return pgdiode::WriteAndMark(pgdiode::WriteAtPosition, fd, &part, 1, pgdiode::OffsetInCopy(fd));
 }

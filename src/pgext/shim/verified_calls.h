@@ -14,6 +14,9 @@ int OpenVerified(const char* path, int flags, unsigned mode);
 using WriteCall = ssize_t (*)(int fd, const iovec* parts, int count, off_t offset);
 ssize_t WriteAndMark(WriteCall write, int fd, const iovec* parts, int count, off_t offset);
 
+// Call before that file is synced, so that no page is durable without its seal.
+void SyncSealsBefore(int fd);
+
 // Call before the page at that offset is prefetched or read.
 void PrefetchPageMap(int fd, off_t offset);
 

@@ -3,11 +3,12 @@
 import mmap
 import struct
 
-from files_tools import PAGE, builds, file_of, settle
+import pytest
+from files_tools import DAMAGE, PAGE, builds, file_of, pgdata, settle
 from forged_pages import forge_first_page
-from kits.damage import SCRUB_OFTEN
+from kits.damage import BY_INDEX, SCRUB_OFTEN
 from small_labs import FOR_READERS, bring_up
-from steps import ask, brief, restart_cleanly
+from steps import ask, brief, restart_cleanly, serving
 from story import send_a_copy, wait_for_copy
 from verdict import promise
 
@@ -25,18 +26,60 @@ def forge_sequence(path):
     forge_first_page(path, path.read_bytes()[:PAGE].replace(struct.pack("=q", 70001), struct.pack("=q", 17)))
 
 
-def test_a_wrong_page_of_a_sequence_is_found(new_lab):
-    lab = new_lab(FOR_READERS, config=SCRUB_OFTEN)
+def forge_spot(path):
+    forge_first_page(path, path.read_bytes()[:PAGE].replace(struct.pack("=d", 7), struct.pack("=d", 17)))
+
+
+SCHEMA = """CREATE SEQUENCE batch START 70001; GRANT SELECT ON batch TO PUBLIC;
+CREATE TABLE t AS SELECT point(7, 7) p; CREATE INDEX spots ON t USING gist (p)"""
+HARMS = {
+    "batch": (forge_sequence, "SELECT last_value FROM batch", 70001),
+    "spots": (forge_spot, "SELECT count(*) FROM t WHERE p <@ box '0,0,10,10'", 1),
+}
+
+
+@pytest.mark.parametrize("relation", HARMS)
+@pytest.mark.parametrize("writer", ["copy", "orphan"])
+def test_a_page_that_is_wrong_before_its_first_check_is_found(new_lab, writer, relation):
+    """The standby of a killed mirror makes a last restartpoint, and so writes pages that nobody checks."""
+    lab = new_lab(FOR_READERS)
     h, mirror = lab.historian, lab.historian.mirrors[0]
-    h.primary.sql("CREATE SEQUENCE batch START 70001; GRANT SELECT ON batch TO PUBLIC")
+    forge, question, right = HARMS[relation]
+    if writer == "copy":
+        h.primary.sql(SCHEMA)
     bring_up(lab)
-    wait_for_seals(h, mirror)
-    mirror.stop()
-    path = file_of(h, mirror, "batch")
-    forge_sequence(path)
+    if writer == "orphan":
+        h.primary.sql(SCHEMA)
+        h.primary.sql("CHECKPOINT")
+        h.sync(PATIENCE)
+    mirror.kill_alone()
+    wait_for(lambda: not (pgdata(mirror) / "postmaster.pid").exists(), "the standby to stop", PATIENCE)
+    forge(file_of(h, mirror, relation))
     mirror.start()
-    value = wait_for(lambda: ask(mirror, "SELECT last_value FROM batch")[0], "an answer", PATIENCE)
-    promise(value == 70001, f"{value} for 70001: {brief(mirror)}")
+    (value,) = wait_for(
+        lambda: (found := ask(mirror, question, options=BY_INDEX)[0]) is not None and [found],
+        "an answer",
+        PATIENCE,
+    )
+    promise(value == right, f"{value} for {right}: {brief(mirror)}")
+    assert "under the same checksum" in mirror.log()
+
+
+def test_only_a_database_of_the_first_releases_is_built_again_and_it_serves_meanwhile(new_lab):
+    lab = new_lab(FOR_READERS, mirrors=2)
+    h, (old, sibling) = lab.historian, lab.historian.mirrors
+    h.primary.sql(SCHEMA)
+    bring_up(lab)
+    settle(h)
+    old.stop()
+    forge_sequence(file_of(h, old, "batch"))
+    for name in ("pgdiode.pagemap", "pgdiode.stamps", "../pgdata.kept"):  # As 0.1.0 would have left it.
+        (pgdata(old) / name).unlink()
+    old.start()
+    wait_for(lambda: ask(old, "SELECT last_value FROM batch")[0] == 70001, "a new database", PATIENCE)
+    wait_for(lambda: serving(old) and "proven sound" not in str(brief(old)), "the warning to end", PATIENCE)
+    assert "the new database replaces the old one" in old.log() and DAMAGE not in old.log()
+    assert (builds(old), builds(sibling)) == (2, 1)
 
 
 def test_a_wrong_page_does_not_spread_through_a_siblings_copy(new_lab):

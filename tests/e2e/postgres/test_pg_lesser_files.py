@@ -201,8 +201,8 @@ def test_a_multixact_that_has_lost_its_offset_is_damage(start_lab):
         overwrite(pgdata(mirror) / "pg_multixact/offsets/0000", 2 * 4, bytes(4))
 
 
-def test_the_scrub_has_the_catalogs_cache_made_afresh(start_lab):
-    h = start_lab(config={"mirror": {"postgres.scrub_hours": 0.003}}).historian
+def test_a_login_uses_the_catalogs_cache_only_while_it_is_sound(start_lab):
+    h = start_lab().historian
     (mirror,) = h.mirrors
     path = pgdata(mirror) / "global/pg_internal.init"
 
@@ -211,14 +211,14 @@ def test_the_scrub_has_the_catalogs_cache_made_afresh(start_lab):
         with contextlib.suppress(FileNotFoundError):
             return path.read_bytes()
 
-    def rename_a_column():
-        with contextlib.suppress(FileNotFoundError, AttributeError, ValueError):
-            overwrite(path, read().index(b"datconnlimit\0"), b"datconnlimiz")
-            return True
+    def is_used():
+        first = read() and path.stat()
+        return first and read() and path.stat().st_mtime_ns == first.st_mtime_ns
 
-    wait_for(rename_a_column, "the cache", PATIENCE)
-    wait_for(lambda: b"datconnlimit\0" in (read() or b""), "a sound cache", 60)
+    wait_for(is_used, "a login to use the cache", PATIENCE)
+    overwrite(path, read().index(b"datconnlimit\0"), b"datconnlimiz")
     assert mirror.value("SELECT max(datconnlimit) FROM pg_database") == -1
+    assert b"datconnlimit\0" in read()
 
 
 TRANSACTIONS = [

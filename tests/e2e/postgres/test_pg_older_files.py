@@ -122,15 +122,25 @@ def test_files_that_go_back_under_a_running_mirror_are_written_again(start_lab):
     h.sync(PATIENCE)
     put_back(path, old, "restarting the standby")
 
-    cache = pgdata(mirror) / "global/pg_internal.init"
-    cache.write_bytes(b"older")
+    path = file_of(h, mirror, "twin").with_name("pg_filenode.map")
+    old = path.read_bytes()
+    h.primary.sql("VACUUM FULL pg_class")
+    h.sync(PATIENCE)
+    put_back(path, old, f"was refused page 0 of {path.relative_to(pgdata(mirror))},")
 
-    def is_gone():
+    cache = path.with_name("pg_internal.init")
+
+    def cache_after_a_login():
         with contextlib.suppress(FileNotFoundError):
-            return cache.read_bytes() != b"older"
-        return True
+            return ask(mirror) and cache.read_bytes()
+        return None
 
-    wait_for(is_gone, "the catalog's cache to go", timeout=20)
+    old = wait_for(cache_after_a_login, "the cache of the catalogs", PATIENCE)
+    h.primary.sql("VACUUM FULL pg_index")
+    h.sync(PATIENCE)
+    cache.write_bytes(old)
+    assert ask(mirror) == ask(h.primary)
+    assert wait_for(cache_after_a_login, "another cache", PATIENCE) != old
     assert builds(mirror) == 1 and DAMAGE not in mirror.log()
 
 

@@ -21,7 +21,6 @@ def test_a_login_needs_no_room_for_its_cache_of_the_catalogs(disks, new_lab):
     with open(disk / "ballast", "wb", buffering=0) as ballast:
 
         def fill_up_with_no_cache():
-            """The mirror empties those files whenever it comes across them."""
             caches = list(disk.glob("**/pg_internal.init"))
             for cache in caches:
                 cache.write_bytes(b"")

@@ -1,0 +1,50 @@
+# Sealing pages from memory
+
+## The problem
+
+Up to 0.5.1, four things were trusted as the disk first gave them.
+
+| What | How we knew |
+|---|---|
+| Pages that no other machine is asked about got their seal at their first check. For a copy's pages, that was the first scrub, up to 12 hours later | A sequence that was forged under its own checksum before that gave 17 for 70001 for good. A GiST index missed its only row |
+| `pg_filenode.map` was checked by the mirror every few seconds, but not as the standby read it. An older version passes PostgreSQL's own CRC | By reading. If replay had written it since the restartpoint, nothing could tell |
+| `pg_internal.init` was emptied every 2 s, and used unchecked in between | A changed letter in it renamed a column for each login in that time |
+| A database of 0.1.0 had its manifest learned from its disk, and one of 0.2.0 its `pg_filenode.map` | By reading |
+
+An old segment of commit times was also learned afresh, if a transaction from before the base copy committed into it.
+
+## How replay's seals reach the manifest
+
+These were weighed by reading and computing. Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Work each page out from the WAL | It needs our own redo for every extension's records |
+| Seal every page | The page map would grow by 1 GB for each TB, from 256 MB. Replay after a crash writes a table's page again with the same LSN and other hints. One such page in 65,000 keeps its checksum, and a lost seal would then be a false alarm |
+| Take the seals from the marks in shared memory | A restartpoint can end, and the power fail, before the mirror has saved them. The standby of a killed mirror makes its last restartpoint with nobody to take them. Those pages are settled, so no replay writes them again |
+| Have the standby wait for the mirror before it writes `pg_control` | A frozen mirror would hold up replay |
+| **A log that the standby appends to** | Chosen. It costs 128 bytes and one system call for each such write, and one more sync at a restartpoint |
+
+The log is synced in the shim's `fsync` of any checked file, and not before `pg_control` is written, since replay also writes that whenever it moves `minRecoveryPoint`.
+A failed append does not fail the page's write, because a full disk would then stop a replay that needs no room. That is why a seal is keyed by the page's LSN and checksum: a missing seal is no alarm.
+
+## The cache of the catalogs
+
+| Option | Verdict |
+|---|---|
+| Never use one | 3 ms more for every login |
+| A hash for each database in shared memory | It needs a table that any backend may add to, and a hook on `rename` |
+| **A trailer with a CRC, the directory and a counter of removals** | Chosen. One counter serves all databases, so a change to one's catalogs costs one login of each other 3 ms |
+
+The mirror no longer empties these files.
+
+## Which databases are built again
+
+A manifest has no field for the release that made it. But 0.1.0 left none, and only 0.2.0 kept small files as a CRC. Both traces are gone once a release from 0.3.0 to 0.5.1 has run the database, except
+for the flag of a 0.1.0 database without checksums. Rebuilding every database from before this change would have covered those, at the price of a base copy for every mirror of every site.
+
+## Wrong guesses
+
+- That a GiST page with a true LSN is compared. Replay gives a built page its record's LSN, where the plant keeps 1. So all GiST pages get seals.
+- That replay's copy of a database could be sealed like its other writes. It reads those bytes from the disk, so the source's seal has to prevail.
+- That `pg_filenode.map.tmp` can always stand for the map. A crash can leave one behind, and `CREATE DATABASE` copies it.
