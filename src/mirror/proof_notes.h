@@ -21,7 +21,7 @@ struct ProofNotes {
   Lineage database;
   RunId compared_copy = 0;
   std::optional<Proof> proof;  // The last.
-  CustodyNotes pass;           // With siblings. Only what a ScrubPlan keeps there.
+  CheckNotes pass;             // With siblings. Only what a ScrubPlan keeps there.
   uint64_t pass_pages = 0;
   Bytes disputes;  // As Disputes encodes them.
 

@@ -133,10 +133,10 @@ Result<> CopyCheck::Prove(const CopySums& sums, const OnBytes& progress, const s
 Result<> CopyCheck::StampWhatMatchesManifest() {
   const Manifest manifest = TRY(PageMapFile(RealDisk(), pgdata_).Load());
   const WallTime now = WallNow();
-  CustodyNotes notes{.settled = TRY(ReadControlFile(pgdata_)).redo,
-                     .open_from = manifest.position(),
-                     .scrub_began = now,
-                     .scrub_ended = now};
+  CheckNotes notes{.settled = TRY(ReadControlFile(pgdata_)).redo,
+                   .open_from = manifest.position(),
+                   .scrub_began = now,
+                   .scrub_ended = now};
   for (const auto& [path, reading] : readings_) {
     if (Matches(manifest, path, TRY(known_.Take(path)), notes.settled)) notes.stamps[path] = reading.stamp;
   }

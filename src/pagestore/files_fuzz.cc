@@ -16,7 +16,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   PageAlarm{std::string(AsText(bytes))}.IsValid();
   FileName::Of(AsText(bytes));
   PreparedTransactions().Learn(bytes);
-  if (const auto notes = CustodyNotes::Parse(bytes)) CHECK(CustodyNotes::Parse(notes->Encode()) == notes);
+  if (const auto notes = CheckNotes::Parse(bytes)) CHECK(CheckNotes::Parse(notes->Encode()) == notes);
 
   Bytes page(bytes.begin(), bytes.end());
   page.resize(kPageBytes);

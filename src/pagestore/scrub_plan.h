@@ -18,7 +18,7 @@ class ScrubPlan {
   static constexpr double kPaceToMakeUp = 1.5;
 
   // `notes` must outlive this.
-  ScrubPlan(Duration period, CustodyNotes& notes) : period_(period), notes_(notes) {}
+  ScrubPlan(Duration period, CheckNotes& notes) : period_(period), notes_(notes) {}
 
   // Begins or resumes a pass, if one is due and none is running. `files` are all that it must cover.
   void Tend(WallTime now, const FileStamps& files);
@@ -40,7 +40,7 @@ class ScrubPlan {
 
  private:
   const Duration period_;
-  CustodyNotes& notes_;
+  CheckNotes& notes_;
   std::deque<std::string> paths_;
   double bytes_per_second_ = kLeastBytesPerSecond;
   bool hurried_ = false;

@@ -25,7 +25,7 @@ class ScrubPlanTest : public testing::Test {
   }
 
   FileStamps files_;
-  CustodyNotes notes_;
+  CheckNotes notes_;
   Instant now_ = Instant() + 1h;
   WallTime wall_ = WallTime() + 1000h;
   std::map<std::string, std::vector<Instant>> reads_;
@@ -47,7 +47,7 @@ TEST_F(ScrubPlanTest, ReadsEachFileWithinThePeriodAtAnEvenRate) {
 
 TEST_F(ScrubPlanTest, GoesOnAfterEachRestart) {
   for (int start = 0; start < 9; ++start) {
-    notes_ = CustodyNotes::Parse(notes_.Encode()).value();
+    notes_ = CheckNotes::Parse(notes_.Encode()).value();
     ScrubPlan plan(24h, notes_);
     Run(plan, 1h);
   }

@@ -55,18 +55,18 @@ Result<FileStamps> ReadStamps(const Path& pgdata) {
   return stamps;
 }
 
-Result<CustodyNotes> CustodyNotes::Load(Disk& disk, const Path& pgdata) {
+Result<CheckNotes> CheckNotes::Load(Disk& disk, const Path& pgdata) {
   const auto saved = TRY(LoadState(disk, pgdata / kName));
-  return (saved ? Parse(*saved) : std::nullopt).value_or(CustodyNotes());
+  return (saved ? Parse(*saved) : std::nullopt).value_or(CheckNotes());
 }
 
-Result<> CustodyNotes::Save(Disk& disk, const Path& pgdata) const {
+Result<> CheckNotes::Save(Disk& disk, const Path& pgdata) const {
   return SaveState(disk, pgdata / kName, Encode());
 }
 
-Result<> CustodyNotes::Discard(Disk& disk, const Path& pgdata) { return disk.Remove(pgdata / kName); }
+Result<> CheckNotes::Discard(Disk& disk, const Path& pgdata) { return disk.Remove(pgdata / kName); }
 
-Bytes CustodyNotes::Encode() const {
+Bytes CheckNotes::Encode() const {
   Bytes bytes;
   ByteWriter out(bytes);
   out.U64(settled);
@@ -82,13 +82,13 @@ Bytes CustodyNotes::Encode() const {
   return bytes;
 }
 
-std::optional<CustodyNotes> CustodyNotes::Parse(ByteView bytes) {
+std::optional<CheckNotes> CheckNotes::Parse(ByteView bytes) {
   ByteReader in(bytes);
   const auto time = [&]() -> std::optional<WallTime> {
     const WallTime read = in.Time();
     return read == WallTime() ? std::nullopt : std::optional(read);
   };
-  CustodyNotes notes{{}, in.U64(), in.U64(), in.Text(), in.Text(), time(), time()};
+  CheckNotes notes{{}, in.U64(), in.U64(), in.Text(), in.Text(), time(), time()};
   while (!in.rest().empty()) {
     std::string path = in.Text();
     notes.stamps.emplace(std::move(path), FileStamp{in.U64(), in.U64(), in.U64()});

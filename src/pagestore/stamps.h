@@ -17,6 +17,8 @@ struct FileStamp {
 
   bool operator==(const FileStamp&) const = default;
 };
+// Stands for a file that the manifest has and the disk lacks.
+inline constexpr FileStamp kAbsentFile;
 using FileStamps = std::map<std::string, FileStamp>;
 
 // Nothing unless that is a regular file.
@@ -25,7 +27,7 @@ Result<std::optional<FileStamp>> ReadStamp(const Path& file);
 Result<FileStamps> ReadStamps(const Path& pgdata);
 
 // All else that must outlive the process. Without it, every file is checked.
-struct CustodyNotes {
+struct CheckNotes {
   FileStamps stamps;
   Lsn settled = 0;    // The redo point when they were taken.
   Lsn open_from = 0;  // Files were accepted on condition that replay gets this far before anybody reads.
@@ -34,13 +36,13 @@ struct CustodyNotes {
   std::optional<WallTime> scrub_began;
   std::optional<WallTime> scrub_ended;
 
-  static Result<CustodyNotes> Load(Disk& disk, const Path& pgdata);
+  static Result<CheckNotes> Load(Disk& disk, const Path& pgdata);
   Result<> Save(Disk& disk, const Path& pgdata) const;
   static Result<> Discard(Disk& disk, const Path& pgdata);
   Bytes Encode() const;
-  static std::optional<CustodyNotes> Parse(ByteView bytes);
+  static std::optional<CheckNotes> Parse(ByteView bytes);
 
-  bool operator==(const CustodyNotes&) const = default;
+  bool operator==(const CheckNotes&) const = default;
 };
 
 }  // namespace pgdiode

@@ -149,7 +149,7 @@ Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_tok
   }
 
   const WallTime now = WallNow();
-  CustodyNotes notes{
+  CheckNotes notes{
       .stamps = TRY(ReadStamps(pgdata)), .settled = control.redo, .scrub_began = now, .scrub_ended = now};
   for (const std::string& path : doubtful) notes.stamps.erase(path);
   TRY(notes.Save(RealDisk(), pgdata));
@@ -164,7 +164,7 @@ Result<> TakeInFromSibling(const Path& pgdata, const ByteSource& flat_manifest) 
   if (const Result<> read = ImportFlat(flat_manifest, manifest); !read)
     return read.error().code == kDamaged ? Fail("it sent no manifest of its files") : read;
   TRY(RemoveHiddenSegments(pgdata));
-  TRY(CustodyNotes::Discard(RealDisk(), pgdata));
+  TRY(CheckNotes::Discard(RealDisk(), pgdata));
   TRY(page_map.Save(manifest));
   return MarkTakenIn(pgdata);
 }

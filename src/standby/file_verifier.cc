@@ -18,17 +18,17 @@ constexpr size_t kMaxAlarms = 100;  // Readers can raise as many as they like.
 
 }  // namespace
 
-FileVerifier::FileVerifier(const Custody::Options& options, WalFeed& feed, std::function<void()> on_damage,
-                           const std::optional<PastInstance>& past)
+FileVerifier::FileVerifier(const DirectoryGuard::Options& options, WalFeed& feed,
+                           std::function<void()> on_damage, const std::optional<PastInstance>& past)
     : scrub_within_(options.scrub_within),
       lay_out_past_(past ? past->lay_out_files : nullptr),
       tap_(feed, options.pgdata),
       feed_(past ? feed : tap_),
       on_damage_(std::move(on_damage)),
-      custody_(std::make_unique<Custody>(options, tap_)) {}
+      guard_(std::make_unique<DirectoryGuard>(options, tap_)) {}
 
 Result<> FileVerifier::Clear(const std::stop_token& stop) {
-  custody_.With([&](const auto& custody) { CollectAlarms(*custody); });  // Replay dies of a bad page.
+  guard_.With([&](const auto& guard) { CollectAlarms(*guard); });  // Replay dies of a bad page.
   const Shared before = shared_.Get();
   if (before.condemned) return Fail(*before.damage);
   if (lay_out_past_) {
@@ -39,11 +39,11 @@ Result<> FileVerifier::Clear(const std::stop_token& stop) {
   const auto progress = [&](std::string doing) {
     shared_.With([&](Shared& shared) { shared.checking = std::move(doing); });
   };
-  Result<> cleared = custody_.With([&](const auto& custody) -> Result<> {
+  Result<> cleared = guard_.With([&](const auto& guard) -> Result<> {
     std::string missing;
     for (Instant deadline;; Sleep(100ms, stop)) {
-      Result<> result = custody->Clear(before.alarms, progress, stop);
-      shared_.With([&](Shared& shared) { shared.summary = custody->summary(); });
+      Result<> result = guard->Clear(before.alarms, progress, stop);
+      shared_.With([&](Shared& shared) { shared.summary = guard->summary(); });
       if (result || result.error().code != kWalMissing || stop.stop_requested()) return result;
       if (std::exchange(missing, result.error().message) != result.error().message || tap_.Awaits())
         deadline = Now() + kPatienceForWal;
@@ -64,7 +64,7 @@ Result<> FileVerifier::Clear(const std::stop_token& stop) {
 
 int FileVerifier::page_map() {
   if (lay_out_past_) return overlay_;
-  return custody_.With([](const auto& custody) { return custody->page_map(); });
+  return guard_.With([](const auto& guard) { return guard->page_map(); });
 }
 
 void FileVerifier::Guard() {
@@ -79,7 +79,7 @@ void FileVerifier::Release() {
   thread_ = {};
   Signal done;
   const std::jthread resting = StartThread("standby-files", [&](const std::stop_token& stop) {
-    const Result<> rested = custody_.With([&](const auto& custody) { return custody->Rest(stop); });
+    const Result<> rested = guard_.With([&](const auto& guard) { return guard->Rest(stop); });
     if (!rested)
       spdlog::info("the next start will have more of its files to check: {}", rested.error().message);
     done.Notify();
@@ -89,11 +89,11 @@ void FileVerifier::Release() {
 
 void FileVerifier::Run(const std::stop_token& stop) {
   for (std::vector<std::string> logged; !stop.stop_requested(); LogWarnings(logged)) {
-    const Result<Instant> next = custody_.With([&](const auto& custody) {
-      Result<Instant> worked = Work(*custody, stop);
+    const Result<Instant> next = guard_.With([&](const auto& guard) {
+      Result<Instant> worked = Work(*guard, stop);
       // After damage, `checks_reads` must not let a reader in.
       if (worked || worked.error().code != kDamaged)
-        shared_.With([&](Shared& shared) { shared.summary = custody->summary(); });
+        shared_.With([&](Shared& shared) { shared.summary = guard->summary(); });
       return worked;
     });
     if (!next && next.error().code == kDamaged) return NoteDamage(next.error().message);
@@ -106,20 +106,20 @@ void FileVerifier::Run(const std::stop_token& stop) {
   }
 }
 
-Result<Instant> FileVerifier::Work(Custody& custody, const std::stop_token& stop) {
+Result<Instant> FileVerifier::Work(DirectoryGuard& guard, const std::stop_token& stop) {
   if (const auto pages = shared_.With([](const Shared& shared) { return shared.withheld; }))
-    TRY(custody.Withhold(*pages));
-  CollectAlarms(custody);
+    TRY(guard.Withhold(*pages));
+  CollectAlarms(guard);
   const std::optional<PageAlarm> alarm = shared_.With([&](Shared& shared) -> std::optional<PageAlarm> {
     if (!shared.consistent || shared.alarms.empty()) return std::nullopt;
     return *shared.alarms.begin();
   });
   if (alarm) {
-    TRY(custody.Answer(*alarm, stop));
+    TRY(guard.Answer(*alarm, stop));
     shared_.With([&](Shared& shared) { shared.alarms.erase(*alarm); });
   }
-  custody.NoteBacklog(shared_.With([](const Shared& shared) { return shared.delay.HasBacklog(Now()); }));
-  return custody.Work(shared_.With([](const Shared& shared) { return shared.replayed; }), stop);
+  guard.NoteBacklog(shared_.With([](const Shared& shared) { return shared.delay.HasBacklog(Now()); }));
+  return guard.Work(shared_.With([](const Shared& shared) { return shared.replayed; }), stop);
 }
 
 void FileVerifier::LogWarnings(std::vector<std::string>& logged) const {
@@ -140,8 +140,8 @@ void FileVerifier::NoteDamage(const std::string& what) {
   if (news) spdlog::error("{}", damage.Text());
 }
 
-void FileVerifier::CollectAlarms(Custody& custody) {
-  for (const PageAlarm& alarm : custody.TakeAlarms()) {
+void FileVerifier::CollectAlarms(DirectoryGuard& guard) {
+  for (const PageAlarm& alarm : guard.TakeAlarms()) {
     shared_.With([&](Shared& shared) {
       if (shared.alarms.size() < kMaxAlarms) shared.alarms.insert(alarm);
     });
@@ -174,25 +174,28 @@ auto FileVerifier::IfChecked(Use use) {
     Describe(status);
     return status.checked;
   };
-  // Clear() can hold the custody for hours, and may have begun between these two looks.
-  const auto unfit = [] { return std::invoke_result_t<Use, Custody&>(Fail("its files are not checked")); };
+  // Clear() can hold the guard for hours, and may have begun between these two looks.
+  const auto unfit = [] {
+    return std::invoke_result_t<Use, DirectoryGuard&>(Fail("its files are not checked"));
+  };
   if (!fit()) return unfit();
-  return custody_.With([&](const auto& custody) { return fit() ? use(*custody) : unfit(); });
+  return guard_.With([&](const auto& guard) { return fit() ? use(*guard) : unfit(); });
 }
 
 Result<ByteSource> FileVerifier::Export(const std::stop_token& stop) {
-  return IfChecked([&](Custody& custody) { return custody.Export(stop); });
+  return IfChecked([&](DirectoryGuard& guard) { return guard.Export(stop); });
 }
 
 Result<std::optional<Bytes>> FileVerifier::ReadChecked(const std::string& path, uint32_t first_page, Lsn redo,
                                                        const std::stop_token& stop) {
-  auto bytes = IfChecked([&](Custody& custody) { return custody.ReadChecked(path, first_page, redo, stop); });
+  auto bytes =
+      IfChecked([&](DirectoryGuard& guard) { return guard.ReadChecked(path, first_page, redo, stop); });
   if (!bytes && bytes.error().code == kDamaged) NoteDamage(bytes.error().message);
   return bytes;
 }
 
 void FileVerifier::Condemn(const std::string& what) {
-  custody_.With([&](const auto& custody) { custody->Condemn(what); });
+  guard_.With([&](const auto& guard) { guard->Condemn(what); });
   NoteDamage(what);
 }
 
@@ -227,7 +230,7 @@ bool FileVerifier::damaged() const {
   return shared_.With([](const Shared& shared) { return shared.damage.has_value(); });
 }
 
-Custody::Databases FileVerifier::databases() const {
+DirectoryGuard::Databases FileVerifier::databases() const {
   return shared_.With([](const Shared& shared) { return shared.summary.databases; });
 }
 
@@ -253,7 +256,7 @@ std::optional<RestartCause> FileVerifier::restart_cause(bool caught_up) const {
 
 void FileVerifier::Describe(StandbyStatus& status) const {
   shared_.With([&](const Shared& shared) {
-    const Custody::Summary& summary = shared.summary;
+    const DirectoryGuard::Summary& summary = shared.summary;
     status.damage = shared.damage;
     status.checked = shared.cleared && !shared.damage && !shared.trouble && !summary.unproven &&
                      !summary.check_deferred && summary.forbidden.empty();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pagestore/custody.h"
+#include "pagestore/directory_guard.h"
 #include "standby/access/past_instance.h"
 #include "standby/feed/wal_tap.h"
 #include "standby/process/replay_delay.h"
@@ -8,12 +8,12 @@
 
 namespace pgdiode {
 
-// Runs the Custody of one data directory around each start of its standby, and says what it finds.
+// Runs the DirectoryGuard of one data directory around each start of its standby, and says what it finds.
 class FileVerifier {
  public:
-  // `on_damage` may be called from any thread. A server of the past has no Custody: each start gets new files
-  // from the vault, which checks them itself.
-  FileVerifier(const Custody::Options& options, WalFeed& feed, std::function<void()> on_damage,
+  // `on_damage` may be called from any thread. A server of the past has no DirectoryGuard: each start gets
+  // new files from the vault, which checks them itself.
+  FileVerifier(const DirectoryGuard::Options& options, WalFeed& feed, std::function<void()> on_damage,
                const std::optional<PastInstance>& past = {});
 
   // The standby must get its WAL from here.
@@ -22,7 +22,7 @@ class FileVerifier {
   // For the supervisor's thread. The standby may start only if Clear() succeeds. Guard() follows its start,
   // and Release() its end.
   Result<> Clear(const std::stop_token& stop);
-  int page_map();  // As in Custody.
+  int page_map();  // As in DirectoryGuard.
   void Guard();
   void Release();
 
@@ -43,9 +43,9 @@ class FileVerifier {
   bool WithholdCopy(Lsn record);
 
   bool damaged() const;
-  Custody::Databases databases() const;      // As in Custody::Summary.
-  Lsn ImagesFrom(Lsn until) const;           // As in Standby.
-  std::optional<Lsn> verified_from() const;  // As in AdmissionPolicy::Server.
+  DirectoryGuard::Databases databases() const;  // As in DirectoryGuard::Summary.
+  Lsn ImagesFrom(Lsn until) const;              // As in Standby.
+  std::optional<Lsn> verified_from() const;     // As in AdmissionPolicy::Server.
   // Why the standby must be stopped, so that Clear() can run again. `caught_up` is the AdmissionPolicy's.
   std::optional<RestartCause> restart_cause(bool caught_up) const;
   // Fills in the fields that are about its files.
@@ -53,12 +53,12 @@ class FileVerifier {
 
  private:
   struct Shared {
-    Custody::Summary summary;
+    DirectoryGuard::Summary summary;
     std::string checking;
     std::optional<Error> damage;
     std::optional<Error> trouble;  // Why the checks cannot go on.
     std::set<PageAlarm> alarms;
-    std::optional<WithheldPages> withheld;  // What the custody is to have, once that has been changed.
+    std::optional<WithheldPages> withheld;  // What the guard is to have, once that has been changed.
     bool cleared = false;
     bool has_worked = false;  // Since this start.
     bool consistent = false;
@@ -68,10 +68,10 @@ class FileVerifier {
   };
 
   void Run(const std::stop_token& stop);
-  Result<Instant> Work(Custody& custody, const std::stop_token& stop);
-  void CollectAlarms(Custody& custody);
+  Result<Instant> Work(DirectoryGuard& guard, const std::stop_token& stop);
+  void CollectAlarms(DirectoryGuard& guard);
   void LogWarnings(std::vector<std::string>& logged) const;
-  // Calls `use(custody)`, which returns a Result, or fails if the files are not checked.
+  // Calls `use(guard)`, which returns a Result, or fails if the files are not checked.
   template <typename Use>
   auto IfChecked(Use use);
   void NoteDamage(const std::string& what);
@@ -82,7 +82,7 @@ class FileVerifier {
   WalTap tap_;
   WalFeed& feed_;
   const std::function<void()> on_damage_;
-  Guarded<std::unique_ptr<Custody>> custody_;  // Held while the disk works.
+  Guarded<std::unique_ptr<DirectoryGuard>> guard_;  // Held while the disk works.
   mutable Guarded<Shared> shared_;
   std::jthread thread_;
 };

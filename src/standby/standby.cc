@@ -106,7 +106,7 @@ class SupervisedStandby final : public Standby {
 
   Result<Lsn> DatabaseMadeAt(std::string_view path, Lsn redo) const override {
     const Lsn last_copy = file_copies_.latest();
-    const Custody::Databases known = verifier_.databases();
+    const DirectoryGuard::Databases known = verifier_.databases();
     const auto found = known.made_at.find(DatabaseOf(path));
     const Lsn made_at = found != known.made_at.end() ? found->second : 0;
     if (last_copy >= known.as_of || (made_at > redo && last_copy >= redo))

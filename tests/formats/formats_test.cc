@@ -230,8 +230,8 @@ TEST_P(Formats, MirrorsManifestAndStamps) {
   EXPECT_EQ(std::tie(manifest.head().system_id, manifest.head().position), std::tie(system_id, to));
   ASSERT_THAT(manifest.Paths(), ::testing::UnorderedElementsAre("global/pg_filenode.map", "base/1/2"));
   EXPECT_THAT(manifest.Find("base/1/2")->tags.ToVector(), ElementsAre(kZeroTag, TagOfLsn(to)));
-  EXPECT_EQ(CustodyNotes::Load(RealDisk(), pgdata).value(),
-            (CustodyNotes{.stamps = {{"base/1/2", {3, 4, 5}}}, .settled = to, .scrub_ended = began}));
+  EXPECT_EQ(CheckNotes::Load(RealDisk(), pgdata).value(),
+            (CheckNotes{.stamps = {{"base/1/2", {3, 4, 5}}}, .settled = to, .scrub_ended = began}));
 }
 
 TEST(PageMapFormat, Version1) {

@@ -188,8 +188,8 @@ Result<> RecordFiles(const Path& pgdata, const Json& expected) {
   manifest.Apply(effect::Page{.path = "base/1/2", .index = 1, .whole = true}, to);
   manifest.Advance(to);
   TRY(file.Save(manifest));
-  return CustodyNotes{.stamps = {{"base/1/2", {3, 4, 5}}}, .settled = to, .scrub_ended = kNoon}.Save(
-      RealDisk(), pgdata);
+  return CheckNotes{.stamps = {{"base/1/2", {3, 4, 5}}}, .settled = to, .scrub_ended = kNoon}.Save(RealDisk(),
+                                                                                                   pgdata);
 }
 
 // A mirror follows the receiver, and tells it what it has shown.

@@ -141,7 +141,7 @@ class FileRepair {
     if (theirs.tip.point.lsn <= prepared_to_) return {};
     const Tip tip = follower.branch().tip;
     TRY(follower.Sync());
-    CustodyNotes notes = TRY(CustodyNotes::Load(RealDisk(), pgdata_));
+    CheckNotes notes = TRY(CheckNotes::Load(RealDisk(), pgdata_));
     notes.open_from = std::max(notes.open_from, tip.record_end);
     notes.stamps.erase(path_);
     TRY(notes.Save(RealDisk(), pgdata_));
@@ -179,7 +179,7 @@ Result<Duration> PatienceForSiblings(const Path& pgdata) {
 
 Result<> Repair(const MirrorConfig& config, Replica& replica, const std::stop_token& stop) {
   const Path pgdata = PgdataOf(replica.directory());
-  const std::string damage = TRY(CustodyNotes::Load(RealDisk(), pgdata)).damage;
+  const std::string damage = TRY(CheckNotes::Load(RealDisk(), pgdata)).damage;
   const std::string path = PathOfFinding(damage);
   if (!IsProvable(path)) return Fail("the damage is not a bad or missing page of a table or an index");
   TRY(KillServerProcesses(pgdata));
@@ -205,7 +205,7 @@ Result<> Repair(const MirrorConfig& config, Replica& replica, const std::stop_to
                               pages.error().message);
       continue;
     }
-    CustodyNotes notes = TRY(CustodyNotes::Load(RealDisk(), pgdata));
+    CheckNotes notes = TRY(CheckNotes::Load(RealDisk(), pgdata));
     notes.damage.clear();
     notes.stamps.erase(path);
     TRY(notes.Save(RealDisk(), pgdata));
@@ -223,7 +223,7 @@ Result<> Repair(const MirrorConfig& config, Replica& replica, const std::stop_to
 // A bad page of a table or an index spoils no other. But a wrong pg_xact, say, may have set hints anywhere.
 Result<> NarrowToUndamaged(PagesRequest& request, Replica& replica) {
   const Path pgdata = PgdataOf(replica.directory());
-  const CustodyNotes notes = TRY(CustodyNotes::Load(RealDisk(), pgdata));
+  const CheckNotes notes = TRY(CheckNotes::Load(RealDisk(), pgdata));
   const std::string path = PathOfFinding(notes.damage);
   const ControlFile control = TRY(ReadControlFile(pgdata));
   if (!IsProvable(path) || control.within_copy || control.redo < notes.settled ||

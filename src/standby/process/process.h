@@ -49,7 +49,7 @@ void Terminate(const Termination& session);
 // A running server in a Sandbox, whose log goes into ours. It does not outlive the thread that started it.
 class Postmaster {
  public:
-  // `extension` is from ExtensionLibrary(), `page_map` from its Custody, and
+  // `extension` is from ExtensionLibrary(), `page_map` from its DirectoryGuard, and
   // `shared` from its Storage. Records that the log refuses wait in `log_backlog`, unless that is empty.
   static Result<std::shared_ptr<Postmaster>> Start(const RootDirectory& root, const Path& bin_dir,
                                                    const Path& pgdata, std::string_view extension,

@@ -1,22 +1,22 @@
 #pragma once
 
-#include "instance/restart_cause.h"
-#include "pagestore/checker.h"
 #include "pagestore/flat_manifest.h"
-#include "pagestore/page_map_file.h"
-#include "pagestore/page_map_publisher.h"
-#include "pagestore/scrub_plan.h"
+#include "pagestore/page_map.h"
+#include "pagestore/quarantine.h"
+#include "pagestore/scrubber.h"
+#include "pagestore/start_plan.h"
 
 namespace pgdiode {
 
 // One rule for a standby's files: one that has changed other than by our own standby is held against the
 // manifest before it is served, and a scrub does the same for all the rest. A base copy's files were read at
 // different times, so from the start of its replay until it is consistent, nothing is compared.
-// Each start gets a PageLedger, against which the standby holds every page as it reads it.
+// Each start gets a PageLedger, against which the standby holds every page as it reads it. This class carries
+// out the StartPlan, and acts on what the checks find.
 //
 // Damage fails a call with kDamaged, and every later Clear() too, in this process or another. For one thread
 // at a time.
-class Custody {
+class DirectoryGuard {
  public:
   struct Options {
     Path pgdata;
@@ -55,19 +55,18 @@ class Custody {
   using OnProgress = std::function<void(std::string)>;
 
   // `wal` must outlive this.
-  Custody(Options options, WitnessWal& wal) : options_(std::move(options)), wal_(wal) {}
+  DirectoryGuard(Options options, WitnessWal& wal) : options_(std::move(options)), wal_(wal) {}
 
   // Before each start of the standby, which must not start unless it succeeds. The rest need it to have.
   Result<> Clear(const std::set<PageAlarm>& alarms, const OnProgress& progress, const std::stop_token& stop);
   // The descriptor of that start's PageLedger, until the next Clear().
-  int page_map() const { return publisher_->descriptor(); }
+  int page_map() const { return publisher().descriptor(); }
   // While it runs, with how far this start has replayed at least. Returns when to call again.
   Result<Instant> Work(Lsn replayed, const std::stop_token& stop);
-  // The scrub gives way while replay has a backlog.
-  void NoteBacklog(bool backlog) { backlog_ = backlog; }
+  void NoteBacklog(bool backlog) { scrubber_.NoteBacklog(backlog); }
   Result<> Answer(const PageAlarm& alarm, const std::stop_token& stop);
   std::vector<PageAlarm> TakeAlarms() {
-    return publisher_ ? publisher_->TakeAlarms() : std::vector<PageAlarm>();
+    return is_shared() ? publisher().TakeAlarms() : std::vector<PageAlarm>();
   }
   // The manifest, for a copy of the files that has just ended.
   Result<ByteSource> Export(const std::stop_token& stop);
@@ -84,26 +83,27 @@ class Custody {
   Summary summary() const;
 
  private:
-  struct Job {
-    std::string path;
-    uint32_t first_page = 0;
-    std::optional<FileStamp>
-        stamp;             // What the rest of the file earns. Without one, only this slice is checked.
-    bool touched = false;  // The WAL does not explain why it changed.
-  };
+  Manifest& manifest() { return map_.manifest(); }
+  const Manifest& manifest() const { return map_.manifest(); }
+  FileChecker& checker() { return map_.checker(); }
+  bool is_shared() const { return map_.publisher() != nullptr; }
+  PageMapPublisher& publisher() const { return *map_.publisher(); }
 
   Result<> Load(const OnProgress& progress, const std::stop_token& stop);
-  bool DoubtsFiles(const std::set<PageAlarm>& alarms);
-  Lsn ChooseStandIn() const;
-  Result<> CheckStopped(Lsn stand_in, const std::set<PageAlarm>& alarms, const OnProgress& progress,
-                        const std::stop_token& stop);
+  std::optional<FileFinding> LastDamage() const;
+  Result<StartFacts> GatherFacts(const std::set<PageAlarm>& alarms);
+  Result<> PrepareStart(const StartFacts& facts, const StartPlan& plan, const std::set<PageAlarm>& alarms,
+                        const OnProgress& progress, const std::stop_token& stop);
+  Result<> ForgetLastStart(const ControlFile& control, const StartPlan& plan);
   Result<> PublishAtStandIn(const FileStamps& files, const ControlFile& control);
-  bool MayDeferCheck(const ControlFile& control) const;
+  Result<> CheckStopped(const FilesToCheck& chosen, const StartPlan& plan, const OnProgress& progress,
+                        const std::stop_token& stop);
+  Result<> PublishAtRedo(const FileStamps& files, const ControlFile& control, const StartPlan& plan);
   Result<> CheckDeferred(const std::stop_token& stop);
   Result<> ReplayAgainFor(const std::string& path, const std::string& finding);
   Result<FileStamps> ListFiles() const;
   Result<> Review(const std::stop_token& stop);
-  Result<> CheckLastDamage(const ControlFile& control, const FileStamps& files, const std::stop_token& stop);
+  Result<> CheckLastDamage(const FileStamps& files, const std::stop_token& stop);
   Result<FileChecker::Checked> CheckRunning(const std::string& path, uint32_t first_page,
                                             FileChecker::Mode mode, bool touched,
                                             const std::stop_token& stop);
@@ -112,36 +112,29 @@ class Custody {
   Result<> Consult(const FileFinding& finding, const std::stop_token& stop);
   void Unlearn(const FileFinding& finding);
   Result<> SharePageMap(const FileStamps& files, const ControlFile& control);
-  Result<> PublishOnce();
   Result<> SpillMarks();
   // Keeps readers out until a restart has checked the databases that replay copies from unverified pages.
   void OweUnverifiedCopies();
   Result<> PublishForReaders(const std::stop_token& stop);
-  std::vector<std::string> TellWithheld();
   bool IsRefused(const FileFinding& finding) const;
   std::optional<PageLedger::Refusal> TakeRefusal();
   void NeedRestart(RestartCause::Urgency urgency, std::string reason);
   Result<> AnswerRefusal(const std::stop_token& stop);
-  bool SetAsideIfForbidden(const std::string& path);
+  Scrubber::Check CheckForScrubber(const std::stop_token& stop);
   Result<> DoJob(const std::stop_token& stop);
-  Result<> Scrub(const std::string& path, const std::stop_token& stop);
   FileStamps& StampsFor(const std::string& path) { return owed_.contains(path) ? owed_ : notes_.stamps; }
-  Result<> SaveManifest();
   Result<> SaveNotes();
   template <typename T>
   Result<T> Remember(Result<T> result);
 
   const Options options_;
   WitnessWal& wal_;
-  PageMapFile file_{RealDisk(), options_.pgdata};
-  std::optional<Manifest> manifest_;
-  std::optional<FileChecker> checker_;
-  CustodyNotes notes_;
-  CustodyNotes saved_notes_;
+  PageMap map_{options_.pgdata, wal_};
+  Quarantine quarantine_{options_.pgdata};
+  CheckNotes notes_;
+  CheckNotes saved_notes_;
+  Scrubber scrubber_{options_.pgdata, options_.scrub_within, notes_};
   Lsn open_from_ = 0;  // For this start. That of the notes moves on, for the next.
-  Lsn saved_position_ = 0;
-  bool learned_ = false;  // Something that the WAL cannot give again is not saved yet.
-  Instant next_save_;     // Of that alone.
   std::vector<std::string> rotten_;
   Databases databases_;
   bool within_copy_ = false;
@@ -155,10 +148,6 @@ class Custody {
   // Files that a start could not check yet. Their stamps are kept out of the notes, so that the next does.
   FileStamps owed_;
   std::optional<FileStamps> deferred_;  // Files that this start checks beside replay, and has yet to.
-  std::set<std::string> wrong_maps_;
-  // Those that have been so in this start. Replay does not clear a bit that it cannot see, so they stay
-  // hidden.
-  std::set<std::string> hidden_maps_;
   std::set<std::string> changed_maps_;  // Since the last restartpoint, on the disk or by the WAL.
   // Any record that the manifest has had may have excused a bit, so readers can rely on a verdict only once
   // replay has had them too.
@@ -169,20 +158,8 @@ class Custody {
   std::optional<MapVerdict> map_verdict_;
   bool rereads_maps_ = false;  // A review of this start has had them all checked.
 
-  std::unique_ptr<PageMapPublisher> publisher_;  // From a successful Clear() on.
-  Lsn reach_at_start_ = 0;  // No later record had touched the files that the shared page map began with.
-  Lsn spilled_at_ = 0;      // The redo point at the last SpillMarks().
-  WithheldPages withheld_;
-  WithheldPages saved_withheld_;
   std::set<std::string> refused_;  // Files that a read was refused in. The next start checks them.
-
   Instant next_review_;
-  std::deque<Job> jobs_;
-  Instant next_job_;
-  ScrubPlan scrub_{options_.scrub_within, notes_};
-  bool backlog_ = false;
-  uint32_t scrub_page_ = 0;
-  std::set<std::string> forbidden_;
 };
 
 }  // namespace pgdiode

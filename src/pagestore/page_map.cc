@@ -1,0 +1,78 @@
+#include "pagestore/page_map.h"
+
+#include "pagestore/stand_in.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr int kRestPerSave = 50;
+// After a kill, a start from a stand-in traces the WAL since the last save: 5 s of it at 50 MB/s.
+constexpr Lsn kMostUnsavedWal = 256 << 20;
+constexpr size_t kMostUndoSavedWhileRunning = 100'000;  // 1.4 MB.
+
+}  // namespace
+
+Result<> PageMap::Load() {
+  manifest_ = TRY(file_.Load());
+  manifest_->NoteIfUnproven();
+  LoadTagUndo(pgdata_, *manifest_);
+  saved_position_ = manifest_->position();
+  return {};
+}
+
+void PageMap::BeginStart(const WalTracer::Server& server, const ControlFile& control, Lsn stand_in) {
+  manifest_->set_stand_in(stand_in);
+  checker_.emplace(pgdata_, *manifest_, server, control, wal_);
+  publisher_.reset();
+  // The standby reads the file, so a block that it could not use must not pass from the cache here.
+  manifest_->blocks().DropUnchanged();
+}
+
+Result<> PageMap::Share(const FileStamps& files, const ControlFile& control) {
+  publisher_ = TRY(PageMapPublisher::Make(files, manifest_->blocks()));
+  reach_at_start_ = control.unstarted_copy ? 0 : std::max(control.reach, wal_.Held());
+  return {};
+}
+
+Result<> PageMap::PublishOnce() {
+  if (publisher_->has_published() || !checker_->HasTraced(reach_at_start_)) return {};
+  return publisher_->Publish(*manifest_);
+}
+
+Result<> PageMap::SpillMarks(Lsn redo) {
+  const bool restartpoint = std::exchange(spilled_at_, redo) != redo;
+  return publisher_->SpillMarks(restartpoint ? 1 : MarkSpiller::kBuffersPerEpoch);
+}
+
+void PageMap::Unlearn(const FileFinding& finding) {
+  manifest_->Unlearn(finding.path, finding.file_pages);
+  if (publisher_) publisher_->Withdraw(*manifest_);
+  learned_ = true;
+}
+
+Result<> PageMap::SaveIfDue() {
+  const bool much_wal = manifest_->position() > saved_position_ + kMostUnsavedWal;
+  if ((much_wal && Now() >= next_save_) || checker_->last_checkpoint() > saved_position_) return Save();
+  return SaveIfLearned();
+}
+
+Result<> PageMap::SaveIfLearned() { return learned_ && Now() >= next_save_ ? Save() : Result<>(); }
+
+Result<> PageMap::Rest() {
+  TRY(checker_->seal_log().RemoveIfApplied());
+  return manifest_->undo_size() > kMostUndoSavedWhileRunning ? SaveTagUndo(pgdata_, *manifest_) : Result<>();
+}
+
+Result<> PageMap::Save() {
+  const Instant began = Now();
+  TRY(wal_.Sync());
+  TRY(file_.Save(*manifest_));
+  checker_->seal_log().FreeApplied();
+  if (manifest_->undo_size() <= kMostUndoSavedWhileRunning) std::ignore = SaveTagUndo(pgdata_, *manifest_);
+  next_save_ = Now() + (Now() - began) * kRestPerSave;
+  saved_position_ = manifest_->position();
+  learned_ = false;
+  return {};
+}
+
+}  // namespace pgdiode
