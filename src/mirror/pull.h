@@ -9,17 +9,29 @@ namespace pgdiode {
 class Pull {
  public:
   Pull(const MirrorContext& context, size_t receiver, FrameSink& sink)
-      : context_(context), receiver_(receiver), sink_(sink) {}
+      : Pull(context.sources, context.troubles, context.settings.receivers[receiver], receiver, sink) {}
+  Pull(Sources& sources, Troubles& troubles, const std::string& name, size_t receiver, FrameSink& sink)
+      : sources_(sources),
+        troubles_(troubles),
+        subject_("frames from " + name),
+        receiver_(receiver),
+        sink_(sink) {}
 
   std::optional<FetchRequest> Next();
   void Take(const FetchRequest& request, const Result<std::vector<Frame>>& frames);
   Duration pause() const { return pause_; }
+  // Ends the trouble that it has reported, if any. Call it once the sink wants no more frames.
+  void ForgetFailure();
 
  private:
-  MirrorContext context_;
+  Sources& sources_;
+  Troubles& troubles_;
+  std::string subject_;
   size_t receiver_;
   FrameSink& sink_;
   std::pair<RunId, uint64_t> answered_;  // The last request, if it got frames.
+  std::optional<std::pair<RunId, uint64_t>>
+      failed_;  // The last request whose frames the sink could not take.
   Duration pause_{};
 };
 

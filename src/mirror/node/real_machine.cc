@@ -93,10 +93,12 @@ std::unique_ptr<Activity> RealMachine::StartPulls(FrameSink& sink) {
   for (size_t index = 0; index < config_.receivers.size(); ++index) {
     services->threads.Start("pull", [this, index, &sink](const std::stop_token& stop) {
       ReceiverClient client(config_.receivers[index], *config_.keys.channel, stop);
-      for (Pull pull(*context_, index, sink); !stop.stop_requested();) {
+      Pull pull(*context_, index, sink);
+      while (!stop.stop_requested()) {
         if (const auto request = pull.Next()) pull.Take(*request, client.Fetch(*request));
         if (pull.pause() > 0s) Sleep(pull.pause(), stop);  // A sleep of none still lasts the timer's slack.
       }
+      pull.ForgetFailure();
     });
   }
   return services;
