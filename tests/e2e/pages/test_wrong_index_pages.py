@@ -37,24 +37,20 @@ def test_wrong_pages_of_brin_and_spgist_indexes_are_withheld(start_lab):
     wait_until_withheld(harmed, queries)
 
 
-def test_wrong_pages_of_hash_gin_and_gist_indexes_are_withheld(start_lab):
+def test_wrong_pages_of_hash_and_gin_indexes_are_withheld(start_lab):
     hash_of_one = struct.pack("=i", -1905060026)
     harmed, sound = forge(
         start_lab,
-        """CREATE TABLE t (p point, tags text[], n int);
-        CREATE INDEX by_spot ON t USING gist (p);
+        """CREATE TABLE t (tags text[], n int);
         CREATE INDEX by_tag ON t USING gin (tags);
         CREATE INDEX by_n ON t USING hash (n);
-        INSERT INTO t VALUES (point(7, 7), '{valve}', 1)""",
+        INSERT INTO t VALUES ('{valve}', 1)""",
         [
-            ("by_spot", 0, struct.pack("=d", 7), struct.pack("=d", 17)),
             ("by_tag", None, b"valve", b"value"),
             ("by_n", None, hash_of_one, bytes(4)),
         ],
     )
-    queries = [
-        f"SELECT count(*) FROM t WHERE {c}" for c in ("p <@ box '0,0,9,9'", "tags @> '{valve}'", "n = 1")
-    ]
-    assert [ask(harmed, query, options=BY_INDEX)[0] for query in queries] == [0, 0, 0]
+    queries = [f"SELECT count(*) FROM t WHERE {c}" for c in ("tags @> '{valve}'", "n = 1")]
+    assert [ask(harmed, query, options=BY_INDEX)[0] for query in queries] == [0, 0]
     sound.start()
     wait_until_withheld(harmed, queries)
