@@ -1,6 +1,10 @@
 #include "pgext/closed_objects.h"
 
+#include <algorithm>
 #include <array>
+#include <span>
+#include <tuple>
+#include <utility>
 
 #include "pgext/shared/shim.h"
 
@@ -11,6 +15,72 @@ extern "C" {
 
 namespace pgdiode {
 namespace {
+
+struct ClosedObject {
+  Oid database;
+  Oid kind;
+  Oid first;
+  Oid last;
+  Oid role;
+  Oid column;
+  bool kept;  // By this transaction.
+
+  auto Key() const { return std::tuple(database, kind, first, last, role, column); }
+};
+
+std::span<ClosedObject> closed_objects;
+bool keeps_closed_objects = false;
+
+// A session reloads between two statements, so its locks are those of earlier ones.
+void AssignClosedObjects(const char* text, void* /*extra*/) {
+  const size_t count = std::count(text, text + strlen(text), ' ') / 6;
+  const std::span objects(
+      static_cast<ClosedObject*>(MemoryContextAlloc(TopMemoryContext, count * sizeof(ClosedObject))), count);
+  for (ClosedObject& object : objects) {
+    for (Oid* number :
+         {&object.database, &object.kind, &object.first, &object.last, &object.role, &object.column}) {
+      for (*number = 0; *text != ' '; ++text) *number = *number * 10 + (*text - '0');
+      ++text;
+    }
+    const auto known = std::ranges::lower_bound(closed_objects, object.Key(), {}, &ClosedObject::Key);
+    if (known != closed_objects.end() && known->Key() == object.Key()) {
+      object.kept = known->kept;
+      continue;
+    }
+    LOCKTAG tag;
+    SET_LOCKTAG_RELATION(tag, object.database, object.first);
+    object.kept = object.kind == 'r' && IsTransactionState() && HoldsLock(tag, AccessShareLock);
+    keeps_closed_objects |= object.kept;
+  }
+  if (void* const before = std::exchange(closed_objects, objects).data()) pfree(before);
+}
+
+// `columns` are as in a range table entry.
+void RefuseIfDropped(char kind, Oid oid, const Bitmapset* columns = nullptr) {
+  if (closed_objects.empty() || !IsReader()) return;
+  const auto reads = [&](Oid column) {
+    return column == 0 || bms_is_member(-FirstLowInvalidHeapAttributeNumber, columns) ||
+           bms_is_member(static_cast<AttrNumber>(column) - FirstLowInvalidHeapAttributeNumber, columns);
+  };
+  const auto begin = [](const ClosedObject& object) {
+    return std::tuple(object.database, object.kind, object.first);
+  };
+  const Oid letter = static_cast<unsigned char>(kind);
+  // A range of large objects lies within one block of OIDs.
+  const auto start = std::tuple(MyDatabaseId, letter, kind == 'L' ? oid & ~Oid{4095} : oid);
+  for (auto object = std::ranges::lower_bound(closed_objects, start, {}, begin);
+       object != closed_objects.end() && begin(*object) <= std::tuple(MyDatabaseId, letter, oid); ++object) {
+    if (oid > object->last || object->kept || !reads(object->column) ||
+        (object->role != InvalidOid && object->role != GetSessionUserId()))
+      continue;
+    const char* const name = kind == 'L'   ? psprintf("large object %u", oid)
+                             : kind == 'r' ? get_rel_name(oid)
+                                           : get_func_name(oid);
+    ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE), errmsg_internal("permission denied for %s", name),
+            errdetail_internal("The plant has dropped or replaced it, or a part of it, and this mirror has "
+                               "yet to replay that."));
+  }
+}
 
 bool IsClosedToUser(char kind, Oid object) {
   Relation catalog = table_open(InitPrivsRelationId, AccessShareLock);
@@ -41,13 +111,14 @@ void RefuseIfClosed(char kind, Oid object, char* (*name_of)(Oid)) {
           errhint("The operator can open it with pgdiode restore --allow."));
 }
 
-// What is read through a view, with its owner's rights, is open if that view is.
+// In the past, what is read through a view, with its owner's rights, is open if that view is.
 template <typename Entry>
 void RefuseClosedEntries(List* entries) {
   for (int index = 0; index < list_length(entries); ++index) {
     const auto& entry = *static_cast<Entry*>(list_nth(entries, index));
-    if (entry.relid != InvalidOid && entry.requiredPerms != 0 && entry.checkAsUser == InvalidOid)
-      RefuseIfClosed('r', entry.relid, get_rel_name);
+    if (entry.relid == InvalidOid || entry.requiredPerms == 0) continue;
+    RefuseIfDropped('r', entry.relid, entry.selectedCols);
+    if (entry.checkAsUser == InvalidOid) RefuseIfClosed('r', entry.relid, get_rel_name);
   }
 }
 
@@ -63,6 +134,29 @@ void RefuseClosedRelations(List* range_table, bool /*report*/) {
 }
 #endif
 
-void RefuseClosedFunction(Oid function) { RefuseIfClosed('f', function, get_func_name); }
+void RefuseClosedFunction(Oid function) {
+  RefuseIfDropped('f', function);
+  RefuseIfClosed('f', function, get_func_name);
+}
+
+Datum RefuseClosedLargeObject(FunctionCallInfo call, PGFunction stock) {
+  RefuseIfDropped('L', DatumGetObjectId(call->args[0].value));
+  return stock(call);
+}
+
+void DefineClosedObjects() {
+  static char* text = nullptr;
+  DefineCustomStringVariable("pgdiode.closed_objects", "What the plant has dropped ahead of replay.", nullptr,
+                             &text, "", PGC_SIGHUP, GUC_NO_SHOW_ALL | GUC_SUPERUSER_ONLY, nullptr,
+                             AssignClosedObjects, nullptr);
+  RegisterXactCallback(
+      [](XactEvent event, void*) {
+        if ((event != XACT_EVENT_COMMIT && event != XACT_EVENT_ABORT) ||
+            !std::exchange(keeps_closed_objects, false))
+          return;
+        for (ClosedObject& object : closed_objects) object.kept = false;
+      },
+      nullptr);
+}
 
 }  // namespace pgdiode

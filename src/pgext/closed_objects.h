@@ -3,15 +3,23 @@
 //
 // Each such object has a row in pg_init_privs that PostgreSQL ignores, since its classoid is 0. Its objsubid
 // is the letter r for a relation or f for a function, and its ACL gives SELECT to those who may still use it.
+//
+// A mirror whose replay lags closes what the plant has dropped or given away. The setting
+// pgdiode.closed_objects has six numbers for each, as in the sorted Withdrawals of standby/access/roles.h. A
+// transaction that had a relation open by then keeps it, since the plant's DROP would have waited for it.
 #pragma once
 
 #include "pgext/compat/server.h"
 
 namespace pgdiode {
 
+void DefineClosedObjects();
+
 // These fail the statement. From version 16 on, ExecutorCheckPerms_hook has the second list too.
 void RefuseClosedRelations(List* range_table, bool report);
 void RefuseClosedRelations(List* range_table, List* permissions, bool report);
 void RefuseClosedFunction(Oid function);
+// For the built-in functions whose first argument is a large object.
+Datum RefuseClosedLargeObject(FunctionCallInfo call, PGFunction stock);
 
 }  // namespace pgdiode

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <set>
 #include <tuple>
 
@@ -25,17 +26,28 @@ struct Securable {
     kSchema = 'n',
     kFunction = 'f',
     kLargeObject = 'L',
-    // In the shared catalogs. For the first six, `oid` is the database's.
+    // Senders up to 0.5.1 give none of the next three.
+    // The ends of each range of large objects with one owner, among the 4,096 OIDs from `oid` on.
+    kLargeObjectOwners = 'O',
+    kObjects = 'A',  // The Listing() of all that the database `oid` has.
+    kDrop = 'X',     // The Listing() of the object `oid`, which has been dropped.
+    // In the shared catalogs. For the first seven, `oid` is the database's.
     kConnect = 'c',
     kOwner = 'd',
-    kEntry = 'e',     // Held by each role that owns or has been granted something there by name.
-    kOutline = 'u',   // Who has any privilege on which object: all that shows of a database from outside.
+    kEntry = 'e',  // Held by each role that owns or has been granted something there by name.
+    kOutline =
+        'u',  // Who has any privilege on which object: how 0.5.1 reports a database that it cannot enter.
+    kInsight = 'i',   // Held by PUBLIC if the sender can enter the database.
     kSettings = 's',  // The custom ones of each role there, which a policy may read. `part` is a hash of one.
     kAllSettings = 'S',  // The same, with those that it gets from the database or as one of all roles.
     kLogin = 'l',
     kMemberships = 'm',  // Of the role `oid`.
-    kAltered = 'a',      // Only in a mirror's own notes: a commit has changed the role whose hash is `oid`.
-    kLent = 'b',         // Only as a cause: the relation `oid`, as the owners of views and functions read it.
+    // `part` is the xmin of the role `oid`, which changes with its password. The entry's position is the
+    // first
+    // that is known to be after that change. For kPublic, it is held if the sender may see the others.
+    kRoleVersion = 'v',
+    kAltered = 'a',  // Only in a mirror's own notes: a commit has changed the role whose hash is `oid`.
+    kLent = 'b',     // Only as a cause: the relation `oid`, as the owners of views and functions read it.
     kEnd = 't',
   };
 
@@ -51,11 +63,12 @@ struct Securable {
 
 // Sorts last, and holds no rights. Every change before its position has been reported.
 inline constexpr Securable kEndOfReport{UINT32_MAX, Securable::kEnd};
+inline constexpr Securable kAllRoleVersions{0, Securable::kRoleVersion, kPublic};
 
 struct Right {
   enum Kind : char {
     kUse = 'r',   // SELECT, USAGE, EXECUTE and the like. `part` is a column, role or object, or 0 for all.
-    kOwn = 'o',   // In an outline.
+    kOwn = 'o',   // In an outline, or of a large object.
     kName = 'n',  // USAGE on the schema that the object is in.
     // Of the role `part`.
     kMember = 'm',
@@ -65,13 +78,11 @@ struct Right {
     // and the owner has a permit unless it is forced.
     kPermit = 'p',
     kRestrict = 'x',
-    // No right. A sender of 0.4.0 hashes a policy with the columns of the tables that it reads. `part` is
-    // that hash, and `role` is the hash without them.
-    kWording = 'w',
-    // No rights either, and senders up to 0.5.0 give none of them.
+    // The rest are no rights.
     kDefinition = 'q',  // `part` is a hash of what a view or function does, or 0 for any other object.
     kParent = 'h',      // The table's rows show in the table `part`.
     kViewName = 'v',    // `part` is a hash of a view's schema and name.
+    kObjectName = 'N',  // The same for any other relation, or a SECURITY DEFINER function. Not from 0.5.1.
     kDropped = 'd',     // The column `part` is reported as open to all only because it has been dropped.
   };
 
@@ -89,6 +100,21 @@ struct Right {
 struct Holders {
   Lsn at = 0;
   std::set<Right> rights;
+
+  // The part of the first right of that kind.
+  std::optional<uint32_t> Find(Right::Kind kind) const {
+    const auto first = rights.lower_bound({kind});
+    return first != rights.end() && first->kind == kind ? std::optional(first->part) : std::nullopt;
+  }
+
+  bool GrantsTheSame(const Holders& other) const {
+    const auto grants = [](const std::set<Right>& all) {
+      auto first = all.begin();  // A name sorts first.
+      if (first != all.end() && first->kind == Right::kObjectName) ++first;
+      return first;
+    };
+    return std::equal(grants(rights), rights.end(), grants(other.rights), other.rights.end());
+  }
 
   // If so, a role can lose rows by joining another.
   bool RestrictsByName() const {
@@ -109,6 +135,17 @@ struct Holders {
 
   bool operator==(const Holders&) const = default;
 };
+
+// Whether a mirror closes such an object when the plant drops it. Other functions show no row by themselves.
+inline bool IsListed(const Securable& object, const Holders& holders) {
+  constexpr Oid kFirstNormalObjectId = 16384;
+  return object.kind == Securable::kLargeObject ||
+         (object.kind == Securable::kRelation && object.oid >= kFirstNormalObjectId) ||
+         (object.kind == Securable::kFunction && holders.Find(Right::kObjectName));
+}
+inline Right Listing(const Securable& object) {
+  return {Right::kUse, object.oid, static_cast<Oid>(object.kind)};
+}
 
 // Each entry is true by itself. One that is missing says nothing, so a report may be cut anywhere.
 using RightsReport = std::map<Securable, Holders>;

@@ -20,6 +20,7 @@ constexpr const char* kShared = R"(
   SELECT oid, 'c', oid, (SELECT string_agg(' r 0 ' || grantee, '')
     FROM aclexplode(coalesce(datacl, acldefault('d', datdba)))
     WHERE privilege_type = 'CONNECT' AND datallowconn AND datconnlimit NOT IN (0, -2)) FROM pg_database
+  UNION ALL SELECT oid, 'i', oid, ' r 0 0' FROM pg_database
   UNION ALL SELECT oid, 'd', oid, ' r 0 ' || datdba FROM pg_database
   UNION ALL SELECT oid, 'e', oid, string_agg(' r 0 ' || refobjid, '')
     FROM pg_database LEFT JOIN (SELECT DISTINCT db, refobjid FROM named) n ON db = oid GROUP BY oid
@@ -60,7 +61,7 @@ constexpr const char* kObjects = R"(
     SELECT 'r', oid, relnamespace, relacl, relowner, 'SELECT', concat(columns, parents, ' q ', CASE WHEN relkind = 'v' AND oid >= 16384 THEN (
         SELECT hashtext(concat({view}, ' ', relowner, ARRAY(SELECT o FROM unnest(reloptions) o WHERE o ^@ 'security_' ORDER BY 1)))
         FROM pg_rewrite WHERE ev_class = pg_class.oid AND ev_type = '1') & 4294967295 ELSE 0 END, ' 0',
-      CASE WHEN relkind = 'v' AND oid >= 16384 THEN concat(' v ', {name}, ' 0') END,
+      CASE WHEN oid >= 16384 THEN concat(CASE relkind WHEN 'v' THEN ' v ' ELSE ' N ' END, {name}, ' 0') END,
       CASE WHEN relrowsecurity THEN concat(' x 0 0', CASE WHEN NOT relforcerowsecurity THEN ' p 0 ' || relowner END, policies) END)
     FROM pg_class LEFT JOIN (
       SELECT attrelid, string_agg(concat(kind, attnum & 65535, ' ', grantee), '') FROM (
@@ -78,7 +79,9 @@ constexpr const char* kObjects = R"(
     WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersistence <> 't' AND oid {relations}
     UNION ALL SELECT 'n', oid, 0, nspacl, nspowner, 'USAGE', '' FROM pg_namespace
     UNION ALL SELECT 'f', oid, pronamespace, proacl, proowner, 'EXECUTE', CASE WHEN oid >= 16384 THEN concat(' q ',
-      hashtext(concat(prosrc, {body}, proconfig, CASE WHEN prosecdef THEN proowner END)) & 4294967295, ' 0') END FROM pg_proc
+      hashtext(concat(prosrc, {body}, proconfig, CASE WHEN prosecdef THEN proowner END)) & 4294967295, ' 0',
+      CASE WHEN prosecdef THEN concat(' N ', hashtext(concat(pronamespace, ' ', proname, ' ', proargtypes)) & 4294967295, ' 0') END)
+      END FROM pg_proc
     UNION ALL SELECT 'L', oid, 0, lomacl, lomowner, 'SELECT', '' FROM pg_largeobject_metadata
   ) objects (kind, oid, schema, acl, owner, privilege, more) LEFT JOIN (
     SELECT oid, string_agg(' n 0 ' || grantee, '') FROM pg_namespace, aclexplode(coalesce(nspacl, acldefault('n', nspowner)))
@@ -87,13 +90,27 @@ constexpr const char* kObjects = R"(
 
 constexpr const char* kWorthReporting = "acl IS NOT NULL OR kind <> 'L' AND oid >= 16384";
 
-// Large objects can be millions. One that has just got a new owner is among the last written, and either was
-// written after one with a higher OID or is its owner's highest there. Few of those that are merely new are.
-constexpr const char* kMayHaveNewOwner = R"(kind = 'L' AND oid = ANY (ARRAY(SELECT oid FROM (
-      SELECT oid, count(*) OVER () <= 1000 OR age < max(age) OVER (ORDER BY oid DESC)
-        OR oid = max(oid) OVER (PARTITION BY lomowner) AS wanted
-      FROM (SELECT oid, lomowner, age(xmin) & 4294967295 AS age FROM pg_largeobject_metadata ORDER BY 3 LIMIT 1001) latest
-    ) judged WHERE wanted)))";
+// Large objects can be millions, but have few owners.
+constexpr const char* kLargeObjectOwners = R"(
+  SELECT {}, 'O', block, string_agg(concat(' o ', oid, ' ', lomowner), '') FROM (
+    SELECT oid, lomowner, oid::int8 & -4096 block, oid::int8 & 4095 < oid::int8 - coalesce(lag(oid) OVER w, 0)::int8
+      OR oid::int8 | 4095 < coalesce(lead(oid) OVER w, 0)::int8
+      OR (lomowner = lag(lomowner) OVER w AND lomowner = lead(lomowner) OVER w) IS NOT TRUE is_end
+    FROM pg_largeobject_metadata WHERE oid BETWEEN '{}' AND '{}' WINDOW w AS (ORDER BY oid)) objects
+  WHERE is_end GROUP BY block)";
+
+// As IsListed() and Listing() say.
+constexpr const char* kListed = R"(
+  SELECT {0}, 'A', {0}, string_agg(concat(' r ', oid, ' ', ascii(kind)), '') FROM (
+    SELECT oid, 'r' FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersistence <> 't' AND oid >= 16384
+    UNION ALL SELECT oid, 'f' FROM pg_proc WHERE prosecdef AND oid >= 16384
+    UNION ALL SELECT oid, 'L' FROM pg_largeobject_metadata WHERE lomacl IS NOT NULL) objects (oid, kind))";
+
+constexpr const char* kSeesVersions =
+    "SELECT has_column_privilege('pg_authid', 'oid', 'SELECT') AND has_column_privilege('pg_authid', 'xmin', "
+    "'SELECT')";
+constexpr const char* kRoleVersions = R"(
+  SELECT 0, 'v', oid, concat(' r ', xmin, ' ', oid) FROM pg_authid UNION ALL SELECT 0, 'v', 0, ' r 0 0')";
 
 // Only a plant is known by its life. A mirror needs no pieces, and may have no disk for them.
 Result<RightsReport> Read(Connection& sql, const std::string& query) {
@@ -134,7 +151,10 @@ Result<RightsReport> ReadSharedRights(Connection& sql, const std::set<Oid>& outl
       "'postgres_fdw')";
   const std::string own =
       sql.life() != 0 ? "true" : "name NOT IN (SELECT lower(s.name) FROM pg_settings s) AND " + no_library;
-  return Read(sql, fmt::format(kShared, fmt::join(outlined, ","), own, no_library));
+  RightsReport report = TRY(Read(sql, fmt::format(kShared, fmt::join(outlined, ","), own, no_library)));
+  if (TRY(sql.QueryValue(kSeesVersions)) == "t") report.merge(TRY(Read(sql, kRoleVersions)));
+  report.try_emplace(kAllRoleVersions);
+  return report;
 }
 
 Result<RightsReport> ReadObjectRights(Connection& sql, Oid database, const std::set<Oid>& only,
@@ -158,13 +178,19 @@ Result<RightsReport> ReadChangedRights(Connection& sql, Oid database, const std:
                   OidArray(relations)));
 }
 
-Result<RightsReport> ReadLatestLargeObjects(Connection& sql, Oid database) {
-  return ReadObjects(sql, database, kMayHaveNewOwner, "IS NULL");
+Result<RightsReport> ReadLargeObjectOwners(Connection& sql, Oid database, Oid first_block, Oid last_block) {
+  return Read(sql, fmt::format(kLargeObjectOwners, database, first_block, last_block | 4095));
+}
+
+Result<std::set<Right>> ReadListings(Connection& sql, Oid database) {
+  RightsReport report = TRY(Read(sql, fmt::format(kListed, database)));
+  return std::move(report[{database, Securable::kObjects, database}].rights);
 }
 
 bool IsInOwnDatabase(Securable::Kind kind) {
   return kind == Securable::kRelation || kind == Securable::kSchema || kind == Securable::kFunction ||
-         kind == Securable::kLargeObject;
+         kind == Securable::kLargeObject || kind == Securable::kLargeObjectOwners ||
+         kind == Securable::kObjects || kind == Securable::kDrop;
 }
 
 }  // namespace pgdiode

@@ -1,5 +1,7 @@
 #include "primary/rights_survey.h"
 
+#include <fmt/ranges.h>
+
 #include "base/thread.h"
 #include "pgformat/commit_record.h"
 #include "primary/plant_checks.h"
@@ -17,9 +19,12 @@ constexpr Duration kUntilVisible = 50ms;
 constexpr std::array<Duration, 3> kRetries = {2s, 1min, 10min};
 constexpr int kRetryShare = 20;
 constexpr int kSearchShare = 20;
+// A database that cannot be read for this long counts as one that refuses the sender, unless it is only
+// locked.
+constexpr Duration kUntilUnseen = 30s;
 // Retention often detaches a partition just before it drops it, which must end no audit.
 constexpr Duration kUntilDropped = 5s;
-// Nor must a view that is made again, and gets its grants in a later commit.
+// Nor must a view that is made again, and gets its grants in a later commit. A drop waits as long for that.
 constexpr Duration kUntilGranted = 3s;
 
 // No reader can enter a database in which no role is named. A limit of -2 marks an interrupted DROP DATABASE.
@@ -32,6 +37,37 @@ constexpr const char* kDatabases = R"(
 constexpr const char* kInProgress = R"(
   SELECT unnest(ARRAY[transactionid, CASE WHEN pid IS NULL THEN '0' ELSE transactionid END])
   FROM pg_locks WHERE locktype = 'transactionid')";
+
+// Those among some databases that a reader may enter, and the sender's role. Mirrors may name another group.
+constexpr const char* kUnseenWithReaders = R"(
+  SELECT quote_ident(current_user), quote_ident(current_database()), string_agg(quote_ident(datname), ', ' ORDER BY datname)
+  FROM pg_database d WHERE oid = ANY ('{{{}}}') AND EXISTS (
+    SELECT FROM pg_roles r, (SELECT DISTINCT refobjid FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass
+      AND d.oid = CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END) named
+    WHERE rolcanlogin AND NOT rolsuper AND pg_has_role(r.oid, to_regrole('pgdiode_readers')::oid, 'MEMBER')
+      AND pg_has_role(r.oid, refobjid, 'MEMBER') AND has_database_privilege(r.oid, d.oid, 'CONNECT')))";
+
+Result<std::optional<Error>> FindLackingGrants(Connection& sql, const std::set<Oid>& unseen,
+                                               bool sees_versions) {
+  if (unseen.empty() && sees_versions) return std::nullopt;
+  const Row row = TRY(OnlyRow(TRY(sql.Query(fmt::format(kUnseenWithReaders, fmt::join(unseen, ",")))), 3));
+  std::vector<std::string> costs;
+  std::vector<std::string> cures;
+  if (!sees_versions) {
+    costs.emplace_back(
+        "the sender cannot see whether a password has changed, so a mirror at a gap admits nobody");
+    cures.push_back(
+        fmt::format("in the database {}, run GRANT SELECT (oid, xmin) ON pg_authid TO {}", row[1], row[0]));
+  }
+  if (!row[2].empty()) {
+    costs.push_back(
+        fmt::format("the sender cannot enter {}, so a mirror whose replay lags admits nobody there", row[2]));
+    cures.push_back(
+        fmt::format("run GRANT CONNECT ON DATABASE {} TO {}, and admit it in pg_hba.conf", row[2], row[0]));
+  }
+  if (costs.empty()) return std::nullopt;
+  return Error{fmt::to_string(fmt::join(costs, "; ")), fmt::to_string(fmt::join(cures, "; "))};
+}
 
 // A wait in a reading that succeeds counts as the plant's work, and so puts off the next.
 ConnectOptions Impatient(ConnectOptions options) {
@@ -46,6 +82,7 @@ void RightsSurvey::Database::NoteFailure(const Error& error) {
   const bool refused = error.message.find("pg_hba.conf") != std::string::npos;  // In any language.
   retry_at = Now() + (refused ? kRetries[std::min<size_t>(failures, kRetries.size() - 1)]
                               : std::clamp((Now() - failing_since) / kRetryShare, kRetries[0], kRetries[1]));
+  unseen |= refused || (error.code != "55P03" && Now() > failing_since + kUntilUnseen);
   ++failures;
 }
 
@@ -53,7 +90,7 @@ RightsSurvey::RightsSurvey(std::string conninfo, ServerLife server, std::stop_to
     : conninfo_(std::move(conninfo)), server_(std::move(server)), stop_(std::move(stop)) {}
 
 bool RightsSurvey::due() const {
-  return repeating_ || std::ranges::any_of(databases_, [](const auto& database) {
+  return repeating_ || !vanished_.empty() || std::ranges::any_of(databases_, [](const auto& database) {
            return (database.second.search_owed && Now() >= database.second.search_at) ||
                   ((database.second.failures > 0 || database.second.put_off) &&
                    Now() >= database.second.retry_at);
@@ -84,7 +121,7 @@ Result<RightsReport> RightsSurvey::ReadInside(Connection& sql, Oid oid, Database
   const Instant began = Now();
   database.search_owed = began < database.search_at;
   if (database.search_owed) return report;
-  report.merge(TRY(ReadLatestLargeObjects(sql, oid)));
+  report.merge(TRY(ReadLargeObjectOwners(sql, oid)));
   const Duration took = Now() - began;
   searching_ += took;
   database.search_at = began + kSearchShare * took;
@@ -140,6 +177,29 @@ void RightsSurvey::PutOffName(const Securable& view, Holders& now) {
   }
 }
 
+RightsReport RightsSurvey::TakeDrops(Lsn position) {
+  RightsReport drops;
+  std::erase_if(vanished_, [&](const auto& entry) {
+    const auto& [object, since] = entry;
+    if (Now() < since + kUntilGranted) return false;
+    Holders& drop = drops[{object.database, Securable::kDrop, object.oid}];
+    drop.at = position;
+    drop.rights.insert(Listing(object));
+    return true;
+  });
+  return drops;
+}
+
+// A list also tells of what was dropped while no sender ran.
+void RightsSurvey::ListObjects(const std::set<Oid>& databases, RightsReport& found) const {
+  std::map<Oid, std::set<Right>> lists;
+  for (const auto& [object, holders] : found) {
+    if (IsListed(object, holders)) lists[object.database].insert(Listing(object));
+  }
+  for (const auto& entry : vanished_) lists[entry.first.database].insert(Listing(entry.first));
+  for (const Oid oid : databases) found[{oid, Securable::kObjects, oid}].rights = std::move(lists[oid]);
+}
+
 Result<RightsReport> RightsSurvey::Read(const ChangedRelations& changed) {
   for (auto& [oid, database] : databases_) {
     if (Now() >= database.search_at && std::exchange(database.search_owed, false)) database.changed = true;
@@ -161,17 +221,17 @@ Result<RightsReport> RightsSurvey::Read(const ChangedRelations& changed) {
   const std::set<int64_t> locked = TRY(LockedDatabases(sql));
   Duration waited = kUntilVisible;
   searching_ = {};
-  read_whole_ = false;
   RightsReport found;
   std::map<Oid, Database> current;
-  std::set<Oid> outlined;
+  std::set<Oid> unseen;
+  std::set<Oid> whole;           // All relations have been read in these.
   std::set<Oid> unread;          // What was last found in these stands.
   ChangedRelations partly_read;  // And so does that of the other relations in these.
   for (const Row& row : TRY(QueryInPieces(sql, kDatabases, 3))) {
     const auto oid = static_cast<Oid>(TRY(ParseInteger(row.at(0))));
     Database& database = current[oid];
     if (row.at(2) != "t") {
-      outlined.insert(oid);
+      unseen.insert(oid);
       continue;
     }
     const bool is_new = !known_.empty() && !databases_.contains(oid);
@@ -185,8 +245,11 @@ Result<RightsReport> RightsSurvey::Read(const ChangedRelations& changed) {
           row[1] == first[1] ? ReadInside(sql, oid, database) : Enter(oid, row[1], sql, database);
       if (read) {
         found.merge(*read);
-        read_whole_ |= database.relations.contains(kAnyRelation);
-        if (!database.relations.contains(kAnyRelation)) partly_read[oid] = database.relations;
+        if (database.relations.contains(kAnyRelation)) {
+          whole.insert(oid);
+        } else {
+          partly_read[oid] = database.relations;
+        }
         database = {.changed = false,
                     .relations = {},
                     .search_owed = database.search_owed,
@@ -197,9 +260,16 @@ Result<RightsReport> RightsSurvey::Read(const ChangedRelations& changed) {
       if (read.error().code != "57014") waited += Now() - tried;  // Only a statement's timeout means work.
     }
     unread.insert(oid);
-    if (database.failures > 1) outlined.insert(oid);
+    if (database.unseen) unseen.insert(oid);
   }
-  found.merge(TRY(ReadSharedRights(sql, outlined)));
+  found.merge(TRY(ReadSharedRights(sql)));
+  const Lsn after = TRY(ParseLsn(TRY(sql.QueryValue("SELECT pg_current_wal_insert_lsn()"))));
+  lacking_grants_ = TRY(FindLackingGrants(sql, unseen, !found[kAllRoleVersions].rights.empty()));
+  for (const Oid oid : unseen) {
+    const Securable insight{oid, Securable::kInsight, oid};
+    found[insight] = {};
+    if (changed.contains(oid) || changed.contains(kAnyDatabase)) fresh_.insert(insight);
+  }
   // Nobody may connect to a database that has been dropped. Its entry stays, for mirrors that are far behind.
   for (const auto& entry : known_) {
     if (entry.first.kind == Securable::kConnect) found.try_emplace(entry.first);
@@ -208,7 +278,26 @@ Result<RightsReport> RightsSurvey::Read(const ChangedRelations& changed) {
 
   databases_ = std::move(current);
   repeating_ = false;
-  RightsReport news;
+  read_whole_ = !whole.empty();
+  // Whether the reading has covered an entry, so that it is gone unless it was found.
+  const auto covers = [&](const Securable& securable) {
+    const Oid oid = securable.database;
+    if (!IsInOwnDatabase(securable.kind) || !databases_.contains(oid)) return true;
+    if (unread.contains(oid)) return false;
+    if (securable.kind == Securable::kLargeObjectOwners) return !databases_.at(oid).search_owed;
+    if (!partly_read.contains(oid)) return true;
+    return securable.kind == Securable::kRelation ? partly_read.at(oid).contains(securable.oid)
+                                                  : securable.kind != Securable::kObjects;
+  };
+  for (const auto& [securable, holders] : known_) {
+    if (!whole.contains(securable.database) && !partly_read.contains(securable.database)) continue;
+    if (found.contains(securable) || !covers(securable)) continue;
+    if (IsListed(securable, holders)) vanished_.try_emplace(securable, Now());
+    if (securable.kind == Securable::kLargeObjectOwners) found.try_emplace(securable);
+  }
+  std::erase_if(vanished_, [&](const auto& entry) { return found.contains(entry.first); });
+  RightsReport news = TakeDrops(position);
+  ListObjects(whole, found);
   bool regrouped = false;
   for (auto& [securable, holders] : found) {
     holders.at = position;
@@ -216,19 +305,13 @@ Result<RightsReport> RightsSurvey::Read(const ChangedRelations& changed) {
     if (before != known_.end()) PutOffDetachment(securable, before->second, holders);
     PutOffName(securable, holders);
     const bool differs = before == known_.end() || before->second.rights != holders.rights;
+    if (securable.kind == Securable::kRoleVersion && securable != kAllRoleVersions)
+      holders.at = differs ? after : before->second.at;
     if (fresh_.erase(securable) > 0 || differs) news[securable] = holders;
     if (differs) fresh_.insert(securable);
     regrouped |= differs && securable.kind == Securable::kMemberships;
   }
-  std::erase_if(known_, [&](const auto& entry) {
-    const auto read = partly_read.find(entry.first.database);
-    if (entry.first.kind == Securable::kRelation && read != partly_read.end())
-      return read->second.contains(entry.first.oid);
-    if (entry.first.kind == Securable::kLargeObject && databases_.contains(entry.first.database) &&
-        databases_.at(entry.first.database).search_owed)
-      return false;
-    return !IsInOwnDatabase(entry.first.kind) || !unread.contains(entry.first.database);
-  });
+  std::erase_if(known_, [&](const auto& entry) { return covers(entry.first); });
   for (auto& [securable, holders] : found) known_[securable] = std::move(holders);
   std::erase_if(fresh_, [&](const Securable& securable) { return !known_.contains(securable); });
   for (auto* put_off : {&detached_, &new_views_}) {

@@ -26,6 +26,8 @@ class RightsSurvey {
   // The transactions that were in progress as the last reading began, so that it may have missed them.
   // 0 is among them if one was prepared.
   const std::set<int64_t>& in_progress() const { return in_progress_; }
+  // What the plant must grant the sender, by the last reading.
+  const std::optional<Error>& lacking_grants() const { return lacking_grants_; }
   // Whether another reading is needed though nothing more has changed.
   bool due() const;
 
@@ -34,10 +36,11 @@ class RightsSurvey {
     bool changed = true;
     std::set<Oid> relations = {kAnyRelation};  // Those to be read.
     bool put_off = false;
-    int failures = 0;  // In a row.
+    int failures = 0;     // In a row.
+    bool unseen = false;  // Mirrors are told that the sender cannot enter it.
     Instant failing_since;
     Instant retry_at;
-    // The search among large objects rests by itself, so that it delays no other revocation.
+    // The reading of large objects' owners rests by itself, so that it delays no other revocation.
     bool search_owed = false;
     Instant search_at;
 
@@ -51,6 +54,8 @@ class RightsSurvey {
   void RepeatRestrictions();
   void PutOffName(const Securable& view, Holders& now);
   void PutOffDetachment(const Securable& table, const Holders& before, Holders& now);
+  RightsReport TakeDrops(Lsn position);
+  void ListObjects(const std::set<Oid>& databases, RightsReport& found) const;
 
   const std::string conninfo_;
   const ServerLife server_;
@@ -60,6 +65,8 @@ class RightsSurvey {
   std::set<Securable> fresh_;               // To be given at their next reading, changed or not.
   std::map<Securable, Instant> detached_;   // When each was first seen so, until that is reported.
   std::map<Securable, Instant> new_views_;  // When each was first seen, until its name is reported.
+  std::map<Securable, Instant> vanished_;   // When each was first missed, until its drop is reported.
+  std::optional<Error> lacking_grants_;
   std::set<int64_t> in_progress_;
   bool repeating_ = false;
   bool read_whole_ = false;

@@ -63,6 +63,11 @@ constexpr const char* kSenderGrants =
   GRANT EXECUTE ON FUNCTION pg_show_all_file_settings() TO pgdiode;
 )";
 
+constexpr const char* kRoleVersionGrant =
+    R"(  -- This shows the sender that a role has changed, and no password.
+  GRANT SELECT (oid, xmin) ON pg_authid TO pgdiode;
+)";
+
 // A role that exists stays as it is, since it may have rights that the corporate side is not meant to use.
 constexpr const char* kHubRole = R"(SET setup.role_name = {};
 DO $$ BEGIN
@@ -174,7 +179,8 @@ std::string ForPsql(const DatabaseSql& step) {
 Result<std::vector<DatabaseSql>> PlantSql(const PlantGrants& grants) {
   std::vector<DatabaseSql> steps = {{"postgres",
                                      {kSession, fmt::format(kRoles, TRY(ScramVerifier(grants.password))),
-                                      fmt::format(kOnce, "'sender'", kSenderGrants)}}};
+                                      fmt::format(kOnce, "'sender'", kSenderGrants),
+                                      fmt::format(kOnce, "'role versions'", kRoleVersionGrant)}}};
   for (const std::string& role : grants.hub_roles) {
     TRY(CheckSqlName(role));
     steps[0].queries.push_back(fmt::format(kHubRole, Identifier(role), TRY(ScramVerifier(RandomPassword()))));

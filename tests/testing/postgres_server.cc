@@ -168,6 +168,7 @@ PostgresServer::PostgresServer(const PostgresOptions& options)
     Start();
     if (!options.fill) {
       Sql("CREATE ROLE pgdiode LOGIN REPLICATION IN ROLE pg_read_all_settings, pg_stat_scan_tables;"
+          "GRANT SELECT (oid, xmin) ON pg_authid TO pgdiode;"
           "GRANT EXECUTE ON FUNCTION pg_show_all_file_settings() TO pgdiode");
     }
   } catch (...) {

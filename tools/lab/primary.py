@@ -21,6 +21,7 @@ _ROLES = """
 CREATE ROLE pgdiode LOGIN REPLICATION PASSWORD {pgdiode};
 GRANT pg_read_all_settings, pg_stat_scan_tables TO pgdiode;
 GRANT EXECUTE ON FUNCTION pg_show_all_file_settings() TO pgdiode;
+GRANT SELECT (oid, xmin) ON pg_authid TO pgdiode;
 CREATE ROLE pgdiode_readers NOLOGIN;
 CREATE ROLE reader LOGIN PASSWORD {reader} IN ROLE pgdiode_readers;
 """

@@ -84,6 +84,12 @@ std::optional<Lsn> ReceiversWal::PlantsEnd(Instant since) {
   return heard->beacon.plant->flushed;
 }
 
+bool ReceiversWal::IsLost(Lsn lsn) {
+  const Outlook outlook = sources_.outlook(Now());
+  return lsn < outlook.catalog.EvictedOf(0) ||
+         (outlook.heard && outlook.heard->beacon.plant && !Holds(outlook.heard->beacon.plant->held, lsn));
+}
+
 void ReceiversWal::Abandon(Lsn end) {
   for (auto& [run, limit] : run_limits_) limit = std::min(limit, end);
   run_limits_.erase(sources_.live_runs().latest);

@@ -27,6 +27,7 @@ class ReceiversWal final : public WalAhead {
     changed_.Notify();
   }
   std::optional<Lsn> PlantsEnd(Instant since) override;
+  bool IsLost(Lsn lsn) override;
   void Abandon(Lsn end) override;
 
  private:

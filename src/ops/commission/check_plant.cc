@@ -6,6 +6,7 @@
 #include "primary/plant_checks.h"
 #include "primary/plant_survey.h"
 #include "primary/primary.h"
+#include "primary/rights_survey.h"
 #include "primary/slot_survey.h"
 
 namespace pgdiode {
@@ -90,6 +91,13 @@ Result<> Advise(Connection& sql, const PrimaryConfig& config, Checkup& checkup) 
   } else {
     found.Ok("settings", fmt::format("the role sees them all, and {} will cross",
                                      inventory.settings.size() + inventory.restricted_settings.size()));
+  }
+  RightsSurvey rights(config.conninfo, config.server, {});
+  TRY(rights.Read({}));
+  if (rights.lacking_grants()) {
+    found.Add(Finding::kFailure, "rights", *rights.lacking_grants());
+  } else {
+    found.Ok("rights", "the role sees every change to the readers' rights");
   }
   for (const std::string& unseen : inventory.unseen) {
     if (!unseen.starts_with("database ")) continue;

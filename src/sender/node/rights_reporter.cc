@@ -94,6 +94,7 @@ class RightsReporter {
                                            "mirror's replay: " +
                                                news.error().Text());
     if (!news) return;
+    sender_.troubles().Set("grants", survey_.lacking_grants().value_or(Error{}).Text());
     // A commit may not have been visible yet, and no other need follow it.
     again_ = std::exchange(changed_, {});
     // A commit that waits for a synchronous standby stays invisible for any length of time.

@@ -265,10 +265,16 @@ Result<bool> DataDirectory::WriteIdentity() const {
   return true;
 }
 
-Result<> DataDirectory::WriteReaders(const Admissions& admissions, const Refusals& refusals) const {
+Result<> DataDirectory::WriteReaders(const Admissions& admissions, const Refusals& refusals,
+                                     const Withdrawals& withdrawals) const {
+  std::string objects;  // For pgext/closed_objects.h.
+  for (const auto& [first, last, role, column] : withdrawals)
+    objects += fmt::format("{} {} {} {} {} {} ", first.database, static_cast<int>(first.kind), first.oid,
+                           last, role, column);
   TRY(bulletin_->PostFile(
-      kRefused, fmt::format("pgdiode.refused = {}\n",
-                            QuoteForConf(OneLine(fmt::to_string(fmt::join(refusals.Sentences(), "; ")))))));
+      kRefused,
+      fmt::format("pgdiode.refused = {}\npgdiode.closed_objects = '{}'\n",
+                  QuoteForConf(OneLine(fmt::to_string(fmt::join(refusals.Sentences(), "; ")))), objects)));
   std::string text = kOwnLogins;
   // The extension checks this user's key, and then applies the rules below to the role that it asks for.
   if (!config_.hub_roles.empty())

@@ -55,7 +55,8 @@ class DataDirectory {
   // whether the latter has changed, and so needs a reload.
   Result<bool> WriteIdentity() const;
   // These take effect at the next reload.
-  Result<> WriteReaders(const Admissions& admissions, const Refusals& refusals) const;
+  Result<> WriteReaders(const Admissions& admissions, const Refusals& refusals,
+                        const Withdrawals& withdrawals = {}) const;
   Result<> WritePlantSettings(const SettingValues& settings) const;
   // What the server reads in place of "zone/NAME", "abbreviations/NAME" or "dictionary/NAME", from now on. An
   // empty one is an error. Those under "list/" are for our library.

@@ -34,6 +34,29 @@ Admissions Among(Admissions admissions, const RightsOverride::Logins& logins) {
   return admissions;
 }
 
+// The cures come first, since the first warning is the hint when nobody may log in.
+void ExplainBlindSpots(const Revocations& ahead, const Roles& roles, std::vector<std::string>& warnings) {
+  for (const auto& [oid, name] : roles.databases) {
+    const auto insight = ahead.rights.find({oid, Securable::kInsight, oid});
+    if (insight == ahead.rights.end() || !insight->second.rights.empty()) continue;
+    warnings.insert(
+        warnings.begin(),
+        fmt::format("database {} is closed while replay lags, since the sender cannot see its "
+                    "revocations: on the plant, grant the sender CONNECT and admit it in pg_hba.conf",
+                    name));
+  }
+  const auto versions = ahead.rights.find(kAllRoleVersions);
+  if (versions != ahead.rights.end() && !versions->second.rights.empty()) return;
+  if (ahead.unverified.contains(kPublic)) {
+    warnings.insert(warnings.begin(),
+                    "a password may have been changed in lost WAL: reseed, or on the plant, grant the sender "
+                    "SELECT (oid, xmin) ON pg_authid");
+  } else if (ahead.hole) {
+    warnings.emplace_back(
+        "some of the plant's WAL is on no receiver, so a password that was changed in it does not count yet");
+  }
+}
+
 }  // namespace
 
 LoginGuard::LoginGuard(const DataDirectory& directory, Postmaster& server, std::string reader_group,
@@ -229,6 +252,7 @@ Result<> LoginGuard::ChooseAnew(Connection& session, Lsn replayed, const Shared&
       for (const auto& membership : ahead_->memberships) change.memberships.insert(membership.first);
     }
     roles_.revoked = RolesRevoked(roles_, change, directory_.major_version());
+    roles_.unverified = ahead_->unverified;
     roles_.dropped.clear();
     for (const auto& table : ahead_->dropped) roles_.dropped.insert(table.first);
     roles_.closed_databases.clear();
@@ -260,10 +284,7 @@ Result<> LoginGuard::ChooseAnew(Connection& session, Lsn replayed, const Shared&
         "the sender has not reported the readers' rights since the plant's catalogs changed, so a revoked "
         "privilege counts only once it is replayed: see the sender's status, or upgrade it");
   }
-  if (ahead_->hole) {
-    readers_.warnings.emplace_back(
-        "some of the plant's WAL is on no receiver, so a password that was changed in it does not count yet");
-  }
+  ExplainBlindSpots(*ahead_, roles_, readers_.warnings);
   shared_.With([&](Shared& shared) { shared.open_to_all = readers_.open_to_all; });
   return {};
 }
@@ -357,6 +378,10 @@ void LoginGuard::Intend(const Admissions& admissions, Refusals refusals) {
                                std::ranges::includes(refused_.ForAll().Places(), refusals.ForAll().Places()));
     refused_ = refusals;
   }
+  if (closed_ != losses_.withdrawals()) {
+    reload_owed_ = true;
+    closed_ = losses_.withdrawals();
+  }
   if (admissions != allowed_) {
     reload_owed_ = true;
     sweep_owed_ |= !std::includes(admissions.begin(), admissions.end(), allowed_.begin(), allowed_.end());
@@ -368,7 +393,7 @@ void LoginGuard::Intend(const Admissions& admissions, Refusals refusals) {
 Result<> LoginGuard::Allow(const Admissions& admissions, Refusals refusals,
                            std::unique_ptr<LoginPause> pause) {
   Intend(admissions, std::move(refusals));
-  if (reload_owed_) TRY(directory_.WriteReaders(allowed_, refused_));
+  if (reload_owed_) TRY(directory_.WriteReaders(allowed_, refused_, closed_));
   // The postmaster attends to a signal before it accepts a connection.
   if (reload_owed_ && pause) kill(server_.pid(), SIGHUP);
   pause.reset();

@@ -128,6 +128,7 @@ class LoginGuard {
   Readers readers_;
   Admissions allowed_;  // What pg_hba.conf is meant to hold.
   Refusals refused_;
+  Withdrawals closed_;
   RoleSettings role_settings_;
   Lsn settings_tried_at_ = 0;
   Refusals refused_for_settings_;  // Our caller learns of these only a second later.

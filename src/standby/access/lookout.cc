@@ -42,6 +42,22 @@ Lookout::Lookout(const WalLayout& layout, int major_version, WalFeed& replayable
                         [this, open = std::move(open)](const std::stop_token& stop) { Run(open, stop); });
 }
 
+// A new version may be a mere renewal, so the WAL gets a moment to tell.
+void Lookout::Shared::JudgeVersions(Instant now) {
+  std::set<Oid> unverified;
+  const Lsn judged = alterations.empty() ? unbroken : std::min(unbroken, alterations.begin()->first - 1);
+  std::erase_if(versions, [&](const auto& entry) {
+    const auto& [role, heard] = entry;
+    const auto version = found.rights.find({0, Securable::kRoleVersion, role});
+    if (version == found.rights.end()) return true;
+    const bool due = at_gap || (role != kPublic && now > heard + kReplayDue);
+    if (found.unverified.contains(role) ? version->second.at > judged : due && version->second.at > unbroken)
+      unverified.insert(role);
+    return false;
+  });
+  changed |= std::exchange(found.unverified, unverified) != unverified;
+}
+
 std::shared_ptr<const Revocations> Lookout::Tend(Lsn replayed) {
   const Instant now = Now();
   const bool moved = std::exchange(replayed_, replayed) != replayed;
@@ -69,6 +85,7 @@ std::shared_ptr<const Revocations> Lookout::Tend(Lsn replayed) {
       for (const uint32_t role : roles) found.roles[role] = std::max(found.roles[role], entry.first);
       return shared.changed = true;
     });
+    shared.JudgeVersions(now);
     shared.awaited.erase(shared.awaited.begin(), shared.awaited.upper_bound(replayed));
     const bool unreported = !shared.awaited.empty() && now > shared.awaited.begin()->second + kReportDue;
     shared.changed |= std::exchange(found.unreported, unreported) != unreported;
@@ -89,6 +106,9 @@ std::shared_ptr<const Revocations> Lookout::Tend(Lsn replayed) {
 void Lookout::Run(const OpenWalAhead& open, const std::stop_token& stop) {
   const std::unique_ptr<WalAhead> wal = open(stop);
   Note(wal->TakeRights());
+  shared_.With([](Shared& shared) {
+    for (const auto& version : shared.versions) shared.found.unverified.insert(version.first);
+  });
   Spell holed;
   Spell failing;
   while (!stop.stop_requested()) {
@@ -101,8 +121,12 @@ void Lookout::Run(const OpenWalAhead& open, const std::stop_token& stop) {
     failing.Set(!whole);
     // The mirror's own spool may have what no receiver has any more.
     const Lsn beyond = std::max(from.value_or(0), replayable_.end().lsn);
-    holed.Set(from && NextAbove(read_, ReachFrom(read_, beyond)));
+    const bool has_hole = from && NextAbove(read_, ReachFrom(read_, beyond));
+    holed.Set(has_hole);
+    const bool at_gap = has_hole && wal->IsLost(ReachFrom(read_, beyond));
+    NoteUnbroken();
     shared_.With([&](Shared& shared) {
+      shared.at_gap = at_gap;
       const bool hole = holed.Over(kRepairDue);
       shared.changed |= std::exchange(shared.found.hole, hole) != hole;
       if (from && (whole || failing.Over(kRepairDue)))
@@ -136,6 +160,7 @@ bool Lookout::Read(WalAhead& wal, const Intervals& held, Lsn from, const std::st
       Scan(*chunk);
       TakeReports(wal);
       read_ += Interval(chunk->start, next_);
+      NoteUnbroken();
     }
   }
   return whole;
@@ -169,16 +194,22 @@ bool Lookout::ForgetAbandoned(WalAhead& wal) {
     ForgetKeysBeyond(shared.awaited, end);
     ForgetKeysBeyond(shared.alterations, end);
     shared.position = std::min(shared.position, end);
+    shared.unbroken = 0;
     shared.reported = std::min(shared.reported, own);
     shared.changed = true;
   });
   return true;
 }
 
+void Lookout::NoteUnbroken() {
+  shared_.With([&](Shared& shared) { shared.unbroken = ReachFrom(read_, shared.replayed); });
+}
+
 void Lookout::Save(WalAhead& wal) {
   const auto found = shared_.With([](Shared& shared) { return std::exchange(shared.unsaved, {}); });
   if (!found) return;
   RightsReport notes = found->rights;
+  if (!found->unverified.contains(kPublic)) notes.erase(kAllRoleVersions);  // A start takes it for a gap.
   for (const auto& [role, at] : found->roles) notes[{0, Securable::kAltered, role}].at = at;
   wal.Remember(notes);
 }
@@ -277,6 +308,8 @@ void Lookout::Note(RightsReport report) {
         continue;
       }
       Holders& known = shared.found.rights[securable];
+      if (securable.kind == Securable::kRoleVersion && holders.at > known.at)
+        shared.versions[securable.oid] = shared.found.looked ? Now() : Instant();
       if (holders.at >= known.at) std::swap(known, holders);
       if (holders.at > shared.replayed) known.KeepDroppedColumns(holders);
     }

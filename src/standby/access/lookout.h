@@ -20,6 +20,9 @@ struct Revocations {
   std::map<uint32_t, Lsn> memberships;  // Those changed since the last report.
   // Tables that are dropped, or new, by database and HashOid(). A copy of a database has the same OIDs.
   std::map<std::pair<uint32_t, uint32_t>, Lsn> dropped;
+  // The roles whose kRoleVersion counts, since the WAL that would tell what has changed has not been read.
+  // kPublic is among them only at a gap.
+  std::set<Oid> unverified;
   bool unreported = false;  // The catalogs have changed, and the report of it is overdue.
   bool looked = false;      // All that was to be had when the standby started has been read.
   bool hole = false;        // Some WAL has been missing for a while, with more beyond it.
@@ -41,13 +44,18 @@ class Lookout {
     std::optional<Lsn> look_from;  // Unset while replay keeps up.
     Lsn replayed = 0;
     Lsn position = 0;  // The furthest read.
-    Lsn reported = 0;  // The end of the latest whole report.
+    Lsn unbroken = 0;  // All WAL from `replayed` up to here has been read.
+    bool at_gap = false;
+    std::map<Oid, Instant> versions;  // When the kRoleVersion of each role was last found changed.
+    Lsn reported = 0;                 // The end of the latest whole report.
     Revocations found;
     bool changed = false;
     std::shared_ptr<const Revocations> unsaved;
     std::map<Lsn, Instant> awaited;  // Commits that no report covers yet, and when each was found.
     // Those that alter roles, while replay may yet get there and tell whether that is harmless.
     std::map<Lsn, std::pair<Instant, std::set<uint32_t>>> alterations;
+
+    void JudgeVersions(Instant now);
   };
 
   void Run(const OpenWalAhead& open, const std::stop_token& stop);
@@ -55,6 +63,7 @@ class Lookout {
   bool Read(WalAhead& wal, const Intervals& held, Lsn from, const std::stop_token& stop);
   // Returns whether anything is still known from beyond the mirror's own WAL.
   bool ForgetAbandoned(WalAhead& wal);
+  void NoteUnbroken();
   void Save(WalAhead& wal);
   void BeginAt(Lsn lsn);
   void TakeReports(WalAhead& wal);

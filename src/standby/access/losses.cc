@@ -4,12 +4,14 @@
 
 #include "primary/rights_queries.h"
 #include "standby/access/setback.h"
+#include "standby/access/withdrawals.h"
 
 namespace pgdiode {
 namespace {
 
 constexpr Duration kPatience = 10s;
 constexpr Oid kReadAllData = 6181;
+constexpr size_t kMostWithdrawals = 100'000;  // Beyond this, their databases are closed instead.
 
 // Those of a set of rights that one role can use, whoever holds them.
 using Usable = std::set<std::pair<Right::Kind, uint32_t>>;
@@ -17,7 +19,8 @@ using Usable = std::set<std::pair<Right::Kind, uint32_t>>;
 Usable UsableBy(const std::set<Oid>& reach, const std::set<Right>& rights) {
   Usable usable;
   for (const Right& right : rights) {
-    if (right.kind == Right::kDefinition || right.kind == Right::kParent || right.kind == Right::kViewName)
+    if (right.kind == Right::kDefinition || right.kind == Right::kParent || right.kind == Right::kViewName ||
+        right.kind == Right::kObjectName)
       continue;
     if (reach.contains(right.role)) usable.emplace(right.kind, right.part);
   }
@@ -55,21 +58,6 @@ std::set<Right> WithoutDropped(std::set<Right> before, const std::set<Right>& af
   for (const Right& right : after) dropped.erase(right.part);
   std::erase_if(before, [&](const Right& right) { return dropped.contains(right.part); });
   return before;
-}
-
-// Names each policy by the hash of its wording, which a sender of 0.4.0 reports in an entry of its own.
-std::set<Right> ByWording(const std::set<Right>& rights) {
-  std::map<uint32_t, uint32_t> wordings;
-  for (const Right& right : rights) {
-    if (right.kind == Right::kWording) wordings[right.part] = right.role;
-  }
-  std::set<Right> renamed;
-  for (Right right : rights) {
-    if ((right.kind == Right::kPermit || right.kind == Right::kRestrict) && wordings.contains(right.part))
-      right.part = wordings[right.part];
-    if (right.kind != Right::kWording) renamed.insert(right);
-  }
-  return renamed;
 }
 
 struct Change {
@@ -113,12 +101,11 @@ void EnterDatabase(const Roles& roles, Oid database, std::set<Oid>& reach) {
   if (owner != roles.owners.end() && reach.contains(owner->second)) reach.insert(kDatabaseOwner);
 }
 
-// Whether the plant lacks a definition or a parent that the standby has. An older sender reports neither.
+// Whether the plant lacks a definition or a parent that the standby has.
 bool Lacks(const Holders& plant, const Holders& standby, Right::Kind kind) {
-  return std::ranges::count(plant.rights, Right::kDefinition, &Right::kind) > 0 &&
-         std::ranges::any_of(standby.rights, [&](const Right& right) {
-           return right.kind == kind && !plant.rights.contains(right);
-         });
+  return std::ranges::any_of(standby.rights, [&](const Right& right) {
+    return right.kind == kind && !plant.rights.contains(right);
+  });
 }
 
 bool IsExempt(const Usable& usable) { return usable.contains({Right::kPermit, 0}); }
@@ -153,10 +140,45 @@ Remainder RemainderOf(const Usable& before, Usable after) {
   return left;
 }
 
-std::optional<uint32_t> ViewName(const Holders& holders) {
-  const auto name = holders.rights.lower_bound({Right::kViewName});
-  if (name == holders.rights.end() || name->kind != Right::kViewName) return std::nullopt;
-  return name->part;
+std::optional<uint32_t> ViewName(const Holders& holders) { return holders.Find(Right::kViewName); }
+
+// What the standby is asked about an entry depends on this, besides the entry's key.
+std::optional<uint64_t> Question(const Securable& securable, const Holders& holders) {
+  if (securable.kind == Securable::kObjects || securable.kind == Securable::kDrop) return holders.at;
+  return ViewName(holders);
+}
+
+// What one database of the standby has of `securables`. `dropped` gets the objects that the plant has
+// dropped, by the entry that says so.
+Result<RightsReport> ReadCounterparts(Connection& inside, const std::vector<Securable>& securables,
+                                      const RightsReport& plant, std::map<Securable, RightsReport>& dropped) {
+  const Oid database = securables.front().database;
+  std::set<Oid> oids;
+  std::set<Oid> blocks;
+  std::set<uint32_t> names;
+  std::map<Securable, std::set<Right>> missing;
+  for (const Securable& securable : securables) {
+    const Holders& holders = plant.at(securable);
+    if (const auto name = ViewName(holders)) names.insert(*name);
+    (securable.kind == Securable::kLargeObjectOwners ? blocks : oids).insert(securable.oid);
+    if (securable.kind == Securable::kDrop) missing[securable] = holders.rights;
+    if (securable.kind != Securable::kObjects) continue;
+    std::set<Right>& listings = missing[securable] = TRY(ReadListings(inside, database));
+    std::erase_if(listings, [&](const Right& listing) { return holders.rights.contains(listing); });
+    for (const Right& listing : listings) oids.insert(listing.part);
+  }
+  RightsReport read;
+  if (!oids.empty()) read = TRY(ReadObjectRights(inside, database, oids, names));
+  if (!blocks.empty())
+    read.merge(TRY(ReadLargeObjectOwners(inside, database, *blocks.begin(), *blocks.rbegin())));
+  for (const auto& [securable, listings] : missing) {
+    RightsReport& objects = dropped[securable] = {};
+    for (const Right& listing : listings) {
+      const auto found = read.find({database, static_cast<Securable::Kind>(listing.role), listing.part});
+      if (found != read.end()) objects.insert(*found);
+    }
+  }
+  return read;
 }
 
 // For each of the plant's views that `standby` lacks, its view of that name, unless that was only renamed.
@@ -190,8 +212,7 @@ RolesByCause FindDoubts(const Roles& roles, const RightsReport& standby, const R
     if (here == standby.end()) continue;
     if (Lacks(holders, here->second, Right::kDefinition)) redefined.push_back(securable);
     if (Lacks(holders, here->second, Right::kParent)) detached.push_back(securable);
-    if (securable.kind == Securable::kRelation && holders.rights != here->second.rights &&
-        std::ranges::count(holders.rights, Right::kDefinition, &Right::kind) > 0)
+    if (securable.kind == Securable::kRelation && !holders.GrantsTheSame(here->second))
       regranted.push_back(
           {{securable.database, Securable::kLent, securable.oid}, here->second.rights, holders.rights});
     if (securable.kind != Securable::kAllSettings) continue;
@@ -250,14 +271,17 @@ Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsR
   std::vector<Change> changes;
   for (const auto& [securable, holders] : plant) {
     const auto here = standby.find(securable);
-    if (here == standby.end() || securable.kind == Securable::kAllSettings) continue;
+    if (here == standby.end() || securable.kind == Securable::kAllSettings ||
+        securable.kind == Securable::kLargeObjectOwners ||
+        (securable.kind == Securable::kRoleVersion && !roles.unverified.contains(securable.oid)))
+      continue;
     const std::set<Right>& before = here->second.rights;
-    if (before == holders.rights && !(regrouped && holders.RestrictsByName())) continue;
+    if (holders.GrantsTheSame(here->second) && !(regrouped && holders.RestrictsByName())) continue;
     if (securable.kind == Securable::kOutline) {
       changes.push_back(
           {securable, WithoutDropped(before, holders.rights, roles, securable.database), holders.rights});
     } else {
-      changes.push_back({securable, before, ByWording(holders.rights)});
+      changes.push_back({securable, before, holders.rights});
     }
   }
 
@@ -312,12 +336,33 @@ Losses LossFinder::Settle(const Connect& connect, const Roles& roles, const Role
   return losses;
 }
 
+void LossFinder::Close(const Roles& roles, const RightsReport& plant, Lsn replayed, Losses& losses) {
+  RightsReport dropped;
+  for (const auto& [cause, objects] : dropped_) {
+    if (plant.at(cause).at > replayed) dropped.insert(objects.begin(), objects.end());
+  }
+  // A view that was made again is judged as if it had been replaced.
+  for (const auto& [view, old] : remade_) {
+    if (!IsDropped(plant, view, plant.at(view).at)) dropped.erase(old);
+  }
+  withdrawals_ = CloseDropped(roles, dropped, plant);
+  withdrawals_.merge(CloseParts(roles, standby_, plant));
+  if (withdrawals_.size() <= kMostWithdrawals) return;
+  std::set<Oid> databases;
+  for (const Withdrawal& withdrawal : std::exchange(withdrawals_, {}))
+    databases.insert(withdrawal.first.database);
+  for (const Oid database : databases) {
+    for (const auto& role : roles.by_oid) losses.emplace(role.first, database);
+  }
+}
+
 Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, const Roles& roles,
                                 const RightsReport& plant, Lsn catalogs) {
   const auto unreported = [&](const auto& entry) { return !plant.contains(entry.first); };
   std::erase_if(standby_, unreported);
   std::erase_if(asked_, unreported);
   std::erase_if(remade_, unreported);
+  std::erase_if(dropped_, unreported);
   if (plant.empty()) {
     *this = {};
     return Losses();
@@ -327,20 +372,18 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
   for (const auto& entry : plant) {
     const Securable& securable = entry.first;
     if (const auto asked = asked_.find(securable);
-        asked == asked_.end() || asked->second != std::pair(catalogs, ViewName(entry.second)))
+        asked == asked_.end() || asked->second != std::pair(catalogs, Question(securable, entry.second)))
       wanted[IsInOwnDatabase(securable.kind) ? securable.database : 0].push_back(securable);
   }
   const auto ask = [&](Oid database, const std::vector<Securable>& securables) -> Result<RightsReport> {
-    std::set<Oid> oids;
-    std::set<uint32_t> names;
+    std::set<Oid> outlined;
     for (const Securable& securable : securables) {
-      if (const auto name = ViewName(plant.at(securable))) names.insert(*name);
-      if (database != 0 || securable.kind == Securable::kOutline) oids.insert(securable.oid);
+      if (securable.kind == Securable::kOutline) outlined.insert(securable.oid);
     }
-    if (database == 0) return ReadSharedRights(session, oids);
+    if (database == 0) return ReadSharedRights(session, outlined);
     if (!roles.databases.contains(database)) return RightsReport();
     Connection inside = TRY(connect(roles.databases.at(database)));
-    return ReadObjectRights(inside, database, oids, names);
+    return ReadCounterparts(inside, securables, plant, dropped_);
   };
   std::erase_if(unread_, [&](const auto& entry) { return !wanted.contains(entry.first); });
   for (const auto& [database, securables] : wanted) {
@@ -352,7 +395,7 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
     std::map<Securable, Securable> remade = FindRemade(securables, *read, plant);
     for (const auto& [view, old] : remade) read->emplace(view, read->at(old));
     for (const Securable& securable : securables) {
-      asked_[securable] = {catalogs, ViewName(plant.at(securable))};
+      asked_[securable] = {catalogs, Question(securable, plant.at(securable))};
       standby_.erase(securable);
       standby_.insert(read->extract(securable));
       remade_.erase(securable);
@@ -366,6 +409,7 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
     return plant.at(entry.first).at <= replayed && asked_.erase(entry.first) > 0;
   });
   Losses losses = FindLosses(roles, standby_, plant);
+  Close(roles, plant, replayed, losses);
   RolesByCause doubts;
   Remainders remainders;
   for (auto& [cause, doubted] : FindDoubts(roles, standby_, plant, remainders)) {

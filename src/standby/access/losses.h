@@ -22,6 +22,8 @@ class LossFinder {
   // `catalogs` must differ whenever the standby's have changed since the last call.
   Result<Losses> Find(Connection& session, const Connect& connect, const Roles& roles,
                       const RightsReport& plant, Lsn catalogs);
+  // As of the last call.
+  const Withdrawals& withdrawals() const { return withdrawals_; }
 
  private:
   struct Reliant {
@@ -33,11 +35,14 @@ class LossFinder {
 
   Losses Settle(const Connect& connect, const Roles& roles, const RolesByCause& doubts, Remainders remainders,
                 Lsn catalogs);
+  void Close(const Roles& roles, const RightsReport& plant, Lsn replayed, Losses& losses);
 
-  RightsReport standby_;                   // A view that the plant has made again is under its new OID.
-  std::map<Securable, Securable> remade_;  // And this has its old one.
-  // With `catalogs`, and any name of a view, as they then were. The standby may have no such thing.
-  std::map<Securable, std::pair<Lsn, std::optional<uint32_t>>> asked_;
+  Withdrawals withdrawals_;
+  std::map<Securable, RightsReport> dropped_;  // The standby's objects that an entry says are dropped.
+  RightsReport standby_;                       // A view that the plant has made again is under its new OID.
+  std::map<Securable, Securable> remade_;      // And this has its old one.
+  // With `catalogs`, and what was asked, as they then were. The standby may have no such thing.
+  std::map<Securable, std::pair<Lsn, std::optional<uint64_t>>> asked_;
   std::map<Oid, Spell> unread_;  // By database, or 0 for the shared catalogs.
   std::map<Securable, Reliant> reliant_;
   std::map<Oid, Spell> unsettled_;  // By database.

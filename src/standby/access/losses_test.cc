@@ -65,16 +65,20 @@ TEST(LossesTest, ANewMembershipCountsIfItBringsARestriction) {
   EXPECT_EQ(join(Right::kPermit), Losses());
 }
 
-TEST(LossesTest, APolicyFromASenderOfRelease040GoesByItsWording) {
-  const auto policy = [](uint32_t hash, uint32_t wording) {
-    std::set<Right> rights = {Use(kAlice), {Right::kRestrict, 0, kPublic}, {Right::kPermit, hash, kPublic}};
-    if (wording != 0) rights.insert({Right::kWording, hash, wording});
-    return rights;
+TEST(LossesTest, ARolesVersionCountsOnlyWhereTheWalCannotTell) {
+  const Securable version{0, Securable::kRoleVersion, kGroup};
+  Roles roles = SomeRoles();
+  const auto compare = [&](uint32_t xmin) {
+    return FindLosses(roles, {{version, {0, {Use(kGroup, 700)}}}}, {{version, {9, {Use(kGroup, xmin)}}}});
   };
-  EXPECT_EQ(Compare(policy(100, 0), policy(8, 100)), Losses());
-  EXPECT_EQ(Compare(policy(100, 0), policy(8, 101)), Of(kAlice));
-  EXPECT_EQ(Compare(policy(100, 0), policy(100, 0)), Losses());
-  EXPECT_EQ(Compare(policy(100, 0), policy(8, 0)), Of(kAlice));
+  EXPECT_EQ(compare(701), Losses());
+  roles.unverified = {kGroup};
+  EXPECT_EQ(compare(700), Losses());
+  EXPECT_EQ(compare(701), Losses({{kAlice, 0}}));
+}
+
+TEST(LossesTest, ASenderOfRelease051LosesNothingByGivingNoName) {
+  EXPECT_EQ(Compare({Use(kAlice), {Right::kObjectName, 7}}, {Use(kAlice), Use(kBob)}), Losses());
 }
 
 TEST(LossesTest, InAnOutlineOnlyWhatIsKnownToBeDroppedIsExcused) {

@@ -21,6 +21,20 @@ std::set<uint32_t> Reach(const Graph& graph, uint32_t role);
 // Each is a role, and a database in which the plant has taken a right from it, or 0 for all.
 using Losses = std::set<std::pair<Oid, Oid>>;
 
+// Objects that a reader may not begin to use until replay has caught up with the plant.
+struct Withdrawal {
+  Securable first;
+  Oid last = 0;         // Only large objects come in ranges.
+  Oid role = kPublic;   // The one that logs in, or kPublic for all.
+  uint32_t column = 0;  // Or 0 for all.
+
+  bool operator==(const Withdrawal&) const = default;
+  bool operator<(const Withdrawal& other) const {
+    return std::tie(first, last, role, column) < std::tie(other.first, other.last, other.role, other.column);
+  }
+};
+using Withdrawals = std::set<Withdrawal>;
+
 struct PostgresRole {
   std::string name;
   bool login = false;
@@ -43,6 +57,7 @@ struct Roles {
   std::set<Oid> revoked;  // Roles that a commit alters or drops which is not yet replayed.
   std::set<std::pair<uint32_t, uint32_t>> dropped;  // As in Revocations.
   Losses losses;                                    // Ahead of replay too.
+  std::set<Oid> unverified;                         // As in Revocations.
   std::set<Oid> closed_databases;  // Those that the plant has dropped or closed to all, ahead of replay.
 };
 

@@ -61,6 +61,8 @@ class WalAhead {
   virtual void Remember(const RightsReport& /*found*/) {}
   // Where the plant's WAL ends, if it is known to have said so after `since`.
   virtual std::optional<Lsn> PlantsEnd(Instant /*since*/) { return std::nullopt; }
+  // Whether the WAL there, which no receiver has, is known to be beyond repair.
+  virtual bool IsLost(Lsn /*lsn*/) { return false; }
   // The plant has gone back to that end. Surveys leave out what its earlier history has beyond it.
   virtual void Abandon(Lsn /*end*/) {}
 };

@@ -121,7 +121,6 @@ def test_a_reader_who_loses_nothing_goes_on(held, setup, change):
             "swapped_for_an_older_view",
             f"{WITH_VIEW}; CREATE VIEW narrow AS SELECT * FROM all_memos WHERE level = 1",
             "DROP VIEW memos; ALTER VIEW narrow RENAME TO memos",
-            "a view that the standby has is compared only with itself",
         ),
     ],
 )

@@ -448,13 +448,11 @@ def test_a_closed_schema_or_a_new_group_shuts_a_reader_out_behind_an_audit(start
 def test_a_revocation_counts_though_the_sender_was_away_or_may_not_enter(start_lab):
     def prepare(h):
         add_readers(h, "auditor", "unseen", "missed", "spared")
-        h.primary.sql(own_table("missed"))
+        h.primary.sql(f"{own_table('missed')}; {own_table('spared')}")
         h.primary.sql("CREATE DATABASE closed TEMPLATE template0")
         h.primary.sql("REVOKE CONNECT ON DATABASE closed FROM PUBLIC")
-        h.primary.sql("GRANT CONNECT ON DATABASE closed TO unseen, spared; CREATE ROLE maker")
-        run_in(
-            h, "closed", f"{own_table('unseen')}; {own_table('spared')}; ALTER TABLE spared OWNER TO maker"
-        )
+        h.primary.sql("GRANT CONNECT ON DATABASE closed TO unseen")
+        run_in(h, "closed", own_table("unseen"))
 
     h = start_lab(prepare, mirrors=0, audit_mirrors=1).historian
     mirror = h.mirrors[0]
@@ -463,12 +461,12 @@ def test_a_revocation_counts_though_the_sender_was_away_or_may_not_enter(start_l
             "missed": mirror.connect(**login("missed")),
             "unseen": mirror.connect(**login("unseen", "closed")),
         }
-        spared = mirror.connect(**login("spared", "closed"))
+        spared = mirror.connect(**login("spared"))
         h.primary.sql("TRUNCATE missed")
         before = h.primary.lsn()
         h.sender.stop()
-        h.primary.sql("REVOKE SELECT ON missed FROM missed")
-        run_in(h, "closed", "DROP TABLE spared; REVOKE ALL ON unseen FROM unseen")
+        h.primary.sql("REVOKE SELECT ON missed FROM missed; DROP TABLE spared")
+        run_in(h, "closed", "REVOKE ALL ON unseen FROM unseen")
         h.sender.start()
         assert_shut_out(mirror, sessions, {"unseen": "closed"})
         assert not has_ended(audit) and not has_ended(spared)

@@ -10,7 +10,7 @@ from steps import add_readings, ask, ended
 from lab import wait_for
 from lab.plant import PATIENCE
 
-LEAVERS = ["dropped", "revoked", "in_a_cut"]
+LEAVERS = ["dropped", "revoked", "new_password", "in_a_cut"]
 SLOW_MBIT = 4
 BACKLOG_MB = 100
 
@@ -53,7 +53,8 @@ def test_revocations_overtake_the_backlog(new_lab, spool_mb):
             )
         h.primary.sql("DROP OWNED BY dropped; DROP USER dropped")
         wait_for(lambda: not reads("dropped"), "the dropped role to be refused", PATIENCE)
-        h.primary.sql("REVOKE ALL ON readings FROM revoked")
+        h.primary.sql("REVOKE ALL ON readings FROM revoked; ALTER ROLE new_password PASSWORD 'y'")
+        wait_for(lambda: not reads("new_password"), "the old password to be refused", PATIENCE)
         wait_for(lambda: not reads("revoked"), "the revocation to count", PATIENCE)
 
         h.proxy.cut()

@@ -45,25 +45,36 @@ def promise_that_alice_loses(new_lab, before, change, query):
         promise(lost, "whether a new connection of alice's still reads it after 12 s")
 
 
-def test_in_a_database_closed_to_the_sender_a_revocation_shuts_out_and_a_drop_does_not(new_lab):
+def test_a_database_closed_to_the_sender_is_served_only_while_replay_keeps_up(new_lab):
     lab = audited(new_lab)
     h, mirror = lab.historian, lab.historian.mirrors[0]
-    h.primary.sql("CREATE DATABASE works")
+    cure = "GRANT CONNECT ON DATABASE works TO pgdiode"
+    for name in ("works", "private"):
+        h.primary.sql(f"CREATE DATABASE {name}")
+        h.primary.sql(f"REVOKE CONNECT ON DATABASE {name} FROM PUBLIC")
+
+    def reads(table="readings"):
+        return ask(mirror, f"SELECT count(*) FROM {table}", dbname="works", **ALICE)[0]
+
     with h.primary.connect(dbname="works") as plant:
         plant.execute(
-            """REVOKE CONNECT ON DATABASE works FROM PUBLIC; GRANT CONNECT ON DATABASE works TO alice;
-            CREATE TABLE readings AS SELECT 1 AS n; CREATE TABLE scratch (n int)"""
+            """GRANT CONNECT ON DATABASE works TO alice;
+            CREATE TABLE readings AS SELECT 1 AS n; CREATE TABLE pay AS SELECT 1 AS n"""
         )
         bring_up(lab)
-        wait_for(lambda: ask(mirror, dbname="works", **ALICE)[0], "alice to read")
+        wait_for(reads, "alice to read")
+        h.sender.wait_until(lambda status: cure in status["plant"]["trouble"], "name the grant")
+        checked = h.sender.run("check", check=False)
+        assert checked.returncode == 1 and cure in " ".join(checked.stdout.split())
         with replay_held(h):
-            plant.execute("DROP TABLE scratch")
-            refusal = within(15, lambda: ask(mirror, dbname="works", **ALICE)[1], 0.5)
-            promise(not refusal, f"alice, who has lost no right, gets: {refusal}")
-            # This drops a file too.
-            plant.execute("TRUNCATE readings; REVOKE ALL ON readings FROM pgdiode_readers")
-            lost = within(60, lambda: not ask(mirror, dbname="works", **ALICE)[0], 0.5)
-            promise(lost, "whether alice still reads the table that she has lost")
+            plant.execute("REVOKE ALL ON pay FROM pgdiode_readers; DROP TABLE pay")
+            wait_for(lambda: not reads("pay"), "the database to close")
+            mirror.wait_until(lambda status: "database works is closed" in str(status["warnings"]), "say why")
+            assert ask(mirror, "SELECT 1", **ALICE)[0]
+            h.primary.sql(cure)
+            wait_for(reads, "the database to open")
+            assert not reads("pay")
+    h.sender.wait_until(lambda status: not status["plant"]["trouble"], "be content")
 
 
 def test_a_higher_connection_limit_ends_no_session(new_lab):

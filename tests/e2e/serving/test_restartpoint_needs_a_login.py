@@ -31,6 +31,7 @@ def h(new_lab):
         h.primary.sql(command)
     with h.primary.connect(dbname="works") as works:
         works.execute("GRANT EXECUTE ON FUNCTION pg_show_all_file_settings() TO pgdiode")
+        works.execute("GRANT SELECT (oid, xmin) ON pg_authid TO pgdiode")
     conninfo = h.sender.config()["primary.conninfo"]
     h.sender.configure({"primary.conninfo": make_conninfo(conninfo, dbname="works")})
     bring_up(lab)

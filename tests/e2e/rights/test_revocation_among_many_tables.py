@@ -1,13 +1,13 @@
-"""The sender rests between readings of the plant's rights, and longer if there are many."""
+"""The sender's rest after a reading of all tables delays no revocation."""
 
 import contextlib
 
 import pytest
 from small_labs import FOR_READERS, bring_up
 from steps import add_readings, ended, repeating, time_until
-from verdict import open_bug, promise
+from verdict import promise
 
-TABLES = 40000  # With 20,000 it takes 4 to 6.5 s.
+TABLES = 40000
 A_FEW_SECONDS = 5
 READERS = [f"reader_{n}" for n in range(4)]
 MAKE_TABLES = f"""
@@ -19,7 +19,6 @@ END LOOP; END $$
 
 
 @pytest.mark.long
-@open_bug("the time to act on a revocation grows with the catalogs while DDL goes on", race=True)
 def test_a_revoked_reader_is_disconnected_within_a_few_seconds(new_lab, cleanup):
     """Replay stands behind an audit."""
     lab = new_lab(FOR_READERS, mirrors=0, audit_mirrors=1)

@@ -1,0 +1,19 @@
+// What a standby still has and the plant has dropped or given away. The plant may have revoked it first,
+// which no report can show. So a reader's query of it fails, as on the plant, and no session ends. No I/O.
+#pragma once
+
+#include "standby/access/roles.h"
+
+namespace pgdiode {
+
+// Whether `plant` says that the object was dropped, after the position `since`.
+bool IsDropped(const RightsReport& plant, const Securable& object, Lsn since = 0);
+
+// `dropped` has the standby's entries for the objects that the plant has dropped. One stays open to a role if
+// the plant has put another in its place, under the same name, from which the role gets as much.
+Withdrawals CloseDropped(const Roles& roles, const RightsReport& dropped, const RightsReport& plant);
+
+// Dropped columns, to those who had a grant on just the column, and large objects, to their former owners.
+Withdrawals CloseParts(const Roles& roles, const RightsReport& standby, const RightsReport& plant);
+
+}  // namespace pgdiode

@@ -1,0 +1,100 @@
+"""The plant revokes something and drops it at once, so that no report can show the revocation."""
+
+import contextlib
+
+import psycopg
+import pytest
+from kits.rights import HIDE, ONLY_VIEW, VIEW, postgres_from, reads, run
+from steps import ask, ended
+
+from lab import wait_for
+from lab.plant import PATIENCE
+
+DROP = "REVOKE ALL ON memos FROM @; COMMIT; DROP TABLE memos"
+REMAKE = """DROP TABLE memos; CREATE TABLE memos AS SELECT 3 AS level, 'secret' AS note;
+REVOKE ALL ON memos FROM pgdiode_readers"""
+NARROW = f"{HIDE}; {VIEW}; CREATE VIEW narrow AS SELECT * FROM all_memos WHERE level = 1; {ONLY_VIEW}"
+SWAP = "GRANT SELECT ON narrow TO @; DROP VIEW memos; ALTER VIEW narrow RENAME TO memos"
+FUNCTION = "CREATE FUNCTION note() RETURNS text SECURITY DEFINER LANGUAGE sql AS $$SELECT '{}'$$"
+NOTE = "SELECT max(note) FROM memos"
+CALL = "SELECT note()"
+
+
+def large_object(oid):
+    return f"SELECT encode(lo_get({oid}), 'escape')"
+
+
+# Each has a setup, a change, and the reader's query.
+LOST = {
+    "dropped": ("", DROP, NOTE),
+    "remade_closed": ("", REMAKE, NOTE),
+    "swapped": (NARROW, SWAP, NOTE),
+    "column_dropped": ("", "REVOKE ALL (note) ON memos FROM @; ALTER TABLE memos DROP note", NOTE),
+    "function_dropped": (FUNCTION.format("secret"), "DROP FUNCTION note", CALL),
+    "function_remade": (FUNCTION.format("secret"), f"DROP FUNCTION note; {FUNCTION.format('open')}", CALL),
+    "unlinked": (
+        "SELECT lo_from_bytea(77, 'secret'); GRANT SELECT ON LARGE OBJECT 77 TO @",
+        "REVOKE ALL ON LARGE OBJECT 77 FROM @; SELECT lo_unlink(77)",
+        large_object(77),
+    ),
+    "given_away": (
+        """SELECT lo_from_bytea(n, 'secret') FROM generate_series(4090, 4100) n;
+        DO $$ BEGIN FOR n IN 4090..4100 LOOP EXECUTE format('ALTER LARGE OBJECT %s OWNER TO @', n); END LOOP;
+        END $$""",
+        "ALTER LARGE OBJECT 4098 OWNER TO postgres; SELECT lo_create(0) FROM generate_series(1, 1500)",
+        large_object(4098),
+    ),
+}
+KEPT = {
+    "retention": ("", "DROP TABLE old_memos, open_memos", NOTE),
+    "remade_open": ("", f"{REMAKE}; GRANT SELECT ON memos TO @", NOTE),
+    "same_function": (FUNCTION.format("secret"), f"DROP FUNCTION note; {FUNCTION.format('secret')}", CALL),
+    "other_column": (
+        "ALTER TABLE memos ADD x int; GRANT SELECT (x) ON memos TO @",
+        "ALTER TABLE memos DROP x",
+        NOTE,
+    ),
+}
+
+
+def sees(server, name, query):
+    return ask(server, query, user=name, password=name)[0] == "secret"
+
+
+@pytest.mark.parametrize("major", [None, 14, 18])
+def test_what_the_plant_has_dropped_cannot_be_opened_and_no_session_ends(held, cleanup, major):
+    cases = KEPT | LOST
+    setups = {name: setup for name, (setup, _, _) in cases.items()} | {"auditor": "", "unseen_drop": ""}
+    h, mirror, audit = held(setups, **({"pg_bin": postgres_from(major)} if major else {}))
+    sessions = {
+        name: cleanup.enter_context(contextlib.closing(mirror.connect(user=name, password=name)))
+        for name in setups
+    }
+    sessions["auditor"].execute(f"BEGIN; {NOTE}")
+    run(h, "auditor", "DROP TABLE memos")
+    for name, (_, change, query) in cases.items():
+        assert sees(mirror, name, query), name
+        run(h, name, change)
+        assert sees(h.primary, name, query) == (name in KEPT), name
+
+    def seeing():
+        return {name for name, (_, _, query) in cases.items() if sees(mirror, name, query)}
+
+    wait_for(lambda: seeing() == set(KEPT), "only those who have lost nothing to read", PATIENCE)
+    assert all(sees(mirror, "given_away", large_object(oid)) for oid in (4090, 4095, 4096, 4097, 4099, 4100))
+
+    # The plant's DROP would have waited for this transaction.
+    assert not reads(mirror, "auditor")
+    assert sessions["auditor"].execute(NOTE).fetchone() == ("secret",)
+    sessions["auditor"].execute("COMMIT")
+    with pytest.raises(psycopg.errors.InsufficientPrivilege, match="The plant has dropped"):
+        sessions["auditor"].execute(NOTE)
+
+    h.sender.stop()
+    run(h, "unseen_drop", DROP)
+    h.sender.start()
+    wait_for(lambda: not reads(mirror, "unseen_drop"), "a drop that no sender saw to count", PATIENCE)
+    assert seeing() == set(KEPT)
+    # A report may have come between a REVOKE and its drop.
+    lost_nothing = set(setups) - {"dropped"}
+    assert not ended(audit) and not [name for name in lost_nothing if ended(sessions[name])]
