@@ -15,7 +15,7 @@ Three known issues came from sizes that cannot work, and that the nodes accepted
 Each node says so in its status, early enough for an operator to act. Neither changes its state, since its data is still current.
 
 **A receiver** compares its quota with the one that every beacon already carries. `pgdiode check` had that rule, and now shares it.
-Since 0.5.0, it has come to [refuse the smallest quotas](bugs/a-small-receiver-never-keeps-the-first-repair.md).
+Release 0.5.1 also [refused the smallest quotas](bugs/a-small-receiver-never-keeps-the-first-repair.md). Now it [borrows the difference](a-receiver-borrows-room.md).
 
 **A sender** had these choices:
 

@@ -40,6 +40,11 @@ Result<std::unique_ptr<Receiver>> Receiver::Open(Disk& disk, const ReceiverSetti
   ByteReader in(findings);
   if (!findings.empty()) receiver->beacons_.RestoreFindings(in);
   TRY(receiver->LoadRoll(in));
+  // What it has borrowed stays until the sender is heard.
+  if (const uint64_t held = receiver->spool_->bytes() + receiver->ScratchBytes(); held > settings.quota)
+    receiver->wanted_quota_ = held + held / 8;
+  receiver->Borrow();
+  receiver->room_ = receiver->quota();
   ByteWriter out(receiver->saved_findings_);
   receiver->beacons_.SaveFindings(out);
   return receiver;
@@ -58,6 +63,7 @@ Receiver::Receiver(Disk& disk, ReceiverSettings settings, std::unique_ptr<Spool>
       unblender_(std::move(unblender)),
       express_(ExpressStore(verifier, now)),
       space_(settings_.quota),
+      quota_(settings_.quota),
       room_(settings_.quota),
       maintained_at_(now),
       sweep_at_(now),
@@ -327,16 +333,30 @@ void Receiver::MakeRoom(uint64_t bytes) {
   unblender_.With([&](Unblender& unblender) { unblender.Free(wanted - room.ceiling()); });
 }
 
+void Receiver::Borrow() {
+  const auto heard = beacon();
+  const uint64_t senders = heard ? heard->beacon.limits.spool_quota_bytes : 0;
+  // To give room back costs WAL, so that takes a trusted beacon.
+  wanted_quota_ = heard && roll().Vouched(heard->beacon.run) ? senders : std::max(wanted_quota_, senders);
+  const uint64_t free = wanted_quota_ > settings_.quota ? settings_.free_bytes() : 0;
+  quota_ = settings_.loan.Quota(settings_.quota, wanted_quota_, spool_->bytes() + ScratchBytes(), free);
+  senders_quota_ = senders;
+  retention_.SetCapacity(SpaceLimit(quota_).target());
+}
+
 // What it has of a full disk stands in for the quota, for the scratch files too. The squeezed size is
 // that quota's target.
 void Receiver::HoldRoom(Instant now) {
   const auto squeezed = space_.Squeeze(spool_->bytes() + ScratchBytes(), now);
-  const uint64_t room = std::min(settings_.quota, squeezed ? *squeezed / 15 * 16 : UINT64_MAX);
-  if (room_.exchange(room) != room) {
+  Borrow();
+  const uint64_t room = std::min(quota(), squeezed ? *squeezed / 15 * 16 : UINT64_MAX);
+  squeezed_ = room < quota();
+  room_ = room;
+  if (std::exchange(scratch_room_, room) != room) {
     reassembler_.With([&](Reassembler& reassembler) { reassembler.SetLimit(room / kRoomPerScratch, now); });
     unblender_.With([&](Unblender& unblender) { unblender.SetLimit(room / kRoomPerBlends); });
   }
-  if (room == settings_.quota) retention_.EndShortage();
+  if (!squeezed_) retention_.EndShortage();
   const uint64_t target = EvictionTarget();
   Trim(target - std::min(target / 2, ScratchBytes()), now);
   MakeRoom(0);  // Scratch files can take more than that has left for them.
@@ -344,7 +364,7 @@ void Receiver::HoldRoom(Instant now) {
 
 // A mirror must not wait for a hole that the quota has no room to repair.
 void Receiver::GiveUpHoles(Instant now) {
-  if (room_ < settings_.quota) return;
+  if (squeezed_) return;
   for (const SegmentId& id : reassembler_.With([](const Reassembler& r) { return r.TooLarge(); })) {
     if (!retention_.GiveUp(id, now)) continue;
     reassembler_.With([&](Reassembler& reassembler) { reassembler.ForgetOverflows(id); });
@@ -370,7 +390,7 @@ void Receiver::NoteMirrors(Instant now) {
 }
 
 void Receiver::Trim(uint64_t limit, Instant now) {
-  const auto reason = room_ < settings_.quota ? Retention::Reason::kDiskFull : Retention::Reason::kQuota;
+  const auto reason = squeezed_ ? Retention::Reason::kDiskFull : Retention::Reason::kQuota;
   const auto heard = beacon();
   NoteMirrors(now);
   troubles_.Note("eviction",

@@ -8,6 +8,7 @@
 #include "receiver/frame_gatherer.h"
 #include "receiver/known_mirrors.h"
 #include "receiver/link_meter.h"
+#include "receiver/loan.h"
 #include "receiver/reassembler.h"
 #include "receiver/retention.h"
 #include "receiver/revoked_frames.h"
@@ -21,6 +22,8 @@ struct ReceiverSettings {
   Path data_dir;
   uint64_t quota = 0;  // In bytes, for the spool and the scratch files.
   Duration max_skew = 2s;
+  Loan loan;
+  std::function<uint64_t()> free_bytes = [] { return 0; };  // On its disk.
 };
 
 // The logic of `pgdiode receive`, with no sockets, clocks or threads of its own.
@@ -114,6 +117,8 @@ class Receiver {
   Intervals RepairableHoles() const;
   // The symbols that wait on disk until there are enough to solve.
   uint64_t ScratchBytes();
+  uint64_t quota() const { return quota_; }                  // With what it has borrowed.
+  uint64_t senders_quota() const { return senders_quota_; }  // 0 until the plant has been heard.
   const Spool& spool() const { return *spool_; }
   const Retention& retention() const { return retention_; }
   Troubles& troubles() { return troubles_; }
@@ -134,6 +139,7 @@ class Receiver {
   void MakeRoom(uint64_t bytes);
   void Trim(uint64_t limit, Instant now);
   void NoteMirrors(Instant now);
+  void Borrow();
   void HoldRoom(Instant now);
   void GiveUpHoles(Instant now);
   void NoteDiskError(const Error& error);
@@ -165,7 +171,12 @@ class Receiver {
   Signal frames_stored_;
   std::atomic<bool> disk_failed_ = false;
   SpaceLimit space_;
-  std::atomic<uint64_t> room_;  // The quota, or less while the disk is full.
+  std::atomic<uint64_t> senders_quota_ = 0;
+  uint64_t wanted_quota_ = 0;
+  std::atomic<uint64_t> quota_;
+  std::atomic<uint64_t> room_;               // The quota, or less while the disk is full.
+  std::atomic<bool> squeezed_ = false;       // It is less.
+  uint64_t scratch_room_ = settings_.quota;  // The room by which the scratch files were last limited.
   std::optional<SegmentId> given_up_;
   std::atomic<Instant> maintained_at_;
   std::atomic<Instant> slack_until_;

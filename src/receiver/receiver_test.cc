@@ -42,6 +42,40 @@ TEST_F(ReceiverTest, OnlyBeaconsAndFragmentsOfMissingFramesAreAwaited) {
   EXPECT_TRUE(receiver->Awaits(Sealed(sealer, {PacketType::kBeacon})));
 }
 
+TEST_F(ReceiverTest, ItBorrowsUpToTheSendersQuotaAndGivesBackWhatTheDiskNeeds) {
+  constexpr uint64_t kOwn = 200'000;
+  constexpr uint64_t kSenders = 2'000'000;
+  uint64_t disk_size = 10 * Loan::kKeptFree;
+  settings = {.data_dir = "/data", .quota = kOwn, .loan = {0.5}, .free_bytes = [&] {
+                return disk_size - disk.used();
+              }};
+  Restart();
+  uint64_t sequence = 0;
+  const auto ship = [&](int segments) {
+    for (int i = 0; i < segments; ++i) {
+      Beacon beacon = TestBeacon(1, ++sequence, wall());
+      beacon.limits.spool_quota_bytes = kSenders;
+      Send(beacon);
+      Send(run.Segment(3, 10));
+      Pass(200ms);
+    }
+  };
+  EXPECT_EQ(receiver->quota(), kOwn);
+  ship(50);
+  EXPECT_EQ(receiver->quota(), kSenders);
+  const uint64_t held = receiver->spool().bytes();
+  EXPECT_GT(held, 4 * kOwn);
+
+  Restart();
+  Pass(1s);
+  EXPECT_EQ(receiver->spool().bytes(), held);
+
+  disk_size = Loan::kKeptFree + 3 * kOwn;
+  ship(20);
+  EXPECT_GT(receiver->spool().bytes(), kOwn);
+  EXPECT_LE(disk.used(), 2 * kOwn);
+}
+
 TEST_F(ReceiverTest, RepeatedParityTakesNoRoomFromFresh) {
   for (int wave = 0; wave < 100; ++wave) Send(kFragment, TestBlock(frames[1]), 4, 7);
   EXPECT_FALSE(Serves(frames[1]));

@@ -409,7 +409,8 @@ Result<> Retention::Trim(uint64_t limit, const std::optional<Beacon>& beacon, In
     if (comes_back) crowded_until_ = now + kCrowdedFor;
     if (!comes_back && reason == Reason::kDiskFull) squeezed_.insert(run.run);
     lock.unlock();
-    TRY(comes_back ? spool_.Drop(id) : Evict(run, id, reason == Reason::kQuota ? limit : capacity_, now));
+    TRY(comes_back ? spool_.Drop(id)
+                   : Evict(run, id, reason == Reason::kQuota ? limit : capacity_.load(), now));
   }
   return {};
 }

@@ -20,6 +20,7 @@ class Retention {
  public:
   // `capacity` is what the spool may hold when nothing else takes room. A lower limit is taken to pass.
   Retention(Spool& spool, uint64_t capacity) : spool_(spool), capacity_(capacity) {}
+  void SetCapacity(uint64_t capacity) { capacity_ = capacity; }
 
   // Never evicts the segment that the plant is writing. What goes for the quota's sake is not collected
   // again, unless no beacon had named its run yet, or it is WAL that turns out to be needed and to fit. What
@@ -100,7 +101,7 @@ class Retention {
                                     Instant now) const;
 
   Spool& spool_;
-  const uint64_t capacity_;
+  std::atomic<uint64_t> capacity_;
   std::mutex trim_mutex_;
   mutable std::mutex mutex_;
   std::map<RunId, Floor> floors_;

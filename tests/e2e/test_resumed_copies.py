@@ -30,7 +30,12 @@ def test_a_copy_goes_on_after_the_sender_and_the_primary_have_crashed(create_lab
 
 
 def test_a_mirror_keeps_what_it_has_built_of_a_copy_that_no_spool_holds(create_lab):
-    h = slow_first_copy(create_lab, {"receiver": {"spool.quota_mb": 32}}, MEGABYTES + 40, spool_mb=64)
+    h = slow_first_copy(
+        create_lab,
+        {"receiver": {"spool.quota_mb": 32, "spool.borrow_percent": 0}},
+        MEGABYTES + 40,
+        spool_mb=64,
+    )
     (mirror,) = h.mirrors
     mirror.wait_until(lambda status: status.get("building", {}).get("bytes", 0) > 115e6, "have most of it")
     mirror.kill()

@@ -56,7 +56,7 @@ def crowded(start_lab):
     """A historian whose base copy, of about 160 MB, is larger than its receiver's quota."""
 
     def start(**options):
-        config = {"receiver": {"spool.quota_mb": 128}}
+        config = {"receiver": {"spool.quota_mb": 128, "spool.borrow_percent": 0}}
         quiet = {"autovacuum": "off"}  # After a minute it would write more WAL than the quota holds.
         h = start_lab(commit, receivers=1, config=config, primary_settings=quiet, **options).historian
         for _ in range(13):

@@ -64,21 +64,13 @@ std::optional<Error> PlantsTrouble(const HeardBeacon& heard) {
                "find the clone of the plant by the run in its sender's status, and stop that"};
 }
 
-// That is eight segments. A segment is at most a sixteenth of the sender's quota, and about 16 MB.
-uint64_t LeastQuota(const Beacon& beacon) {
-  return std::min<uint64_t>(beacon.limits.spool_quota_bytes / 2, 128 << 20);
-}
-
-std::optional<Error> QuotaTrouble(const Beacon& beacon, uint64_t quota) {
-  const uint64_t senders = beacon.limits.spool_quota_bytes;
+std::optional<Error> QuotaTrouble(uint64_t senders, uint64_t quota) {
   if (quota >= senders) return std::nullopt;
   return Error{
-      fmt::format("the spool's quota of {} MB is below the sender's, by which repair is sized. So {}",
-                  quota >> 20,
-                  quota < LeastQuota(beacon)
-                      ? "even a short cut could leave a gap, and the receiver will not start with this quota"
-                      : "an outage or a backlog can leave a gap"),
-      fmt::format("set spool.quota_mb to {} or more", (senders + (1 << 20) - 1) >> 20)};
+      "the spool's quota is below the sender's, by which repair is sized, and it cannot borrow the rest from "
+      "its disk. So an outage or a backlog can leave a gap",
+      fmt::format("make room on the disk, and set spool.quota_mb to {} or more",
+                  (senders + (1 << 20) - 1) >> 20)};
 }
 
 bool HearsPrimary(const Beacon& beacon) {

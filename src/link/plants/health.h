@@ -32,10 +32,8 @@ struct Health {
 std::optional<Error> ClockTrouble(const HeardBeacon& heard);
 // The same if it is one of two plants', or a second plant may be sending.
 std::optional<Error> PlantsTrouble(const HeardBeacon& heard);
-// The least quota with which a receiver can repair what this sender sends.
-uint64_t LeastQuota(const Beacon& beacon);
-// Why a receiver's `quota` is too small for this sender's, and the cure.
-std::optional<Error> QuotaTrouble(const Beacon& beacon, uint64_t quota);
+// Why a receiver's `quota`, with all that it can borrow, is too small for the sender's, and the cure.
+std::optional<Error> QuotaTrouble(uint64_t senders, uint64_t quota);
 
 // Whether the beacon has a recent word from the primary.
 bool HearsPrimary(const Beacon& beacon);

@@ -242,7 +242,11 @@ void CheckReceiver(const ReceiverConfig& config, Checkup& checkup) {
   if (checkup.running) neighbours.AskReceivers("channel", {config.channel}, true, found);
   if (config.link && !neighbours.beacon()) CheckReversePathFilter(found);
   neighbours.AskReceivers("peer", config.peers, !config.link, found);
-  found.Add(JudgeBeacon(neighbours.beacon(), config.settings.quota, neighbours.began()));
+  const ReceiverSettings& settings = config.settings;
+  const SpaceNeed space = checkup.space.value_or(SpaceNeed{});
+  const uint64_t most =
+      settings.loan.Quota(settings.quota, UINT64_MAX, settings.quota - space.growth_bytes, space.free_bytes);
+  found.Add(JudgeBeacon(neighbours.beacon(), most, neighbours.began()));
 }
 
 void CheckMirror(const MirrorConfig& config, Checkup& checkup) {

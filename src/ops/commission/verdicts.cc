@@ -109,8 +109,8 @@ Checklist JudgeBeacon(const std::optional<HeardBeacon>& heard, std::optional<uin
   }
   if (const auto trouble = ClockTrouble(*heard)) found.Add(Finding::kFailure, "clock", *trouble);
   if (const auto trouble = PlantsTrouble(*heard)) found.Add(Finding::kFailure, "plant", *trouble);
-  if (const auto trouble = quota ? QuotaTrouble(beacon, *quota) : std::nullopt)
-    found.Add(*quota < LeastQuota(beacon) ? Finding::kFailure : Finding::kWarning, "quota", *trouble);
+  if (const auto trouble = quota ? QuotaTrouble(beacon.limits.spool_quota_bytes, *quota) : std::nullopt)
+    found.Add(Finding::kWarning, "quota", *trouble);
   found.Add(Finding::kUnknown, "plant",
             {"the primary's settings and the sender's disk can be checked only on the plant side"});
   return found;

@@ -144,8 +144,13 @@ Result<ReceiverConfig> LoadReceiverConfig(const Path& path) {
   const auto link2 = values.OptionalAddress("link2.listen");
   if (link2 && (!link || link->Text() == link2->Text()))
     file.Complain("link2.listen", "needs another address in link.listen", "give each fibre its own");
-  const ReceiverSettings settings{common.data_dir(), BytesOf(values, "spool.quota_mb"),
-                                  FromSeconds(values.Number("max_clock_skew_s"))};
+  const ReceiverSettings settings{
+      common.data_dir(), BytesOf(values, "spool.quota_mb"), FromSeconds(values.Number("max_clock_skew_s")),
+      Loan{values.Number("spool.borrow_percent") / 100}, [data_dir = common.data_dir()] {
+        std::error_code error;
+        const std::filesystem::space_info disk = std::filesystem::space(data_dir, error);
+        return error ? 0 : disk.available;
+      }};
   const Endpoint channel = values.Address("channel.listen");
   return ReceiverConfig{TRY(common.Finish(Role::kReceiver)), link, channel, peers, settings, link2};
 }

@@ -80,8 +80,11 @@ const SettingList& ReceiverSettingList() {
        "All other receivers of this historian. It fills its holes from them, and its mirrors [read through "
        "it](plant.md#base-copies) what only they hold"},
       {"spool.quota_mb", Number{16, 1e8}, Required{},
-       "Disk for frames and for repair that is being collected. Under 128, it must be at least half of the "
-       "sender's"},
+       "Disk for frames and for repair that is being collected"},
+      {"spool.borrow_percent", Number{0, 90}, 50.0,
+       "If the sender's quota is larger, the receiver [borrows the "
+       "difference](internals/repair.md#a-receiver-with-little-room), up to this share of its disk's free "
+       "space"},
       {"max_clock_skew_s", Number{1, 60}, 2.0,
        "A beacon further than this from our clock and [the accepted offset](failures.md#stale-clock) may be "
        "a recording. "

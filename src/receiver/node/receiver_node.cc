@@ -19,22 +19,12 @@ constexpr Duration kLongestSolve = 1s;
 constexpr Duration kLongestWait = 1s;
 constexpr Duration kExportPatience = 30s;  // For `pgdiode import` to read from its media.
 
-// The last trusted beacon that told a new quota. It outlives the node, so that a reload is judged by it.
-using SendersQuota = Guarded<std::optional<Beacon>>;
-
-std::optional<Error> RefuseQuota(const SendersQuota& senders, const ReceiverConfig& config) {
-  const std::optional<Beacon> beacon = senders.Get();
-  if (!beacon || config.settings.quota >= LeastQuota(*beacon)) return std::nullopt;
-  return QuotaTrouble(*beacon, config.settings.quota);
-}
-
 class ReceiverNode final : public Node {
  public:
   ReceiverNode(ReceiverConfig config, std::vector<Fibres::Inlet> inlets, Turnstile& solving,
-               SendersQuota& senders_quota, std::unique_ptr<Receiver> receiver)
+               std::unique_ptr<Receiver> receiver)
       : config_(std::move(config)),
         solving_(solving),
-        senders_quota_(senders_quota),
         receiver_(std::move(receiver)),
         fibres_(*receiver_, std::move(inlets)) {}
 
@@ -67,7 +57,7 @@ class ReceiverNode final : public Node {
       const auto heard = receiver_->beacon();
       const auto plants = heard ? PlantsTrouble(*heard) : std::nullopt;
       receiver_->troubles().Set("plants", plants ? plants->Text() : "");
-      const auto quota = heard ? QuotaTrouble(heard->beacon, config_.settings.quota) : std::nullopt;
+      const auto quota = QuotaTrouble(receiver_->senders_quota(), receiver_->quota());
       receiver_->troubles().Set("sender's quota", quota ? quota->Text() : "");
       receiver_->troubles().Set(
           "base copy",
@@ -77,17 +67,6 @@ class ReceiverNode final : public Node {
               : "");
     });
     return {};
-  }
-
-  // Only a beacon tells the sender's quota. One that may be a clone's or a recording stops nothing.
-  // Only the first trusted one counts, or a spare with a larger quota would stop all receivers at once.
-  std::optional<Error> Fatal() override {
-    const auto heard = receiver_->beacon();
-    if (!heard || judged_by_ == heard->beacon.limits.spool_quota_bytes) return std::nullopt;
-    if (!heard->timely || !receiver_->roll().Vouched(heard->beacon.run)) return std::nullopt;
-    senders_quota_.Set(heard->beacon);
-    if (std::exchange(judged_by_, heard->beacon.limits.spool_quota_bytes)) return std::nullopt;
-    return RefuseQuota(senders_quota_, config_);
   }
 
   void TakeUpKeys() override { fibres_.Want(config_.keys.link->tags()); }
@@ -120,7 +99,7 @@ class ReceiverNode final : public Node {
       }
     }
     status["spool"] = {{"bytes", receiver_->spool().bytes()},
-                       {"quota_bytes", config_.settings.quota},
+                       {"quota_bytes", receiver_->quota()},
                        {"damage", receiver_->spool().damage()},
                        {"can_seed", receiver_->retention().CanSeed()},
                        {"copy_bytes", heard ? length(receiver_->spool().Held(heard->beacon.copy.run)) : 0},
@@ -301,7 +280,6 @@ class ReceiverNode final : public Node {
   const ReceiverConfig config_;
   const Instant started_ = Now();
   Turnstile& solving_;
-  SendersQuota& senders_quota_;
   const std::unique_ptr<Receiver> receiver_;
   Fibres fibres_;      // It calls the receiver, so ends first.
   std::mutex noting_;  // For the next two.
@@ -310,7 +288,6 @@ class ReceiverNode final : public Node {
   Guarded<HoleWatch> holes_;
   std::atomic<uint64_t> gathered_bytes_ = 0;
   std::atomic<uint64_t> other_keys_when_heard_ = 0;
-  std::optional<uint64_t> judged_by_;  // The sender's quota.
   DiskWatch disk_watch_;
   HealthLog health_log_;
   std::unique_ptr<ChannelServer> server_;
@@ -336,24 +313,12 @@ class ReceiverHost {
     }
     auto receiver =
         TRY(Receiver::Open(RealDisk(), config.settings, *config.keys.link, config.keys.verifier, Now()));
-    auto node = std::make_unique<ReceiverNode>(config, std::move(inlets), solving_, SendersQuotaOf(config),
-                                               std::move(receiver));
+    auto node = std::make_unique<ReceiverNode>(config, std::move(inlets), solving_, std::move(receiver));
     TRY(node->Start());
     return node;
   }
 
-  Result<> Try(const ReceiverConfig& config) {
-    if (const std::optional<Error> refusal = RefuseQuota(SendersQuotaOf(config), config))
-      return Fail(*refusal);
-    return {};
-  }
-
  private:
-  SendersQuota& SendersQuotaOf(const ReceiverConfig& config) {
-    const std::lock_guard lock(mutex_);
-    return senders_quotas_[config.keys.verifier.historian()];
-  }
-
   Result<std::shared_ptr<Intake>> IntakeAt(const Endpoint& listen, bool may_be_absent) {
     const std::lock_guard lock(mutex_);
     if (std::shared_ptr<Intake> open = intakes_[listen.Text()].lock()) return open;
@@ -367,7 +332,6 @@ class ReceiverHost {
 
   std::mutex mutex_;
   std::map<std::string, std::weak_ptr<Intake>> intakes_;
-  std::map<std::string, SendersQuota> senders_quotas_;
   Turnstile solving_{kSolvers, kLongestSolve};
 };
 
@@ -377,9 +341,7 @@ Result<> RunReceivers(const std::vector<Path>& files) {
   ReceiverHost host;
   return RunNodes(files, [&](const Path& file) -> Result<Launch> {
     const ReceiverConfig config = TRY(LoadReceiverConfig(file));
-    Launch launch{config, [&host, config] { return host.Start(config); }};
-    launch.try_rest = [&host, config] { return host.Try(config); };
-    return launch;
+    return Launch{config, [&host, config] { return host.Start(config); }};
   });
 }
 

@@ -21,15 +21,3 @@ def test_check_does_not_call_a_failed_historian_running(new_lab, cleanup):
     wait_for(lambda: "Trying again in 4" in first.log(), "the historian to fail", 120)
     done = second.run("check", check=False)
     promise("the node is running" not in done.stdout, done.stdout)
-
-
-@open_bug("a reload is judged by the quota that the sender last had")
-def test_both_quotas_can_be_lowered_while_the_sender_is_stopped(new_lab):
-    lab = new_lab(FOR_PLANT)
-    h, (receiver,) = lab.historian, lab.historian.receivers
-    bring_up(lab)
-    h.sender.stop()
-    for node in (h.sender, receiver):
-        node.configure({"spool.quota_mb": 100})
-    done = receiver.run("reload", check=False)
-    promise(done.returncode == 0, done.stderr)

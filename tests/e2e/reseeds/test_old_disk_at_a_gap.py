@@ -100,7 +100,7 @@ def test_an_old_disk_takes_no_mirror_past_the_gap_at_which_it_had_halted(new_lab
 def test_an_old_disk_waits_for_the_receiver_that_has_its_wal(new_lab):
     config = {
         "sender": {"spool.quota_mb": 96},
-        "h1-receiver-1": {"spool.quota_mb": 48},
+        "h1-receiver-1": {"spool.quota_mb": 48, "spool.borrow_percent": 0},
         "h1-mirror-1": KEEPS_PAST["mirror"],
     }
     lab = new_lab(FOR_COPIES, mirrors=2, receivers=2, config=config)

@@ -197,8 +197,11 @@ def test_repair_heeds_a_lowered_max_payload_bytes(new_lab):
 
 @pytest.mark.parametrize("quota, senders", [(24, 48), (128, 2048)])
 def test_a_receiver_with_the_least_room_heals_or_halts_the_mirror(new_lab, quota, senders):
-    """A short outage loses 20 MB, which the sender still holds. The receiver would refuse a smaller quota."""
-    config = {"sender": {"spool.quota_mb": senders}, "receiver": {"spool.quota_mb": quota}}
+    """A short outage loses 20 MB, which the sender still holds."""
+    config = {
+        "sender": {"spool.quota_mb": senders},
+        "receiver": {"spool.quota_mb": quota, "spool.borrow_percent": 0},
+    }
     lab = new_lab(FOR_RECORDER, link_mbit=100, spool_mb=2048, config=config)
     h = lab.historian
     bring_up(lab)

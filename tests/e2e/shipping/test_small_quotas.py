@@ -8,10 +8,10 @@ from steps import brief, follows, lsn_number, noise, repeating, serving, shows, 
 from story import NO_CHANCE_BURSTS, commit, during, wait_for_row
 from verdict import promise
 
-from lab import wait_for
 from lab.disk import used_bytes
 
 BELOW_THE_SENDERS = "set spool.quota_mb to 256 or more"
+NO_LOAN = {"spool.borrow_percent": 0}
 
 
 def set_quota(node, megabytes):
@@ -43,8 +43,8 @@ def most_used_under_load(h, cuts):
     return most
 
 
-def test_a_receiver_says_that_its_quota_is_below_the_senders(new_lab):
-    lab = new_lab(FOR_LINK, config={"receiver": {"spool.quota_mb": 128}})
+def test_a_receiver_that_may_not_borrow_says_that_its_quota_is_below_the_senders(new_lab):
+    lab = new_lab(FOR_LINK, config={"receiver": {"spool.quota_mb": 128, **NO_LOAN}})
     h = lab.historian
     bring_up(lab)
     (receiver,) = h.receivers
@@ -55,18 +55,16 @@ def test_a_receiver_says_that_its_quota_is_below_the_senders(new_lab):
     assert status["trouble"] == status["plant"]["trouble"] == ""
 
 
-def test_a_receiver_refuses_a_quota_in_which_a_short_cut_would_not_heal(new_lab):
-    lab = new_lab(FOR_LINK)
-    h = lab.historian
+def test_both_quotas_can_be_lowered_while_the_sender_is_stopped(new_lab):
+    lab = new_lab(FOR_PLANT)
+    h, (receiver,) = lab.historian, lab.historian.receivers
     bring_up(lab)
-    (receiver,) = h.receivers
-    for quota in (16, 24, 48, 127):
-        set_quota(receiver, quota)
-        wait_for(lambda: not receiver.running, "the receiver to refuse its quota", 30)
-        last = receiver.log_tail(3)
-        assert f"quota of {quota} MB" in last and "will not start" in last and BELOW_THE_SENDERS in last
-    set_quota(receiver, 128)
-    wait_for_row(h.mirrors[0], commit(h))
+    h.sender.stop()
+    for node in (h.sender, receiver):
+        node.configure({"spool.quota_mb": 100})
+    receiver.run("reload")
+    h.sender.start()
+    assert follows(h) and receiver.status()["spool"]["quota_bytes"] == 100 << 20
 
 
 @pytest.mark.long
@@ -79,7 +77,7 @@ def test_a_takeover_by_a_spare_with_a_larger_quota_stops_no_receiver(new_lab):
     assert h.wait_for_spare() == (working, spare) and follows(h)
     working.kill()
     for receiver in h.receivers:
-        receiver.wait_until(lambda s: BELOW_THE_SENDERS in s.get("trouble", ""), "name the spare's quota")
+        receiver.wait_until(lambda s: s["spool"]["quota_bytes"] == 256 << 20, "take the spare's quota")
     stopped = within(3, lambda: not all(receiver.running for receiver in h.receivers))
     promise(not stopped and follows(h, 120), h.receivers[0].log_tail(3))
 
@@ -121,10 +119,10 @@ def test_a_cut_in_a_flood_that_goes_on_is_repaired_or_was_warned_of(new_lab):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("senders", [256, 2048])
-def test_a_cut_heals_at_a_receiver_that_is_smaller_than_the_sender(new_lab, senders):
-    """The cut takes 30 MB. The receiver has the least quota that it accepts."""
-    lab = new_lab(FOR_LINK, spool_mb=senders, config={"receiver": {"spool.quota_mb": 128}})
+@pytest.mark.parametrize("quota, senders", [(16, 256), (128, 2048)])
+def test_a_cut_heals_at_a_receiver_that_is_smaller_than_the_sender(new_lab, quota, senders):
+    """The cut takes 30 MB."""
+    lab = new_lab(FOR_LINK, spool_mb=senders, config={"receiver": {"spool.quota_mb": quota}})
     h = lab.historian
     bring_up(lab)
     (mirror,), (receiver,) = h.mirrors, h.receivers
@@ -146,7 +144,9 @@ def test_a_cut_heals_at_a_receiver_that_is_smaller_than_the_sender(new_lab, send
 )
 def test_a_receiver_keeps_to_a_small_quota(new_lab, quota, senders, cuts):
     """With no cut, the link still has its bursts."""
-    lab = new_lab(FOR_LINK, link_mbit=400, config={"sender": {"spool.quota_mb": senders}})
+    lab = new_lab(
+        FOR_LINK, link_mbit=400, config={"sender": {"spool.quota_mb": senders}, "receiver": NO_LOAN}
+    )
     h = lab.historian
     (receiver,) = h.receivers
     bring_up(lab)
