@@ -29,6 +29,7 @@ Only the last option was built. The others fell to an argument, or to a case in 
 The reason is short. A plan is right for the rows that are there now. So it can be wrong for the snapshot only about a row that has gone since.
 New partitions, chunks and indexes remove no row, and so fail nothing. The search reads only pages that are not all-visible, once for each such commit and transaction.
 A commit that only writes statistics or rights is not noted, or a table of latest values would fail a report at each `ANALYZE`.
+At first that was judged by the whole commit, and a job that also made a temporary table failed 16 of 492 statements. So temporary relations, and rows of `pg_class` that were written in place, now count for nothing.
 
 The first guess was that every change of layout invalidates the table itself. TimescaleDB's source says otherwise.
 Recompressing does. Decompressing only locks the chunk and drops its compressed table, which is enough to end the stored plans. So a commit that drops a file also names what it has locked.
@@ -37,6 +38,17 @@ Neither Debian nor conda-forge has TimescaleDB. `test_moved_rows.py` imitates th
 
 It can still fail a scan for nothing: when one commit changes a table's definition, and a row of that or another changed table has been updated since the snapshot.
 An example is a new chunk with a foreign key to a table that is updated all the time. The hub then repeats the earlier scans at a later moment, and fails only if their rows differ.
+
+Four readers ran two-scan statements for 30 s, on a table that took 200 commits a second, so no later moment could take over. No answer was wrong in either version.
+
+| Beside the second scan's table | Failed in 0.5.1 | Failed now |
+|---|---|---|
+| Updates, and `ANALYZE` with a temporary table 20 times a second | 0 of 524 | 0 of 497 |
+| A new partition beside an empty default, twice a second | 0 of 479 | 0 of 446 |
+| A new child twice a second | 0 of 478 | 0 of 440 |
+| 100 rows leave the default partition twice a second, and the query reads that partition too | 0 of 461 | 46 of 397 |
+
+The last row is the price: the rule does not ask whether this very plan passes over the lost rows.
 
 The SQL check stays for names, views and functions, which change an answer without moving a row.
 

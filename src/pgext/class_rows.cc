@@ -7,7 +7,8 @@ std::optional<ClassRow> RowOf(HeapTuple tuple) {
   if (tuple == nullptr) return std::nullopt;
   const auto* const row = reinterpret_cast<Form_pg_class>(GETSTRUCT(tuple));
   return ClassRow{HeapTupleHeaderGetRawXmin(tuple->t_data), row->relfilenode,
-                  row->relkind == RELKIND_RELATION && row->relpersistence == RELPERSISTENCE_PERMANENT};
+                  row->relkind == RELKIND_RELATION && row->relpersistence == RELPERSISTENCE_PERMANENT,
+                  row->relpersistence == RELPERSISTENCE_TEMP};
 }
 
 }  // namespace

@@ -11,6 +11,7 @@ struct ClassRow {
   TransactionId xmin;
   Oid relfilenode;
   bool is_plain_table;  // It is logged, and may be a partition.
+  bool is_temporary;
 };
 
 // From the catalog cache.

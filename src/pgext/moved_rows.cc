@@ -23,7 +23,8 @@ namespace {
 struct Replanned {
   TransactionId commit;
   Oid database;
-  Oid relation;  // InvalidOid stands for all.
+  Oid relation;        // InvalidOid stands for all.
+  bool for_class_row;  // It is named only because its row of pg_class was written.
 };
 
 // Replay writes it, in the order of the commits.
@@ -55,30 +56,47 @@ ReplannedRing& ReplannedSoFar() {
   return *static_cast<ReplannedRing*>(replanned_memory);
 }
 
-// ANALYZE, VACUUM and GRANT write only statistics and pg_class, and name a relation only for its own row
-// there.
-bool OnlyWritesStatisticsOrRights(std::span<const SharedInvalidationMessage> messages) {
-  size_t rows = 0;
-  for (const SharedInvalidationMessage& message : messages) {
-    if (message.id == RELOID) {
-      ++rows;
-    } else if (message.id >= 0 && message.id != RELNAMENSP && message.id != STATRELATTINH &&
-               message.id != STATEXTDATASTXOID) {
-      return false;
+using Invalidations = std::span<const SharedInvalidationMessage>;
+
+// A commit names a relation once for each write of its row in pg_class, and again for any other reason.
+class ClassWrites {
+ public:
+  explicit ClassWrites(Invalidations messages)
+      : room_(static_cast<uint32*>(palloc(2 * messages.size() * sizeof(uint32)))),
+        written_(room_, 0),
+        named_(room_ + messages.size(), 0) {
+    const auto add = [](std::span<uint32>& list, uint32 item) {
+      list = {list.data(), list.size() + 1};
+      list.back() = item;
+    };
+    for (const SharedInvalidationMessage& message : messages) {
+      if (message.id == RELOID) add(written_, message.cc.hashValue);
+      if (message.id == SHAREDINVALRELCACHE_ID) add(named_, message.rc.relId);
     }
+    std::ranges::sort(written_);
+    std::ranges::sort(named_);
   }
-  const std::span hashes(static_cast<uint32*>(palloc(rows * sizeof(uint32))), rows);
-  for (const SharedInvalidationMessage& message : messages) {
-    if (message.id == RELOID) hashes[--rows] = message.cc.hashValue;
+  void Free() { pfree(room_); }
+
+  // The catalog cache hashes a key of one OID by murmurhash32().
+  bool Explain(Oid relation) const {
+    return std::ranges::equal_range(written_, murmurhash32(relation)).size() >=
+           std::ranges::equal_range(named_, relation).size();
   }
-  std::ranges::sort(hashes);
-  const bool explained = std::ranges::all_of(messages, [&](const SharedInvalidationMessage& message) {
-    // So does the catalog cache hash a key of one OID.
-    return message.id != SHAREDINVALRELCACHE_ID ||
-           std::ranges::binary_search(hashes, murmurhash32(message.rc.relId));
+
+ private:
+  uint32* room_;
+  std::span<uint32> written_;
+  std::span<uint32> named_;
+};
+
+// As ANALYZE, VACUUM and GRANT do.
+bool OnlyWritesStatisticsOrRights(Invalidations messages, const ClassWrites& writes) {
+  return std::ranges::all_of(messages, [&](const SharedInvalidationMessage& message) {
+    if (message.id == SHAREDINVALRELCACHE_ID) return writes.Explain(message.rc.relId);
+    return message.id < 0 || message.id == RELOID || message.id == RELNAMENSP ||
+           message.id == STATRELATTINH || message.id == STATEXTDATASTXOID;
   });
-  pfree(hashes.data());
-  return explained;
 }
 
 bool PageHasLostRow(Relation table, BlockNumber block) {
@@ -146,7 +164,17 @@ void FailAsMoved(const char* what) {
           errmsg_internal("the plant has rearranged %s during this statement", what));
 }
 
-void CheckCommit(TransactionId commit, const List* relations, List* range_table) {
+// A job may fill a temporary table and run ANALYZE in one transaction. Only statistics are written in place.
+bool IsRedefined(Oid relation, bool for_class_row) {
+  const std::optional<ClassRow> now = CurrentClassRow(relation);
+  if (now && now->is_temporary) return false;
+  if (now) return !for_class_row || !SnapshotSees(now->xmin);
+  const std::optional<ClassRow> then = SnapshotClassRow(relation);
+  return then && !then->is_temporary;
+}
+
+// `relations` has the OIDs that the commit names, and `others` those of them without `for_class_row`.
+void CheckCommit(TransactionId commit, List* relations, const List* others, List* range_table) {
   Oid used = InvalidOid;
   for (int i = 0; i < list_length(relations); ++i) {
     if (!IsInRangeTable(list_nth_oid(relations, i), range_table)) continue;
@@ -156,7 +184,12 @@ void CheckCommit(TransactionId commit, const List* relations, List* range_table)
   // No plan rests on a commit that is still being replayed.
   if (used == InvalidOid || list_member_oid(cleared_commits, commit) || TransactionIdIsInProgress(commit))
     return;
-  for (int i = 0; i < list_length(relations); ++i) {
+  list_sort(relations, list_oid_cmp);
+  list_deduplicate_oid(relations);
+  bool redefines = false;
+  for (int i = 0; !redefines && i < list_length(relations); ++i)
+    redefines = IsRedefined(list_nth_oid(relations, i), !list_member_oid(others, list_nth_oid(relations, i)));
+  for (int i = 0; redefines && i < list_length(relations); ++i) {
     if (HasLostRow(list_nth_oid(relations, i))) FailAsMoved(psprintf("the rows of %s", get_rel_name(used)));
   }
   NoteCleared(commit);
@@ -169,20 +202,23 @@ void NoteReplannedTables(XLogReaderState* reader) {
   if (kind != XLOG_XACT_COMMIT && kind != XLOG_XACT_COMMIT_PREPARED) return;
   xl_xact_parsed_commit record;
   ParseCommitRecord(XLogRecGetInfo(reader), DataOf<xl_xact_commit>(reader), &record);
-  const std::span<const SharedInvalidationMessage> messages(record.msgs, record.nmsgs);
-  if (messages.empty() || OnlyWritesStatisticsOrRights(messages)) return;
+  const Invalidations messages(record.msgs, record.nmsgs);
+  if (messages.empty()) return;
+  ClassWrites writes(messages);
+  if (OnlyWritesStatisticsOrRights(messages, writes)) return writes.Free();
 
   const TransactionId commit = kind == XLOG_XACT_COMMIT ? XLogRecGetXid(reader) : record.twophase_xid;
   for (const SharedInvalidationMessage& message : messages) {
     if (message.id == SHAREDINVALRELCACHE_ID)
-      ReplannedSoFar().Post({commit, message.rc.dbId, message.rc.relId});
+      ReplannedSoFar().Post({commit, message.rc.dbId, message.rc.relId, writes.Explain(message.rc.relId)});
   }
+  writes.Free();
   // To drop a table is enough to end the plans that read it. The table that takes its rows is only locked.
   if (record.nrels == 0) return;
   const std::span parts(record.subxacts, record.nsubxacts);
   for (const xl_standby_lock& lock : LoggedLocks()) {
     if (lock.xid == commit || std::ranges::binary_search(parts, lock.xid, TransactionIdPrecedes))
-      ReplannedSoFar().Post({commit, lock.dbOid, lock.relOid});
+      ReplannedSoFar().Post({commit, lock.dbOid, lock.relOid, false});
   }
 }
 
@@ -190,19 +226,22 @@ void RefuseMovedRows(List* range_table) {
   const ReplannedRing& ring = ReplannedSoFar();
   TransactionId commit = InvalidTransactionId;
   List* relations = NIL;  // Those that it names.
+  List* others = NIL;
   for (uint64_t number = ring.posted; number > 0; --number) {
     Replanned entry{};
     if (!ring.Read(number - 1, entry)) FailAsMoved("too many tables");
     if (entry.commit != commit) {
-      CheckCommit(commit, relations, range_table);
+      CheckCommit(commit, relations, others, range_table);
       list_free(std::exchange(relations, NIL));
+      list_free(std::exchange(others, NIL));
       commit = entry.commit;
       if (SnapshotSees(commit)) return;
     }
-    if (entry.database == MyDatabaseId && (relations == NIL || llast_oid(relations) != entry.relation))
-      relations = lappend_oid(relations, entry.relation);
+    if (entry.database != MyDatabaseId) continue;
+    relations = lappend_oid(relations, entry.relation);
+    if (!entry.for_class_row) others = lappend_oid(others, entry.relation);
   }
-  CheckCommit(commit, relations, range_table);
+  CheckCommit(commit, relations, others, range_table);
 }
 
 }  // namespace pgdiode

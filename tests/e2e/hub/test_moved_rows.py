@@ -17,7 +17,7 @@ DROP SCHEMA IF EXISTS grid CASCADE; CREATE SCHEMA grid; SET LOCAL search_path = 
 CREATE TABLE readings (day int) PARTITION BY RANGE (day);
 CREATE TABLE readings_rest PARTITION OF readings DEFAULT;
 INSERT INTO readings SELECT generate_series(0, 399);
-CREATE TABLE events (day int);
+CREATE TABLE events (day int, note text);
 CREATE TABLE events_old () INHERITS (events);
 CREATE TABLE events_new () INHERITS (events);
 INSERT INTO events_old SELECT generate_series(0, 199);
@@ -29,7 +29,7 @@ CREATE TABLE late AS SELECT generate_series(91, 100) AS day;
 CREATE FUNCTION unpacked() RETURNS SETOF int STABLE LANGUAGE plpgsql AS $$
 BEGIN
   IF to_regclass('grid.packed') IS NOT NULL THEN RETURN QUERY TABLE grid.packed; END IF;
-  RETURN QUERY SELECT day FROM grid.late WHERE to_regclass('grid.all_packed') IS NULL;
+  RETURN QUERY SELECT day FROM grid.late WHERE to_regtype('grid.all_packed') IS NULL;
 END $$;
 CREATE VIEW chunk AS SELECT unpacked() AS day;
 GRANT USAGE ON SCHEMA grid TO PUBLIC; GRANT SELECT ON ALL TABLES IN SCHEMA grid TO PUBLIC
@@ -37,10 +37,22 @@ GRANT USAGE ON SCHEMA grid TO PUBLIC; GRANT SELECT ON ALL TABLES IN SCHEMA grid 
 _NEW_PARTITION = "CREATE TABLE readings_0 PARTITION OF readings FOR VALUES FROM (0) TO (100)"
 _LEAVE_DEFAULT = f"""DELETE FROM readings WHERE day < 100; {_NEW_PARTITION};
     INSERT INTO readings SELECT generate_series(0, 99)"""
+_TEMPORARY = "CREATE TEMP TABLE scratch (tag text PRIMARY KEY) ON COMMIT DROP"
 _MOVES = {
-    "out_of_the_default_partition": ("readings WHERE day < 100", _LEAVE_DEFAULT),
+    "and_a_check_beside_statistics": (
+        "events WHERE day >= 100",
+        f"""{_TEMPORARY}; DELETE FROM events_old WHERE day >= 100;
+        ALTER TABLE events_old ADD CHECK (day < 100);
+        INSERT INTO events_new SELECT generate_series(100, 199); ANALYZE events_old""",
+    ),
+    "and_not_null_beside_statistics": (
+        "events WHERE note IS NULL AND day >= 100",
+        """DELETE FROM events_old; ALTER TABLE events_old ALTER note SET NOT NULL; ANALYZE events_old;
+        INSERT INTO events_new SELECT generate_series(0, 199)""",
+    ),
+    "out_of_the_default_partition": ("readings WHERE day BETWEEN 0 AND 99", _LEAVE_DEFAULT),
     "by_truncating_the_default_partition": (
-        "readings WHERE day < 100",
+        "readings WHERE day BETWEEN 0 AND 99",
         f"TRUNCATE readings_rest; {_NEW_PARTITION}; INSERT INTO readings SELECT generate_series(0, 399)",
     ),
     "and_a_check_in_a_later_commit": (
@@ -48,10 +60,11 @@ _MOVES = {
         """DELETE FROM events_old WHERE day >= 100; INSERT INTO events_new SELECT generate_series(100, 199);
         COMMIT; ALTER TABLE events_old ADD CHECK (day < 100)""",
     ),
-    # As when TimescaleDB recompresses, it locks no reader out.
+    # As when TimescaleDB recompresses, it invalidates the table and locks no reader out.
     "into_a_packed_table": (
         "chunk",
-        "INSERT INTO packed TABLE late; DELETE FROM late; CREATE INDEX all_packed ON late (day)",
+        """INSERT INTO packed TABLE late; DELETE FROM late; CREATE TYPE all_packed AS ENUM ();
+        CREATE STATISTICS replan ON (day + 1) FROM late""",
     ),
     # As when it decompresses, the table that takes the rows is only locked.
     "out_of_a_packed_table": (
@@ -102,13 +115,16 @@ def test_rows_that_move_are_counted_at_a_later_moment(shared_hub, lab, alice, ta
 
 def test_the_statement_fails_if_no_later_moment_fits_its_earlier_scans(shared_hub, lab, alice):
     with fails("40001", "the plant has rearranged the rows of readings"):
-        count_after(shared_hub, lab, alice, "readings WHERE day < 100", f"{_TICK}; {_LEAVE_DEFAULT}")
+        count_after(
+            shared_hub, lab, alice, "readings WHERE day BETWEEN 0 AND 99", f"{_TICK}; {_LEAVE_DEFAULT}"
+        )
 
 
 @pytest.mark.parametrize(
     "table, meanwhile",
     [
         ("latest", "UPDATE latest SET day = day + 1; ANALYZE latest; GRANT SELECT ON latest TO reader"),
+        ("latest", f"{_TEMPORARY}; UPDATE latest SET day = day + 1; ANALYZE latest"),
         ("latest", "INSERT INTO latest VALUES (0); CREATE INDEX ON latest (day)"),
         ("summary", "UPDATE latest SET day = -day; REFRESH MATERIALIZED VIEW CONCURRENTLY summary"),
         (
@@ -118,7 +134,7 @@ def test_the_statement_fails_if_no_later_moment_fits_its_earlier_scans(shared_hu
         ),
         ("events WHERE day >= 100", "CREATE TABLE events_next () INHERITS (events); DELETE FROM events"),
     ],
-    ids=["statistics_and_rights", "new_index", "refresh", "new_partition", "new_chunk"],
+    ids=["statistics_and_rights", "nightly_job", "new_index", "refresh", "new_partition", "new_chunk"],
 )
 def test_a_statement_keeps_its_moment_through_everyday_work(shared_hub, lab, alice, table, meanwhile):
     assert count_after(shared_hub, lab, alice, table, f"{_TICK}; {meanwhile}") == [(100,)]
