@@ -6,11 +6,12 @@
 #include "base/text/json.h"
 #include "base/text/quote.h"
 #include "site/acting_as.h"
+#include "site/serial.h"
 
 namespace pgdiode {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AppliedRecord, history, numbers, addresses, historians, barred, admissions,
-                                   revocations)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AppliedRecord, history, serial, numbers, addresses,
+                                                historians, barred, admissions, revocations)
 
 namespace {
 
@@ -128,6 +129,10 @@ Result<> AppliedRecord::Check(const SitePlan& plan, const std::optional<SendersP
     if (plan.access.has_directory && !plan.access.may_log_in.contains(name))
       undone.push_back("let the directory admit " + Quoted(name));
   }
+  if (const int64_t own = SerialOf(plan.text); std::max<int64_t>(own, 1) < serial) {
+    undone.push_back(fmt::format("undo the changes up to serial {}, since it has {}", serial,
+                                 own == 0 ? "no serial" : fmt::format("serial {}", own)));
+  }
   if (undone.empty()) return {};
   return Fail(
       fmt::format("{} would {}", plan.path.string(), fmt::join(undone, "; ")),
@@ -135,7 +140,18 @@ Result<> AppliedRecord::Check(const SitePlan& plan, const std::optional<SendersP
       "`pgdiode site reload`");
 }
 
+std::string AppliedRecord::Numbered(const std::string& site_file, bool forced) const {
+  for (const std::string& text : {site_file, WithSerial(site_file, serial)}) {
+    if (!history.empty() && history.back() == DigestOf(text)) return text;
+  }
+  const int64_t own = SerialOf(site_file);
+  if (std::max<int64_t>(own, 1) < serial && !forced) return site_file;
+  // A tool that writes the whole file each time never has the line, so its files all count as the first.
+  return WithSerial(site_file, own == 0 ? 1 : std::max(own, serial) + 1);
+}
+
 void AppliedRecord::Note(const SitePlan& plan) {
+  serial = SerialOf(plan.text);
   if (history.empty() || history.back() != DigestOf(plan.text)) history.push_back(DigestOf(plan.text));
   historians.clear();
   for (const SiteHistorian& historian : plan.historians) {
@@ -152,6 +168,7 @@ void AppliedRecord::Note(const SitePlan& plan) {
 }
 
 void AppliedRecord::ForgetAdditions(const SitePlan& failed, const SitePlan& last_good) {
+  serial = SerialOf(last_good.text);
   for (const auto& admission : failed.access.admissions) {
     if (!last_good.access.admissions.contains(admission.first)) admissions.erase(DigestOf(admission.first));
   }

@@ -25,8 +25,11 @@ struct AppliedRecord {
 
   // Fails if the plan would undo a change.
   Result<> Check(const SitePlan& plan, const std::optional<SendersPast>& senders = {}) const;
+  // The text that `site apply` puts in force: a changed file gets the next serial. An old copy keeps its own,
+  // so that Check() refuses it, unless it is `forced`.
+  std::string Numbered(const std::string& site_file, bool forced) const;
   void Note(const SitePlan& plan);
-  // A failed change may be taken back and made again, so whom it has added does not count as removed.
+  // A failed change may be taken back and made again, so neither its serial nor whom it has added counts.
   void ForgetAdditions(const SitePlan& failed, const SitePlan& last_good);
   bool Knows(const std::string& site_file) const;
 
@@ -35,6 +38,7 @@ struct AppliedRecord {
   void NoteRevocations(const KeyFile& keys);
 
   SiteHistory history;
+  int64_t serial = 0;                            // Of the latest file.
   std::map<int, std::string> numbers;            // The historian that last had each.
   std::map<std::string, std::string> addresses;  // The same, for those that readers use.
   std::set<std::string> historians;              // Those of the latest file that are not retired.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "site/serial.h"
+
 namespace pgdiode {
 namespace {
 
@@ -43,6 +45,35 @@ TEST(AppliedRecordTest, AccessThatWasTakenAwayDoesNotComeBack) {
   EXPECT_THAT(Refusal({member, alone, member}), HasSubstr(R"("bob" as a member of "staff")"));
   EXPECT_THAT(Refusal({alone, barred, alone}), HasSubstr(R"(the login of "bob")"));
   EXPECT_THAT(Refusal({"", barred, ""}), HasSubstr(R"(let the directory admit "bob")"));
+}
+
+TEST(AppliedRecordTest, AnOldCopyIsRefusedButAnEditMayTakeAChangeBack) {
+  AppliedRecord record;
+  std::string file = kSite;
+  const auto apply = [&](const std::string& text, bool forced = false) {
+    const SitePlan plan = SitePlan::Parse(record.Numbered(text, forced), "site.toml").value();
+    if (const Result<> checked = record.Check(plan); !checked && !forced) return checked.error().message;
+    record.Note(plan);
+    file = plan.text;
+    return std::to_string(SerialOf(file));
+  };
+  EXPECT_EQ(apply(file + "# A tool wrote this."), "1");
+  EXPECT_EQ(apply(kSite), "1");
+  const std::string old = file;
+  const std::string change = "mirror.max_clock_skew_s = 9\n";
+  EXPECT_EQ(apply(file + change), "2");
+  EXPECT_THAT(apply(old + "# An edit."), HasSubstr("undo the changes up to serial 2, since it has serial 1"));
+  EXPECT_THAT(apply(kSite), HasSubstr("since it has no serial"));
+  EXPECT_EQ(apply(file.substr(0, file.size() - change.size())), "3");
+  EXPECT_EQ(apply(file), "3");
+  EXPECT_EQ(apply(old + change, /*forced=*/true), "4");
+  EXPECT_EQ(apply(kSite, /*forced=*/true), "1");
+}
+
+TEST(AppliedRecordTest, ASerialOutlastsAnEditorOnWindows) {
+  EXPECT_EQ(SerialOf("\uFEFF# Serial 12 of this site file.\r\n"), 12);
+  EXPECT_THAT(WithSerial("a = 1\r\nb = 2", 3),
+              testing::MatchesRegex("a = 1\r\nb = 2\r\n# Serial 3 [^\n]*\r\n"));
 }
 
 }  // namespace

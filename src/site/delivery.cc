@@ -7,6 +7,7 @@
 #include "ops/node/data_dir.h"
 #include "site/acting_as.h"
 #include "site/machine_plan.h"
+#include "site/serial.h"
 #include "site/subprocess.h"
 
 namespace pgdiode {
@@ -253,7 +254,8 @@ Result<> AcceptDelivery(const Delivery& delivery, const SiteOptions& options) {
   TRY(TryAndRecord(delivery, plan, options));
   if (delivery.trial) return {};
   if (const auto held = RealDisk().ReadFile(plan.path);
-      held && !earlier.Knows(*held) && !AppliedRecord::Load(options).Knows(*held)) {
+      held && WithSerial(*held, SerialOf(plan.text)) != plan.text && !earlier.Knows(*held) &&
+      !AppliedRecord::Load(options).Knows(*held)) {
     TRY(WriteConfigFile(UnappliedFile(options), *held, plan.key_dir));
     fmt::print("{} had an edit that was never applied. It is now in {} there.\n", delivery.machine,
                UnappliedFile(options).string());
@@ -274,7 +276,9 @@ Result<> ApplySite(const SitePlan& plan, const SiteOptions& options,
     fmt::print("{} has an edit that another machine's file replaced. It is not in force.\n",
                UnappliedFile(options).string());
   }
-  Rollout rollout(plan, options);
+  const SitePlan numbered =
+      TRY(SitePlan::Parse(AppliedRecord::Load(options).Numbered(plan.text, options.force), plan.path));
+  Rollout rollout(numbered, options);
   Result<> ready = rollout.Try();
   if (ready) ready = rollout.StoreHere(loaded.value_or(plan.text));
   if (ready) return rollout.Deliver();

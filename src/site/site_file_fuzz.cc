@@ -1,5 +1,6 @@
 #include "site/delivery.h"
 #include "site/machine_plan.h"
+#include "site/serial.h"
 #include "tests/fixtures/node_fixture.h"
 #include "tests/fixtures/site_sample.h"
 
@@ -12,6 +13,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   std::ignore = Delivery::Decode(AsText(input));
   for (const std::string& text :
        {std::string(AsText(input)), kSiteSample + std::string(AsText(input)), Spliced(kSiteSample, input)}) {
+    CHECK(SerialOf(WithSerial(text, 7)) == 7);
     const Result<SitePlan> plan = SitePlan::Parse(text, "/etc/site.toml");
     if (!plan) continue;
     ProgramsOf(*plan, plan->machines.begin()->first, "/state");

@@ -147,7 +147,7 @@ def test_a_change_that_cannot_start_fails_its_command_and_ends_no_service(machin
     main_pids = f"systemctl show -P MainPID {' '.join(UNITS)}"
     before = machine.run(main_pids)
 
-    machine.write(site, with_hub.replace("'C'", "'en_UK.UTF-8'"))
+    machine.write(site, machine.read(site).replace("'C'", "'en_UK.UTF-8'"))
     applied = machine.attempt("pgdiode site apply")
     assert applied.returncode == 1 and "en_UK" in applied.stdout
     assert machine.attempt("systemctl reload pgdiode-site").returncode == 1
