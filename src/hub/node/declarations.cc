@@ -15,11 +15,11 @@ constexpr const char* kAllHistorians = "all historians";
 
 std::wstring InLowerCase(const std::string& name) {
   static const std::locale unicode("C.UTF-8");
-  return boost::to_lower_copy(boost::locale::conv::utf_to_utf<wchar_t>(name), unicode);
+  return boost::to_lower_copy(boost::locale::conv::utf_to_utf<wchar_t>(VisibleName(name)), unicode);
 }
 
 // Somebody who has a [[person]] is taken from there alone, whichever of their names it has. A directory
-// ignores letter case, so `listed` is in lower case.
+// ignores letter case and stray blanks, so `listed` is in lower case.
 std::set<std::string> UnlistedNames(const std::set<DirectoryEntry>& entries,
                                     const std::set<std::wstring>& listed) {
   const auto is_listed = [&](const std::string& name) { return listed.contains(InLowerCase(name)); };
@@ -146,7 +146,9 @@ Declarations Declare(const HubConfig& config, const DirectoryMembers& directory,
     add_group(role);
     grant(kEverybody, role);
   }
-  for (const PeopleGroup& group : config.people.groups) add_group(group.name);
+  // A group's own settings have no effect. They are declared so that a mistake shows before it has a member.
+  for (const PeopleGroup& group : config.people.groups)
+    declared.roles.push_back({{"name", group.name}, {"settings", group.settings}});
   const std::map<std::string, Person> everybody = AllPeople(config.people, directory, declared.warnings);
   PeopleAtServers unmapped = config.people.unmapped;
   // One who was taken out of a group must not fall through to a later mapping.
@@ -213,6 +215,19 @@ void WithdrawRights(HubConfig& config, const DirectoryMembers& directory, const 
     }
   }
   config.people.unmapped.merge(LostMappings(config, directory, next, std::move(after)));
+}
+
+void ShutOutAhead(HubConfig& config, const DirectoryMembers& directory, const People& next) {
+  // Once people have left their groups, nothing shows which mappings they had.
+  HubConfig refused = config;
+  WithdrawRights(refused, directory, next, {});
+  std::vector<std::string> warnings;
+  std::map<std::string, Person> before = AllPeople(config.people, directory, warnings);
+  config.people.ShutOutAs(next);
+  std::map<std::string, Person> after = AllPeople(config.people, directory, warnings);
+  for (const auto& [name, server] : refused.people.unmapped) {
+    if (before[name].groups != after[name].groups) config.people.unmapped.emplace(name, server);
+  }
 }
 
 void LeaveOutDoubtful(const HubConfig& config, const DirectoryMembers& before, const DirectoryFilters& stale,

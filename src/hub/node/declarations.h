@@ -15,7 +15,7 @@ std::string LoginRole(LoginMethod method);
 
 // The arguments of the functions in configure.sql.
 struct Declarations {
-  Json roles = Json::array();           // {name, login, verifier, settings, routes}. A group has only a name.
+  Json roles = Json::array();           // {name, login, verifier, settings, routes}. A group's login is null.
   Json memberships = Json::array();     // {role, member}
   Json mappings = Json::array();        // {role, server, plant_role}. An empty one maps to no role.
   std::map<std::string, Json> servers;  // Each historian's options.
@@ -35,6 +35,11 @@ Declarations Declare(const HubConfig& config, const DirectoryMembers& directory,
 // `next` whose filter has no answer, in `answers` or `directory`, is taken to keep its members.
 void WithdrawRights(HubConfig& config, const DirectoryMembers& directory, const People& next,
                     DirectoryMembers answers);
+
+// Takes up from `next` what ends sessions, before the rest of a reload is tried. Whoever thereby leaves a
+// group also loses the mappings that `next` would change, since they would otherwise fall through to a later
+// one.
+void ShutOutAhead(HubConfig& config, const DirectoryMembers& directory, const People& next);
 
 // Takes out of `directory` everybody who would gain a role that an answer for the `stale` filters might deny.
 void LeaveOutDoubtful(const HubConfig& config, const DirectoryMembers& before, const DirectoryFilters& stale,

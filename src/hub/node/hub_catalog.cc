@@ -146,7 +146,21 @@ Result<bool> HubCatalog::OnlyAdds(const std::string& commands) {
   return TRY(Query("SELECT pgdiode_supervisor.only_adds($1)", {commands}))[0][0] == "t";
 }
 
-Result<> HubCatalog::UpdateRoles(const Declarations& declared) { return ChangeRoles(declared, applied_); }
+Result<> HubCatalog::UpdateRoles(const Declarations& declared) {
+  if (declared.mappings == applied_.declared.mappings) return ChangeRoles(declared, applied_);
+  Applied next = applied_;
+  next.declared.mappings = declared.mappings;
+  const Result<> outcome = BeginChange("BEGIN", [&]() -> Result<> {
+    TRY(ChangeRoles(declared, next));
+    TRY(Query("CALL pgdiode_supervisor.declare_servers($1, $2, $3)",
+              {Dump(next.declared.servers), Dump(declared.mappings), Dump(next.declared.retired)}));
+    TRY(Query("COMMIT"));
+    return {};
+  });
+  if (outcome) applied_ = std::move(next);
+  if (!outcome) RollBack();
+  return outcome;
+}
 
 Result<> HubCatalog::ChangeRoles(const Declarations& declared, Applied& next) {
   if (declared.roles == next.declared.roles && declared.memberships == next.declared.memberships) return {};

@@ -48,7 +48,7 @@ class HubCatalog {
                       const HistorianLooks& looks);
   // Whether those changes are proven to take nothing from any reader.
   Result<bool> OnlyAdds(const Declarations& declared, const std::vector<SqlFile>& files);
-  // Changes only roles and memberships, so it waits for no reader.
+  // Changes only roles, memberships and mappings, in one transaction. So it waits for no reader.
   Result<> UpdateRoles(const Declarations& declared);
 
   // Ends the sessions of people who have been removed, or whose login has changed. Returns how many others

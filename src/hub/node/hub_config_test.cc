@@ -90,6 +90,18 @@ TEST_F(HubConfigTest, APersonOverridesTheDirectorysEntryUnderAnyOfItsNames) {
   EXPECT_THAT(admitted, testing::UnorderedElementsAre("alice", "Cora"));
 }
 
+TEST_F(HubConfigTest, APastedNameCountsAsItLooks) {
+  for (const char* pasted : {"'bob '", "' bob'", "'bob\u00a0'", "'\uFEFFbob\u3000 '", "'b\u00adob'"}) {
+    HubConfig config = Load("'bob'", pasted).value();
+    EXPECT_EQ(config.people.listed[1].name, "bob");
+    config.people.listed[1].login = LoginMethod::kNone;
+    config.people.groups[0].ldap_filter = "(ou=grid)";
+    EXPECT_EQ(Declare(config, {{"(ou=grid)", {{"bob"}, {"Bob\u00a0"}}}}, {}, {{"h1", "key"}}).people, 1);
+  }
+  EXPECT_EQ(Load("'bob'", "'bob\u00a0 lee'").value().people.listed[1].name, "bob lee");
+  EXPECT_TRUE(Load("for = ['crew']", "for = ['crew ']"));
+}
+
 TEST_F(HubConfigTest, NobodyGainsARoleThatAnUnansweredGroupMightDeny) {
   HubConfig config = Load().value();
   config.people.groups = {{"contractors", "c"}, {"engineers", "e"}, {"managers", "m"}};

@@ -282,11 +282,7 @@ class RunningHub final : public HubNode {
 
   // This counts even if the rest of the reload is refused. Should it fail, Follow() does it.
   void ShutOut(const People& next) {
-    // Once people have left their groups, nothing shows which mappings they had.
-    HubConfig refused = setup_.config;
-    WithdrawRights(refused, setup_.directory, next, {});
-    setup_.config.people.unmapped = std::move(refused.people.unmapped);
-    setup_.config.people.ShutOutAs(next);
+    ShutOutAhead(setup_.config, setup_.directory, next);
     if (catalog_ && catalog_->UpdateRoles(DeclarationsOf(setup_)))
       std::ignore = catalog_->EndRevokedSessions();
   }

@@ -188,7 +188,10 @@ def test_a_certificate_logs_in_only_the_person_that_it_names(hub, authority):
 
     revoked = hub.site.home / "revoked.pem"
     revoked.write_text(revocation_list(hub.site, authority, carl))
-    hub.reload({"client_certificates.crl": str(revoked)})
+    with contextlib.closing(hub.session("carl", dbname="north", **carls)) as routed:
+        assert rows(routed, "TABLE me") == [("reader",)]
+        hub.reload({"client_certificates.crl": str(revoked)})
+        wait_until_ended(routed)
     with refused(""):
         hub.session("carl", **carls)
 
@@ -198,12 +201,15 @@ def test_kerberos_logs_in_only_the_person_whose_ticket_it_is(hub):
         people = [{"name": name, "login": "kerberos"} for name in ("karl", "kira")]
         hub.reload({"kerberos": {"keytab": str(kdc.home / "postgres"), "realm": REALM}, "person": people})
 
-        def karl_asks(login):
-            return kdc.run_as("karl", [Path(Options.pg_bin, "psql"), f"{hub.dsn} {login}", "-XAtc", _ME])
+        def karl_asks(login, query=_ME):
+            return kdc.run_as("karl", [Path(Options.pg_bin, "psql"), f"{hub.dsn} {login}", "-XAtc", query])
 
         for mode in ("require", "disable"):
             answer = karl_asks(f"user=karl gssencmode={mode}")
             assert answer.stdout == "reader\nreader\n", answer.stderr
+            long = f"SELECT role || repeat('{'x' * 100_000}', 30) FROM me"
+            routed = karl_asks(f"user=karl gssencmode={mode} dbname=north", long)
+            assert routed.stdout == f"reader{'x' * 3_000_000}\n", routed.stderr
         assert 'GSSAPI authentication failed for user "kira"' in karl_asks("user=kira").stderr
 
 
@@ -219,13 +225,15 @@ def test_a_directory_checks_passwords_and_says_who_is_in_a_group(hub, lab, autho
                 "ldap": {**directory.settings, "refresh_s": 1},
                 "group": [{"name": "engineers", "ldap_filter": "(ou=grid)"}],
                 "person": [alice, luke],
-                "mapping": [{"role": "crew", "for": ["engineers"]}, {"role": "reader"}],
+                "mapping": [{"role": "crew", "for": ["engineers"], "direct": True}, {"role": "reader"}],
             }
         )
         assert hub.status()["people"] == 603
         assert '"pg_odd" is a reserved name' in str(hub.status()["warnings"])
         assert "(ou=grid) matches 604 people" in hub.run("check").stdout
         assert reads_as(hub, "lena", password="lenalena") == ["crew"] * 2
+        with hub.session("lena", password="lenalena", dbname="north") as routed:
+            assert rows(routed, "TABLE me") == [("crew",)]
         with refused("LDAP authentication failed"):
             hub.session("lena", password="larslars")
         for name in ("sam", "luke", "LUKE"):

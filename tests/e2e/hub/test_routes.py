@@ -308,5 +308,7 @@ def test_a_persons_settings_apply_on_the_hub_and_in_a_route(hub):
         ({"timezone": "Nowhere"}, 'the settings of "bob" are wrong: invalid value for parameter "TimeZone"'),
     ):
         assert words in refused_reload(hub, {"person": [hub.person("alice"), bob | {"settings": wrong}]})
+    empty = {"name": "empty", "settings": {"work_mem": "much"}}
+    assert 'the settings of "empty" are wrong' in refused_reload(hub, {"group": [*groups, empty]})
     hub.reload({"person": [hub.person("alice"), hub.person("bob")]})
     assert settings_of("historian") == before

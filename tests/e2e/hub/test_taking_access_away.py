@@ -1,6 +1,7 @@
 """A removal or a revocation on a hub waits neither for a reader nor for another file."""
 
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -135,6 +136,38 @@ def test_a_refused_reload_takes_a_mapping_away_and_gives_none(hub, lab, beas, le
     assert list(map(count, names)) == [2, 2, 0]
 
 
+def test_while_a_reload_is_tried_a_groups_members_do_not_fall_to_a_wider_mapping(hub):
+    def sleeper():
+        return hub.admin.sql("SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+
+    wide = {"role": "reader", "direct": True}
+    people = [hub.person("alice"), hub.person("bea", groups=["guests"])]
+    hub.reload(
+        {
+            "group": [{"name": "guests"}],
+            "person": people,
+            "mapping": [{"role": "crew", "for": ["guests"]}, wide],
+        }
+    )
+    (hub.sql_dir / "a.sql").write_text("SELECT pg_sleep(100)")
+    meant = {
+        "group": None,
+        "person": [hub.person("alice"), hub.person("bea")],
+        "mapping": [{"role": "crew", "for": ["alice"]}],
+    }
+    with ThreadPoolExecutor(1) as pool:
+        refusal = pool.submit(refused_reload, hub, meant)
+        [(pid,)] = wait_for(sleeper, "the reload to run the file", interval=0.05)
+        try:
+            with hub.session("bea") as bea, fails("42501", "mapped to no role"):
+                bea.execute("TABLE notes")
+            assert not logs_in(hub, "bea", dbname="north")
+            assert hub.value("SELECT n FROM notes") == 1  # One who has left no group reads on meanwhile.
+        finally:
+            hub.admin.sql("SELECT pg_cancel_backend(%s)", pid)
+        assert "canceling statement" in refusal.result()
+
+
 def test_a_revocation_list_is_checked_whole_and_waits_for_no_other_file(hub, lab):
     authority = issue(hub.site, "authority")
     carl = issue(hub.site, "carl", authority)
@@ -163,10 +196,12 @@ def test_a_leaver_is_shut_out_while_the_hubs_own_process_is_suspended(hub):
         group = {"name": "engineers", "ldap_filter": "(ou=grid)"}
         hub.reload({"ldap": {**directory.settings, "refresh_s": 1}, "group": [group]})
         with contextlib.closing(hub.session("lena", password="lenalena")) as lena:
+            routed = hub.session("lena", password="lenalena", dbname="north")
             hub.pause(children=False)
             try:
                 directory.move("lena", "sales")
                 wait_until_ended(lena)
+                wait_until_ended(routed)
                 with pytest.raises(psycopg.OperationalError, match="process does not respond"):
                     hub.session("lena", password="lenalena")
             finally:

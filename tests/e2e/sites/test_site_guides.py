@@ -16,6 +16,7 @@ from site_machines import CORPORATE, site_machines
 from story import LOSSLESS, PROMISED
 
 from lab import wait_for
+from lab.build import CHECKOUT
 
 # A sender, three receivers, four mirrors and a balancer.
 ONE_START_EACH = 9
@@ -124,6 +125,16 @@ def restart_every_machine(site, name):
         assert 'asks for "restart"' in logbook
 
 
+def follow_the_page_on_routes(site):
+    commands = re.findall(r"(?m)^    ((?:psql|pg_dump) .*)", (CHECKOUT / "docs/routes.md").read_text())
+    psql, pg_dump = (f"cd /tmp; {command}" for command in commands)
+    ask = f"{psql} -Atc 'SELECT current_user'"
+    login = {"PGPASSWORD": "hub-password"}
+    wait_for(lambda: site.home.attempt(ask, **login).stdout.endswith("engineering\n"), "a route", 180, 0.5)
+    site.home.run(pg_dump, **login)
+    assert "TABLE DATA public readings" in site.home.run("pg_restore --list /tmp/north.dump")
+
+
 def test_substations_come_and_go_and_the_first_never_notices(site):
     north = site.new_substation()
     on_the_plant, at_home = site.join(north)
@@ -139,6 +150,7 @@ def test_substations_come_and_go_and_the_first_never_notices(site):
     north.connect()
     north.lag()
     hub = site.hub_session()
+    follow_the_page_on_routes(site)
     assert site.machines["corp-c"].run(f"stat -c %a:%G {SITE_FILE}") == "640:pgdiode"
 
     second = site.new_substation()
