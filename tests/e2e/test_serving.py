@@ -239,9 +239,10 @@ def test_every_client_works_with_a_plant_login_and_with_a_corporate_one(create_l
         for wrong in (
             {"password": "wrong"},
             {"user": "daemon"},
+            {"user": "pgbouncer", "password": "unused"},
             {"user": "corporate", "password": "CHANGE_ME"},
         ):
-            with pytest.raises(psycopg.OperationalError, match="authentication failed"):
+            with pytest.raises(psycopg.OperationalError, match="authentication failed|not allowed"):
                 corporate.connect(**wrong)
         with pytest.raises(psycopg.OperationalError, match="SSL required"):
             corporate.connect(sslmode="disable")
@@ -274,46 +275,11 @@ def corporate_site(create_lab):
         dsn = make_conninfo(h.mirrors[0].dsn, user="nobody", password="right", dbname="north")
         corporate = Port(dsn, bouncer.port)
         wait_for(corporate.answers, "PgBouncer to answer", PATIENCE)
-        yield h, bouncer, corporate
-
-
-def test_pgbouncer_follows_the_plants_settings_and_ends_sessions_only_for_those_that_it_remembers(
-    corporate_site,
-):
-    h, bouncer, corporate = corporate_site
-    refresher = bouncer.refreshers[0]
-
-    def checks():
-        return bouncer.log().count("login attempt: db=north user=pgbouncer")
-
-    wait_for(lambda: checks() > 3, "checks", PATIENCE)
-    assert "RECONNECT" not in refresher.log()
-    assert os.stat(f"{bouncer.sockets.name}/.s.PGSQL.{bouncer.port}").st_mode & 0o077 == 0
-    with pytest.raises(psycopg.OperationalError, match="failed|not allowed"):
-        corporate.connect(user="pgbouncer", password="unused")
-
-    def shown(name):
-        with contextlib.suppress(psycopg.OperationalError):
-            return corporate.value(f"SHOW {name}")
-
-    def change(name, value):
-        h.primary.sql(f"ALTER DATABASE {h.primary.value('SELECT current_database()')} SET {name} = '{value}'")
-        wait_for(lambda: shown(name) == value, f"the new {name}", PATIENCE)
-
-    with corporate.connect() as session:
-        session.execute("SET work_mem = '7MB'")
-        change("bytea_output", "escape")
-        before = checks()
-        wait_for(lambda: checks() > before + 2, "more checks", PATIENCE)
-        assert session.execute("SHOW work_mem").fetchone() == ("7MB",)
-        change("TimeZone", "Asia/Tokyo")
-        front.oldest_answer(session, 0)
-    change("DateStyle", "ISO, DMY")
-    change("standard_conforming_strings", "off")
+        yield h, corporate
 
 
 def test_people_who_share_a_role_can_end_only_their_own_queries(corporate_site):
-    h, _, corporate = corporate_site
+    h, corporate = corporate_site
     for query in (
         "SELECT query FROM pg_stat_activity",
         "SELECT pg_stat_get_backend_activity(1)",

@@ -16,7 +16,6 @@ from lab.sql import Database, Row
 from lab.waiting import wait_for
 
 EXAMPLES = Path(__file__).resolve().parents[2] / "examples"
-INSTALLED_EXAMPLES = "/usr/share/pgdiode/examples"
 STRICT_LIMIT_S = 5
 SPREADS = ["sessions", "clients"]
 _FRONTEND = "frontend readers\n"

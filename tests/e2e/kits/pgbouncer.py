@@ -1,19 +1,14 @@
 """PgBouncer in front of a mirror."""
 
 import glob
-import os
-import re
-import shutil
-import tempfile
 
-import psycopg
 import pytest
 from certificates import issue, present
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from small_labs import FOR_READERS, bring_up
-from steps import ask, restart_cleanly, within
+from steps import ask
 
-from lab import front, plant, wait_for
+from lab import front, wait_for
 from lab.daemon import Daemon
 from lab.front import Balancer, Port
 from lab.plant import PATIENCE
@@ -21,38 +16,21 @@ from lab.plant import PATIENCE
 DAY = "SELECT count(*) FROM hours WHERE at < '2026-01-02'"
 
 
-class Refresher(Daemon):
-    """What examples/pgbouncer-refresh@.service runs."""
-
-    def __init__(self, bouncer, database):
-        super().__init__(bouncer.site, f"refresh-{database}", bouncer.port)
-        self.directory.mkdir()
-        shutil.copy(front.EXAMPLES / "pgbouncer-refresh.py", self.directory)
-        unit = (front.EXAMPLES / "pgbouncer-refresh@.service").read_text()
-        self.line = bouncer.localise(" ".join(re.findall(r"^(?:Environment|ExecStart)=(.*)", unit, re.M)))
-        self.line = self.line.replace(front.INSTALLED_EXAMPLES, str(self.home)).replace("%i", database)
-
-    def command(self):
-        return ["/usr/bin/env", *self.line.split()]
-
-
 class Bouncer(Daemon):
     """PgBouncer. A file of passwords stands in for SSSD, and `nogroup` for the readers' group."""
 
-    def __init__(self, balancer, identity, authority):
+    def __init__(self, balancer, identity, authority, plant=None):
+        """With a `plant`, the database of that name leads to it, and no server's certificate is checked."""
         super().__init__(balancer.site, "pgbouncer", balancer.ordinary.number)
         self.port = balancer.spare_port
         self.directory.mkdir()
-        # The lab's own path can be too long for a socket.
-        self.sockets = tempfile.TemporaryDirectory(dir="/tmp")
-        os.chmod(self.sockets.name, 0o777)
-        self.refreshers = [Refresher(self, database) for database in ("north", "north_strict")]
-        text = self.localise((front.EXAMPLES / "pgbouncer.ini").read_text())
+        text = (front.EXAMPLES / "pgbouncer.ini").read_text()
         for old, new in {
             "host=north.example.com": "host=127.0.0.1",
             "port=20001 ": f"port={balancer.ordinary.number} ",
             "port=21001 ": f"port={balancer.strict.number} ",
             "port=22001 ": f"port={balancer.audit.number} ",
+            "listen_port = 6432": f"listen_port = {self.port}",
             "listen_addr = *": "listen_addr = 127.0.0.1",
             "dbname=historian": f"dbname={conninfo_to_dict(balancer.ordinary.dsn)['dbname']}",
             "/etc/pgbouncer/north.crt": identity.certificate,
@@ -61,6 +39,10 @@ class Bouncer(Daemon):
         }.items():
             assert old in text
             text = text.replace(old, str(new))
+        if plant:
+            where = "plant = host=127.0.0.1 port={port} dbname={dbname}".format(**conninfo_to_dict(plant.dsn))
+            text = text.replace("[databases]", f"[databases]\n{where} user=corporate password=CHANGE_ME")
+            text = text.replace("verify-full", "prefer")
         (self.directory / "pgbouncer.ini").write_text(text)
 
         (self.directory / "passwords").write_text("nobody:right:pgbouncer\ndaemon:right:pgbouncer\n")
@@ -76,20 +58,6 @@ class Bouncer(Daemon):
 
     def command(self):
         return ["/usr/sbin/pgbouncer", self.home / "pgbouncer.ini"]
-
-    def localise(self, text):
-        return text.replace("6432", str(self.port)).replace("/run/postgresql", self.sockets.name)
-
-    def start(self):
-        super().start()
-        for refresher in self.refreshers:
-            refresher.start()
-
-    def stop(self):
-        for refresher in self.refreshers:
-            refresher.kill()
-        super().stop()
-        self.sockets.cleanup()
 
 
 def library(name):
@@ -110,37 +78,10 @@ def bounced_site(new_lab, cleanup):
     )
     bring_up(lab)
     ports = cleanup.enter_context(Balancer(h))
-    bouncer = Bouncer(ports, north, authority)
+    bouncer = Bouncer(ports, north, authority, h.primary)
     bouncer.start()
     cleanup.callback(bouncer.stop)
     corporate = Port(make_conninfo(mirror.dsn, user="nobody", password="right", dbname="north"), bouncer.port)
-    corporate.bouncer, corporate.refreshers = bouncer, bouncer.refreshers
-    wait_for(corporate.answers, "PgBouncer to answer", PATIENCE)
-    return h, ports, corporate
-
-
-def count(session):
-    """None stands for a refusal."""
-    try:
-        return session.execute(DAY, prepare=False).fetchone()[0]
-    except psycopg.Error:
-        return None
-
-
-def move_to_tokyo(h, corporate):
-    plant.reload(h.primary, timezone="Asia/Tokyo")
-    wait_for(lambda: ask(corporate, DAY)[0] == 15, "new sessions to have the new zone", PATIENCE)
-
-
-def rows_before_the_refreshers_next_look(h, corporate, **login):
-    for refresher in corporate.refreshers:
-        refresher.kill()
-    plant.reload(h.primary, timezone="Asia/Tokyo")
-    restart_cleanly(h.mirrors[0])
-    wait_for(lambda: ask(h.mirrors[0], DAY)[0] == 15, "the mirror to have the new zone", PATIENCE)
-
-    def outcome():
-        rows, error = ask(corporate, DAY, **login)
-        return rows or ("might not be as on the plant" in str(error) and "refused")
-
-    return within(15, outcome)
+    for database in ("north", "plant"):
+        wait_for(lambda: ask(corporate, "SELECT true", dbname=database)[0], "PgBouncer to answer", PATIENCE)
+    return h, corporate

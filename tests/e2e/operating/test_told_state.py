@@ -6,20 +6,16 @@ import time
 
 import psycopg
 import pytest
-from certificates import issue, present
 from isolation import SeparateMachine
-from kits.pgbouncer import Bouncer
-from psycopg.conninfo import make_conninfo
 from recorder import Recorder
 from small_labs import FOR_PLANT, FOR_READERS, FOR_RECORDER, FOR_SHORTAGES, bring_up
-from steps import add_readings, ask, brief, serving, set_limit, time_until, within
+from steps import add_readings, brief, serving, set_limit, time_until
 from story import LOSSLESS
 from verdict import promise
 
 from lab import copies
 from lab.clock import WrongClock
 from lab.disk import BadDisk
-from lab.front import Balancer, Port
 
 
 @pytest.mark.parametrize("read_only", [False, True], ids=["hangs", "read_only"])
@@ -236,49 +232,3 @@ def test_an_accepted_clock_offset_never_follows_a_jump(new_lab, after_labs):
     moved = offset() - before
     saw = f"240 s after a jump of {JUMP} s, the accepted offset has moved by {moved:.4f} s"
     promise(abs(moved) < 0.005, saw)
-
-
-QUERY = "SELECT count(*) FROM meters WHERE at >= '03/04/2026'"
-
-
-def test_new_connections_through_pgbouncer_get_the_plants_new_time_zone(new_lab):
-    """The plant changes TimeZone and DateStyle after examples/pgbouncer.ini has had its first client."""
-    lab = new_lab(FOR_READERS)
-    h = lab.historian
-    plant = h.primary
-    authority = issue(lab.site, "authority")
-    north = issue(lab.site, "north", authority)
-    present(h.mirrors[0], north)
-    plant.sql("CREATE USER corporate PASSWORD 'CHANGE_ME' IN ROLE pgdiode_readers")
-    plant.sql(
-        "CREATE TABLE meters AS "
-        "SELECT generate_series(timestamptz '2026-03-01 00:00+00', '2026-04-30 00:00+00', '1 hour') AS at"
-    )
-    bring_up(lab)
-    with Balancer(h) as ports:
-        mirror = h.mirrors[0]
-
-        def change():
-            plant.sql("ALTER SYSTEM SET TimeZone = 'Asia/Tokyo'")
-            plant.sql("ALTER SYSTEM SET DateStyle = 'ISO, DMY'")
-            plant.sql("SELECT pg_reload_conf()")
-            assert within(30, lambda: ask(mirror, "SHOW TimeZone")[0] == "Asia/Tokyo")
-
-        bouncer = Bouncer(ports, north, authority)
-        bouncer.start()
-        try:
-            dsn = make_conninfo(mirror.dsn, user="nobody", password="right", dbname="north_strict")
-            corporate = Port(dsn, bouncer.port)
-            assert within(30, corporate.answers)
-            change()
-            right = plant.value(QUERY)
-            same = within(30, lambda: ask(corporate, QUERY)[0] == right)
-            saw = (
-                f"the plant counts {right} rows, the strict port {ask(ports.strict, QUERY)[0]}, and a new"
-                f" connection through PgBouncer {ask(corporate, QUERY)[0]}, with state"
-                f" {ask(corporate, 'SHOW pgdiode.state')[0]} and TimeZone"
-                f" {ask(corporate, 'SHOW TimeZone')[0]}"
-            )
-            promise(same, saw)
-        finally:
-            bouncer.stop()
