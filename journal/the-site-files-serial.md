@@ -1,0 +1,19 @@
+# The site file's serial
+
+## The problem
+
+An operator put back an old copy of the site file, changed one line and applied it. That also undid a later change of a hub's mapping, and nothing said so.
+The machines remembered removed logins, but a mapping or a setting may rightly go back to an earlier value. By its content alone, an old copy is the same as such an edit.
+
+## Choices
+
+| Option | Outcome |
+|---|---|
+| Refuse any value that comes back | Not built. Every ordinary undoing would need `--force`, and people would learn to add it always |
+| A key `serial` | Not built. A machine of 0.5.1 refuses a file with an unknown key, so no change could be applied during an upgrade |
+| A comment that `site apply` raises, where a file without it is the oldest | Built first, and it failed the tests that write the whole file each time, as a tool that generates it does: every change but the first was refused |
+| The same, but a file without the comment counts as serial 1 and stays there | Chosen. A generated file goes on working, and once a numbered file has been edited in place, every older one is refused |
+| Also compare the old serial's values, to accept a copy that undoes nothing | Not built. Two edits within one list of mappings look like one, so it would miss the very case |
+
+What remains: a copy that never had a serial is taken until a numbered file has been changed, and a tool that writes no serial gets no such check.
+An editor that saves a buffer from before the last `site apply` has written an old copy, and is refused like one.
