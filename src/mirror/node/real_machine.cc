@@ -2,10 +2,10 @@
 
 #include "link/channel/client.h"
 #include "mirror/lending/archive_feed.h"
-#include "mirror/node/own_pages.h"
 #include "mirror/node/receivers_wal.h"
 #include "mirror/node/repairs.h"
 #include "mirror/node/transfers.h"
+#include "mirror/proof/own_pages.h"
 #include "mirror/pull.h"
 #include "pagestore/stamps.h"
 #include "past/keeper/vault_keeper.h"

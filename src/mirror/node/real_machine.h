@@ -2,8 +2,8 @@
 
 #include "mirror/lifecycle.h"
 #include "mirror/node/assembly.h"
-#include "mirror/node/early_digests.h"
 #include "mirror/node/siblings.h"
+#include "mirror/proof/early_digests.h"
 #include "ops/node/config.h"
 
 namespace pgdiode {

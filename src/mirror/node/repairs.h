@@ -2,7 +2,7 @@
 #pragma once
 
 #include "link/channel/channel.h"
-#include "mirror/node/prover.h"
+#include "mirror/proof/prover.h"
 
 namespace pgdiode {
 

@@ -1,8 +1,8 @@
-#include "mirror/verdict.h"
+#include "mirror/proof/verdict.h"
 
 #include <gtest/gtest.h>
 
-#include "mirror/disputes.h"
+#include "mirror/proof/disputes.h"
 
 namespace pgdiode {
 namespace {

@@ -3,8 +3,8 @@
 // do.
 #pragma once
 
-#include "mirror/node/early_digests.h"
-#include "mirror/node/own_pages.h"
+#include "mirror/proof/early_digests.h"
+#include "mirror/proof/own_pages.h"
 
 namespace pgdiode {
 

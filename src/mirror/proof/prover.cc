@@ -1,6 +1,6 @@
-#include "mirror/node/prover.h"
+#include "mirror/proof/prover.h"
 
-#include "mirror/node/copy_comparison.h"
+#include "mirror/proof/copy_comparison.h"
 #include "pagestore/control_file.h"
 #include "pagestore/scrub_plan.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "link/channel/client.h"
-#include "mirror/node/own_pages.h"
+#include "mirror/proof/own_pages.h"
 #include "ops/node/config.h"
 
 namespace pgdiode {

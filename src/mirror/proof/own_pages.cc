@@ -1,4 +1,4 @@
-#include "mirror/node/own_pages.h"
+#include "mirror/proof/own_pages.h"
 
 #include <sys/stat.h>
 

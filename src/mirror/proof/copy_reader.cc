@@ -1,4 +1,4 @@
-#include "mirror/node/copy_reader.h"
+#include "mirror/proof/copy_reader.h"
 
 #include "mirror/seed_order.h"
 #include "pagestore/control_file.h"

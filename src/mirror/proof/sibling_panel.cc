@@ -1,4 +1,4 @@
-#include "mirror/node/sibling_panel.h"
+#include "mirror/proof/sibling_panel.h"
 
 namespace pgdiode {
 namespace {

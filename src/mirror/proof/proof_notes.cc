@@ -1,4 +1,4 @@
-#include "mirror/proof_notes.h"
+#include "mirror/proof/proof_notes.h"
 
 #include "link/spool/state_file.h"
 

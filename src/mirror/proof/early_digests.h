@@ -2,7 +2,7 @@
 // the database arrives, so that the comparison need not read either again.
 #pragma once
 
-#include "mirror/node/copy_reader.h"
+#include "mirror/proof/copy_reader.h"
 #include "pagestore/copy_piece.h"
 #include "pagestore/saved_readings.h"
 

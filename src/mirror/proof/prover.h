@@ -1,9 +1,9 @@
 #pragma once
 
-#include "mirror/disputes.h"
-#include "mirror/node/early_digests.h"
-#include "mirror/node/sibling_panel.h"
-#include "mirror/proof_notes.h"
+#include "mirror/proof/disputes.h"
+#include "mirror/proof/early_digests.h"
+#include "mirror/proof/proof_notes.h"
+#include "mirror/proof/sibling_panel.h"
 
 namespace pgdiode {
 

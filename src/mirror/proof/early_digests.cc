@@ -1,4 +1,4 @@
-#include "mirror/node/early_digests.h"
+#include "mirror/proof/early_digests.h"
 
 namespace pgdiode {
 namespace {

@@ -1,4 +1,4 @@
-#include "mirror/disputes.h"
+#include "mirror/proof/disputes.h"
 
 #include <fmt/ranges.h>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "mirror/verdict.h"
+#include "mirror/proof/verdict.h"
 #include "pagestore/withheld.h"
 
 namespace pgdiode {

@@ -1,4 +1,4 @@
-#include "mirror/verdict.h"
+#include "mirror/proof/verdict.h"
 
 namespace pgdiode {
 namespace {

@@ -1,6 +1,6 @@
-#include "mirror/node/copy_comparison.h"
+#include "mirror/proof/copy_comparison.h"
 
-#include "mirror/disputes.h"
+#include "mirror/proof/disputes.h"
 #include "pagestore/copy_piece.h"
 #include "pagestore/scrub_plan.h"
 
