@@ -12,4 +12,4 @@
 
 **What failed.** Dropping only the marks of needless casts was rejected, since `n / 10::numeric` is merged with `n / 10` too.
 
-**Test.** `tests/e2e/hub/test_what_the_check_of_widths_misjudges.py`.
+**Test.** None is left, since [one definition](../one-definition-for-the-hub.md) has replaced this check.

@@ -15,4 +15,4 @@
 **Test.** `tests/e2e/hub/test_widened_columns.py`.
 
 **Later.** Another model-run trial of the fixes found that 20,000 rows of `VALUES` planned for 29 to 75 s, since each value was looked for among all casts. Casts and values are now kept in buckets.
-It also found `sum(wh) / 1000` refused, since a `bigint` was taken for an `integer`. They are now told apart. `test_what_the_check_of_widths_misjudges.py` has both, and its other finds, which were [fixed later](the-check-of-widened-columns-listed-what-was-unsafe.md).
+It also found `sum(wh) / 1000` refused, since a `bigint` was taken for an `integer`. They are now told apart. Its other finds were [fixed later](the-check-of-widened-columns-listed-what-was-unsafe.md).

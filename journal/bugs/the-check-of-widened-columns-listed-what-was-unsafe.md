@@ -18,4 +18,4 @@ PostgreSQL overwrites the types that a client has declared, so the hub reads the
 A `real` that is only shown, by itself or in its row, is the same number with the digits of a `double precision`. To refuse that would fail every `SELECT *`.
 The sixteenth digit of a quotient or an average can differ too, and so can whole numbers beyond 2^53 if the wider type is a float.
 
-**Test.** `tests/e2e/hub/test_widened_columns.py`, and `test_what_the_check_of_widths_misjudges.py`, which compares generated arithmetic with the plant's.
+**Test.** `tests/e2e/hub/test_widened_columns.py`. [One definition](../one-definition-for-the-hub.md) has since replaced this check.

@@ -14,7 +14,7 @@ BEGIN
   IF (CASE ordering WHEN 'C' THEN encoding NOT IN ('UTF8', 'LATIN1', 'SQL_ASCII') ELSE encoding = 'SQL_ASCII' END) THEN
     ordering := ordering || ' in ' || encoding;
   END IF;
-  IF letters <> 'C' AND encoding <> 'UTF8' THEN
+  IF letters <> 'C' AND encoding = 'SQL_ASCII' THEN
     letters := letters || ' in ' || encoding;
   END IF;
   RETURN (ordering, letters);
@@ -71,14 +71,6 @@ CREATE FUNCTION pgdiode.text_fault(on_plants text[], on_hub text) RETURNS text L
               ELSE format('the plants have %s, and the hub has %s', string_agg(rule, ' or ' ORDER BY rule), on_hub) END
   FROM (SELECT DISTINCT unnest(on_plants) COLLATE "C") r (rule));
 
--- These encodings lack some capitals, such as that of the micro sign. But they have the small letter of each of their
--- capitals, except in languages with their own rules for I.
-CREATE FUNCTION pgdiode.letters_fault(on_plants text[], on_hub text) RETURNS text LANGUAGE sql STABLE RETURN (
-  SELECT concat(CASE WHEN fault <> '' AND on_hub !~ '^[a-z]+ (az|crh|ku|lt|tr|tt)[^a-z]' AND on_hub = ALL (
-                  SELECT regexp_replace(unnest(on_plants), ' in (LATIN[129]|WIN125[012])$', ''))
-                THEN 'only lower() and ILIKE are the same, as ' END, fault)
-  FROM pgdiode.text_fault(on_plants, on_hub) fault);
-
 -- For text that has these rules on the plants. Without a match in order, it has the hub's default collation.
 CREATE FUNCTION pgdiode.choose_collation(plants pgdiode.text_rules[], only_default boolean DEFAULT false)
 RETURNS pgdiode.chosen_collation LANGUAGE plpgsql STABLE STRICT AS $$
@@ -96,7 +88,7 @@ BEGIN
     RETURN (chosen.collation_oid, ''::text, ''::text);
   END IF;
   RETURN (chosen.collation_oid, pgdiode.text_fault(orderings, chosen.ordering),
-          pgdiode.letters_fault(alphabets, chosen.letters));
+          pgdiode.text_fault(alphabets, chosen.letters));
 END
 $$;
 

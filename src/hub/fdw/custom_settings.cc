@@ -1,6 +1,5 @@
 #include "hub/fdw/custom_settings.h"
 
-#include "hub/fdw/hidden_catalogs.h"
 #include "hub/fdw/session_settings.h"
 #include "hub/fdw/sql_text.h"
 
@@ -45,37 +44,12 @@ constexpr const char* kCodeMayReadSql = R"sql(
     FROM reached JOIN pg_proc p ON (p.tableoid, oid) = (class, id))
   SELECT FROM code WHERE %s OR strpos(library, split_part(lower(name), '.', 1)) > 0)sql";
 
-// The same from pg_rewrite alone. Any policy may read the setting. So may a view whose tree has an OID of the
-// plant's own, unless that is of a table, a collation or a column's type.
-constexpr const char* kViewsMayReadSql = R"sql(
-  WITH RECURSIVE views AS NOT MATERIALIZED (
-    SELECT ev_class, ev_action::text FROM pg_rewrite JOIN pg_class c ON ev_class = c.oid WHERE relkind = 'v'),
-  used (id) AS (
-    SELECT scanned::oid
-    UNION
-    SELECT found[1]::oid FROM used JOIN views ON ev_class = id, regexp_matches(ev_action, ':relid ([0-9]+)', 'g') found)
-  SELECT FROM used WHERE row_security_active(id) OR EXISTS (
-    SELECT FROM views, LATERAL (SELECT pg_get_viewdef(id) COLLATE "C" OFFSET 0) code (source)
-    WHERE ev_class = id AND (%s OR EXISTS (
-      SELECT FROM regexp_matches(ev_action, ':([A-Za-z_]+) (?:[(]o[ 0-9]* )?[0-9]{5}', 'g') field
-      WHERE field[1] !~* '^(relid|resorigtbl|vartype|stmt_len)$|typmod|location|collid|collation'))))sql";
-
 // strpos() spares most texts the slow patterns.
 constexpr const char* kSourceMayReadSql = R"sql(
   strpos(lower(source), split_part(lower(name COLLATE "C"), '.', 1)) > 0
     AND source ~* ('(?<![a-z0-9_.])' || replace(replace(name, '.', '"?[.]"?'), '$', '[$]') || '(?![a-z0-9_.])')
   OR strpos(lower(source), 'current_setting') > 0
     AND lower(source) ~ 'current_setting"?[[:space:]]*[(](?![[:space:]]*''[^'']*''(::"?text"?)?[[:space:]]*[,)])')sql";
-
-// The objections of `query` if the reader may use all of these catalogs and functions, or else of
-// `otherwise`.
-const char* IfOpenSql(const char* catalogs, const char* functions, const char* query, const char* otherwise) {
-  return psprintf(R"(
-    SELECT unnest(CASE WHEN (SELECT every(has_function_privilege(f, 'EXECUTE')) FROM unnest('%s'::text[]) f)
-                        AND (SELECT every(has_table_privilege(c, 'SELECT')) FROM unnest('%s'::text[]) c)
-                  THEN ARRAY(%s) ELSE ARRAY(%s) END))",
-                  functions, catalogs, UnlessHiddenSql("{}", query), UnlessHiddenSql("{}", otherwise));
-}
 
 }  // namespace
 
@@ -90,25 +64,17 @@ const char* CustomSettingObjectionsSql(const char* schema, const char* table) {
                      Utf8BytesSql(GetConfigOptionByName(setting->name, nullptr, false))));
   }
   if (own.empty()) return nullptr;
-  const auto objections = [&](const char* readers) {
-    return psprintf(R"(
-      SELECT format('a view or a policy there may read %%s, which a hub does not pass on. RESET it', name)
-      FROM %s t (scanned), (VALUES %s) own (name, value)
-      WHERE convert_to(coalesce(current_setting(name, true), ''), 'UTF8') <> value AND EXISTS (%s))",
-                    TableOidSql(schema, table), own.sql(), readers);
-  };
-  const char* const by_views =
-      IfOpenSql("{pg_rewrite}", "{pg_get_viewdef(oid)}",
-                objections(psprintf(kViewsMayReadSql, kSourceMayReadSql)), objections("SELECT"));
-  const char* const by_code = IfOpenSql(
-      "{pg_depend, pg_operator, pg_policy, pg_proc, pg_rewrite}",
-      R"x({pg_get_ruledef(oid), "pg_get_expr(pg_node_tree, oid)", pg_get_function_sqlbody(oid), pg_get_function_arguments(oid)})x",
-      objections(psprintf(kCodeMayReadSql, kSourceMayReadSql)), by_views);
+  const char* const objections =
+      psprintf(R"(
+    SELECT format('a view or a policy there may read %%s, which a hub does not pass on. RESET it', name)
+    FROM %s t (scanned), (VALUES %s) own (name, value)
+    WHERE convert_to(coalesce(current_setting(name, true), ''), 'UTF8') <> value AND EXISTS (%s))",
+               TableOidSql(schema, table), own.sql(), psprintf(kCodeMayReadSql, kSourceMayReadSql));
   // For a table with no code, none of that is even parsed.
   return psprintf(R"(
-    SELECT unnest(ARRAY(%s)) FROM pg_class WHERE oid = (SELECT scanned FROM %s t (scanned))
-      AND (relkind = 'v' OR row_security_active(oid)))",
-                  by_code, TableOidSql(schema, table));
+    SELECT objection FROM (SELECT %s FROM pg_class WHERE oid = (SELECT scanned FROM %s t (scanned))
+      AND (relkind = 'v' OR row_security_active(oid)) OFFSET 0) o (objection) WHERE objection IS NOT NULL)",
+                  AnyTextSql(objections), TableOidSql(schema, table));
 }
 
 }  // namespace pgdiode::hub

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "hub/fdw/setting_check.h"
-#include "hub/fdw/version_check.h"
 
 extern "C" {
 #include <utils/datetime.h>
@@ -51,18 +50,11 @@ std::array<int, 3> DayOf(const char* text, int order) {
   return {time.tm_year, time.tm_mon, time.tm_mday};
 }
 
-void CheckInput(const char* text, Oid type, int32 typmod) {
-  if (type == INTERVALOID) return RequireSameIntervalInVersions(text, typmod);
-  if (LacksDateOrder()) {
-    const std::array<int, 3> day = DayOf(text, DATEORDER_YMD);
-    if (day != DayOf(text, DATEORDER_DMY) || day != DayOf(text, DATEORDER_MDY))
-      RefuseUnchosenSetting(kDateStyle);
-  }
-  if ((type != TIMESTAMPTZOID && type != TIMETZOID) || !VersionsDiffer()) return;
-  const DateFields fields(text);
-  for (int i = 0; i < fields.count; ++i) {
-    if (fields.kinds[i] == DTK_STRING) RequireSameAbbreviationInVersions(fields.texts[i]);
-  }
+void CheckInput(const char* text) {
+  if (!LacksDateOrder()) return;
+  const std::array<int, 3> day = DayOf(text, DATEORDER_YMD);
+  if (day != DayOf(text, DATEORDER_DMY) || day != DayOf(text, DATEORDER_MDY))
+    RefuseUnchosenSetting(kDateStyle);
 }
 
 PGFunction BuiltinInput(Oid type) {
@@ -75,10 +67,8 @@ PGFunction BuiltinInput(Oid type) {
       return timestamptz_in;
     case TIMETZOID:
       return timetz_in;
-    case INTERVALOID:
-      return interval_in;
     default:
-      elog(ERROR, "type %u is no date, time or interval", type);
+      elog(ERROR, "type %u is no date or time", type);
   }
 }
 
@@ -86,7 +76,7 @@ PGFunction BuiltinInput(Oid type) {
 
 Datum ReadAsThePlantsDo(FunctionCallInfo call) {
   const Oid type = get_func_rettype(call->flinfo->fn_oid);
-  CheckInput(DatumGetCString(call->args[0].value), type, DatumGetInt32(call->args[2].value));
+  CheckInput(DatumGetCString(call->args[0].value));
   return BuiltinInput(type)(call);
 }
 

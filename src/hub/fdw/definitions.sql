@@ -110,7 +110,10 @@ CREATE VIEW pgdiode.present_enums AS
 CREATE VIEW pgdiode.wanted_fields AS
   SELECT schema_name, table_name, plant_name, number, order_fault, letters_fault,
          CASE WHEN alike AND type = pgdiode.widest_type(ARRAY[type]) AND name = name::name::text
-              THEN format('%I %s %s', name, format_type(type, typmod), 'COLLATE ' || collation_oid::regcollation)
+              THEN format('%I %s %s', name, coalesce(
+                (SELECT format_type(domain, NULL) FROM pgdiode.wanted_domains d
+                 WHERE (d.schema_name, d.table_name, d.plant_name, field) = (f.schema_name, f.table_name, f.plant_name, name)),
+                format_type(type, typmod)), 'COLLATE ' || collation_oid::regcollation)
          END AS definition
   FROM (SELECT schema_name, table_name, plant_name, number, min(name) AS name, min(f.type) AS type, min(f.typmod) AS typmod,
                count(DISTINCT (name, f.type, f.typmod)) = 1
@@ -141,7 +144,8 @@ CREATE VIEW pgdiode.present_composites AS
 
 -- A column that the hub cannot show is still declared, or its name could mean another table's. `unshown` says why.
 CREATE VIEW pgdiode.wanted_columns AS
-  SELECT schema_name, table_name, plant_name, place, typmod, labels, common_labels, lacks.*, collated, is_composite,
+  SELECT schema_name, table_name, plant_name, place, labels, common_labels, lacks.*, collated, is_composite,
+         CASE WHEN domain_base IS NULL AND shown_type IS NOT NULL THEN typmod ELSE -1 END AS typmod,
          coalesce(shown_type, 'pgdiode.opaque'::regtype) AS type,
          CASE WHEN shown_type IS NOT NULL THEN ''
               WHEN is_composite THEN 'its fields differ between plants, or the hub lacks a field''s type or collation'
@@ -188,8 +192,12 @@ CREATE VIEW pgdiode.wanted_columns AS
        LEFT JOIN (pgdiode.wanted_enums JOIN pgdiode.present_enums USING (enum_name))
          USING (schema_name, table_name, plant_name)
        LEFT JOIN (pgdiode.wanted_composites JOIN pgdiode.present_composites USING (composite_name))
-         USING (schema_name, table_name, plant_name),
-       CAST(CASE WHEN NOT is_composite THEN coalesce(enum_type, type) WHEN is_array THEN array_type
+         USING (schema_name, table_name, plant_name)
+       LEFT JOIN (SELECT schema_name, table_name, plant_name, base AS domain_base, base_typmod, domain
+                  FROM pgdiode.wanted_domains WHERE field = '') d USING (schema_name, table_name, plant_name),
+       CAST(CASE WHEN domain_base IS NOT NULL AND typname <> 'opaque'
+                 THEN CASE WHEN (domain_base, base_typmod) = (type, typmod) THEN domain END
+                 WHEN NOT is_composite THEN coalesce(enum_type, type) WHEN is_array THEN array_type
                  ELSE composite_type END AS oid) shown_type,
        pgdiode.lacks(ARRAY(SELECT unnest(table_at) EXCEPT SELECT unnest(present_at)), schema_name, table_name, plant_name);
 
@@ -206,12 +214,6 @@ CREATE VIEW pgdiode.wanted_tables AS
                pgdiode.choose_collation(array_agg(DISTINCT rules), only_default => true) AS by_default
         FROM pgdiode.plant_tables JOIN defaults USING (historian) GROUP BY 1, 2) t,
        pgdiode.lacks(ARRAY(SELECT historian FROM defaults EXCEPT SELECT unnest(present_at)), schema_name, table_name, NULL);
-
--- Those of own_definitions_sql(), from the column's name on. The table's name is empty for those that hold for all.
-CREATE VIEW pgdiode.own_definitions AS
-  SELECT fields[1] COLLATE "C" AS schema_name, fields[2] COLLATE "C" AS table_name, array_agg(DISTINCT fields[3:]) AS own
-  FROM pgdiode.surveyed, jsonb_array_elements_text(database -> 'own_definitions') one, CAST(one AS text[]) fields
-  GROUP BY 1, 2;
 
 -- Each foreign table as it should be, and as it is. Options are written as the catalog has them.
 CREATE TYPE pgdiode.column_definition AS
@@ -230,11 +232,10 @@ CREATE VIEW pgdiode.wanted_definitions AS
                'unlike_at=' || unlike_at::text, 'encodings=' || encodings::text,
                'order_fault=' || (by_default).order_fault, 'letters_fault=' || (by_default).letters_fault,
                'has_widened=' || (has_widened IS TRUE),
-               'own_definitions=' || (own || (SELECT own FROM pgdiode.own_definitions WHERE table_name = '') || '{}')::text,
                'has_text_faults=' || (concat(column_fault, (by_default).order_fault, (by_default).letters_fault) <> '')
               ] AS options,
          coalesce(columns, '{}') AS columns
-  FROM pgdiode.wanted_tables LEFT JOIN pgdiode.own_definitions USING (schema_name, table_name) LEFT JOIN (
+  FROM pgdiode.wanted_tables LEFT JOIN (
     SELECT schema_name, table_name, max(order_fault || letters_fault) AS column_fault,
            bool_or(widened_from <> '{}') AS has_widened,
            array_agg((pgdiode.hidden_name(column_name), type, typmod, collation_oid,
@@ -255,7 +256,7 @@ CREATE VIEW pgdiode.present_definitions AS
          ARRAY(SELECT (attname, atttypid, atttypmod, attcollation, attfdwoptions)::pgdiode.column_definition
                FROM pg_attribute WHERE attrelid = ftrelid AND attnum > 1 AND NOT attisdropped ORDER BY attnum) AS columns
   FROM pg_foreign_table JOIN pg_foreign_server s ON s.oid = ftserver
-  WHERE srvname = 'all historians';
+  WHERE srvname = 'all historians' AND NOT starts_with(ftoptions[1], 'calls=');
 
 CREATE VIEW pgdiode.column_drift AS
   SELECT schema_name, table_name, plant_name, historians,

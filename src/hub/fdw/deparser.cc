@@ -1,9 +1,13 @@
 #include "hub/fdw/deparser.h"
 
+#include <utility>
+
 #include "hub/fdw/fleet_table.h"
 #include "hub/fdw/query_tree.h"
+#include "hub/fdw/stubs.h"
 
 extern "C" {
+#include <catalog/pg_collation.h>
 #include <catalog/pg_proc.h>
 #include <optimizer/clauses.h>
 #include <optimizer/optimizer.h>
@@ -156,6 +160,12 @@ bool IsHistorianColumn(Node* node) {
   return IsA(node, Var) && As<Var>(node)->varattno == kHistorianColumn;
 }
 
+Var* ColumnOfTable(Oid table, Index varno, AttrNumber number) {
+  Var* const column = makeVar(static_cast<int>(varno), number, InvalidOid, -1, InvalidOid, 0);
+  get_atttypetypmodcoll(table, number, &column->vartype, &column->vartypmod, &column->varcollid);
+  return column;
+}
+
 bool EqualsByBytes(Oid collation) {
   return !OidIsValid(collation) || get_collation_isdeterministic(collation);
 }
@@ -174,7 +184,7 @@ const char* Deparser::Sql(Node* node) {
 const char* Deparser::NodeSql(Node* node) {
   check_stack_depth();
   CHECK_FOR_INTERRUPTS();
-  if (!IsPortable(exprType(node))) return nullptr;
+  if (!IsPortable(getBaseType(exprType(node)))) return nullptr;
   if (IsScanConstant(node)) return ParameterSql(node);
   switch (nodeTag(node)) {
     case T_Var: {
@@ -184,7 +194,8 @@ const char* Deparser::NodeSql(Node* node) {
       return ours ? ColumnSql(var->varattno) : nullptr;
     }
     case T_RelabelType:
-      return Compose("%s::%s", EquatedSql(As(As<RelabelType>(node)->arg)), TypeSql(exprType(node)));
+      return Compose("%s::%s", EquatedSql(As(As<RelabelType>(node)->arg)),
+                     TypeSql(getBaseType(exprType(node))));
     case T_CoerceViaIO: {
       Node* const value = As(As<CoerceViaIO>(node)->arg);
       return exprType(node) == TEXTOID && CrossesAsText(value) ? EquatedSql(value) : nullptr;
@@ -258,7 +269,7 @@ const char* Deparser::LabelTestSql(Oid op, const List* sides, const char* quanti
 
 // Locales of the same name differ between machines, so only the order of bytes is left to a mirror.
 const char* Deparser::OrderedSql(Node* node, Oid collation) {
-  const Oid type = exprType(node);
+  const Oid type = getBaseType(exprType(node));
   if (type == JSONBOID || type == JSONBARRAYOID) return nullptr;  // Its strings follow the database's locale.
   if (!OidIsValid(collation)) return Sql(node);
   return OrdersByBytes(collation) && encodings_.AreHubs() ? Compose("(%s%s)", Sql(node), kByBytes) : nullptr;
@@ -370,7 +381,48 @@ const char* Deparser::ZonedComparisonSql(const OpExpr& comparison) {
   return Compose("(%s)", ListSql(instants, psprintf(" OPERATOR(pg_catalog.%s) ", name)));
 }
 
+// A text goes by the collation of its column on the plant, so one with any other is not sent.
+const char* Deparser::StubArgumentSql(Node* argument, const char* type_sql) {
+  Node* bare = argument;
+  while (IsA(bare, RelabelType)) bare = As(As<RelabelType>(bare)->arg);
+  const Oid collation = exprCollation(argument);
+  if (OidIsValid(collation) && collation != DEFAULT_COLLATION_OID &&
+      !(IsA(bare, Var) && exprCollation(bare) == collation))
+    return nullptr;
+  const bool outer = std::exchange(names_collation_, false);
+  const char* const sql = type_is_enum(exprType(argument)) ? EquatedSql(argument) : Sql(argument);
+  names_collation_ = outer;
+  return sql != nullptr && strstr(sql, kByBytes) != nullptr ? nullptr : Compose("%s::%s", sql, type_sql);
+}
+
+// Each argument is cast to the plant's own type for it, so that the plant finds that very function.
+const char* Deparser::StubSql(const Stub& stub, const List* arguments) {
+  const int count = list_length(stub.types_sql);
+  if (*stub.refusal != '\0' || list_length(arguments) < count) return nullptr;
+  const auto sql_of = [&](int place) {
+    return StubArgumentSql(Argument(arguments, place), As<char>(list_nth(stub.types_sql, place)));
+  };
+  if (stub.kind == Stub::Kind::kCast) return Compose("(%s)", sql_of(0));
+  if (stub.kind == Stub::Kind::kOperator)
+    return Compose("(%s OPERATOR(%s) %s)", count == 2 ? sql_of(0) : "", stub.name_sql, sql_of(count - 1));
+  SqlList given;
+  bool by_name = false;
+  for (int i = 0; i < count; ++i) {
+    if (IsOmittedArgument(Argument(arguments, i))) {
+      by_name = true;
+      continue;
+    }
+    const bool is_variadic = i == count - 1 && OidIsValid(get_func_variadictype(stub.function));
+    given.Add(Compose("%s%s%s%s", is_variadic ? "VARIADIC " : "",
+                      by_name ? As<char>(list_nth(stub.labels_sql, i)) : "", by_name ? " => " : "",
+                      sql_of(i)));
+  }
+  return Compose("%s(%s)", stub.name_sql, given.sql());
+}
+
 const char* Deparser::FunctionSql(const FuncExpr& call) {
+  if (const Stub* stub = FindStub(call.funcid))
+    return Compose("%s::%s", StubSql(*stub, call.args), TypeSql(call.funcresulttype));
   if (!IsPortableCall(call)) return ZonedFunctionSql(call);
   if (CountsCharacters(call) && !encodings_.CountCharacters()) return nullptr;
   const char* const sql = Compose("pg_catalog.%s(%s)", get_func_name(call.funcid), ListSql(call.args));

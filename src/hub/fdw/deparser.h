@@ -5,6 +5,7 @@
 #pragma once
 
 #include "hub/fdw/encodings.h"
+#include "hub/fdw/stubs.h"
 #include "hub/fdw/zone_rules.h"
 
 namespace pgdiode::hub {
@@ -18,6 +19,8 @@ bool IsScanConstant(Node* node);
 
 // Whether `node` is the column `historian`, given that it refers to no other table.
 bool IsHistorianColumn(Node* node);
+
+Var* ColumnOfTable(Oid table, Index varno, AttrNumber number);
 
 // Whether values under `collation`, which may be none, are equal only if their bytes are.
 bool EqualsByBytes(Oid collation);
@@ -36,6 +39,8 @@ class Deparser {
   // `left operator right_sql`
   const char* OperatorSql(Oid op, Oid collation, Node* left, const char* right_sql);
   const char* ColumnSql(AttrNumber column);
+  // A call of the plant's own function, operator or cast. Arguments beyond the stub's are left out.
+  const char* StubSql(const Stub& stub, const List* arguments);
   // Adds a parameter that is null until the scan sets it. Returns its place, counted from 0.
   int ReserveParameter(Oid type);
 
@@ -64,6 +69,7 @@ class Deparser {
   const char* LabelTestSql(Oid op, const List* sides, const char* quantifier);
   const char* OperationSql(const OpExpr& operation);
   const char* ZonedComparisonSql(const OpExpr& comparison);
+  const char* StubArgumentSql(Node* argument, const char* type_sql);
   const char* FunctionSql(const FuncExpr& call);
   const char* ZonedFunctionSql(const FuncExpr& call);
   const char* AtTimeZoneSql(const char* zone, Node* time);

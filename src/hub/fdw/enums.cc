@@ -1,7 +1,6 @@
 #include "hub/fdw/enums.h"
 
 #include "hub/fdw/options.h"
-#include "hub/fdw/type_readers.h"
 
 extern "C" {
 #include <catalog/pg_enum.h>
@@ -28,7 +27,6 @@ bool ExpectedEnum::Fits(const List* plants_labels) const {
     previous = value;
   }
   if (known == list_length(plants_labels)) return true;
-  if (StatementListsLabels()) return false;
   // A new label may be another name for any that the plant lacks.
   CatCList* const own = SearchSysCacheList1(ENUMTYPOIDNAME, ObjectIdGetDatum(type));
   const bool lacks_none = known == own->n_members;

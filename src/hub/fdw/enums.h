@@ -7,7 +7,7 @@ namespace pgdiode::hub {
 
 struct ExpectedEnum {
   // Whether a plant with these labels, in their order, compares them as the hub does. It may have gained one,
-  // since a row with that label fails by itself, unless the statement lists the labels.
+  // since a row with that label fails by itself.
   bool Fits(const List* plants_labels) const;
 
   Oid table;

@@ -1,6 +1,7 @@
 #include "hub/fdw/fleet_table.h"
 
 #include "hub/fdw/sql_text.h"
+#include "hub/fdw/stubs.h"
 
 extern "C" {
 #include <foreign/foreign.h>
@@ -30,11 +31,12 @@ const char* OutputSql(const char* value) {
 
 }  // namespace
 
-FleetTable::FleetTable(Oid table, const List* columns, bool only)
+FleetTable::FleetTable(Oid table, const List* columns, bool only, const char* call_sql)
     : schema_(RequiredOption(table, "schema_name")),
       name_(RequiredOption(table, "table_name")),
       name_sql_(psprintf("%s.%s", Quoted(schema_), Quoted(name_))),
       only_(only),
+      call_sql_(IsCalledTable(table) ? call_sql : nullptr),
       lacks_(Lacks::In(GetForeignTable(table)->options)),
       unlike_at_(ListOption(GetForeignTable(table)->options, "unlike_at")),
       encodings_(table),
@@ -60,7 +62,7 @@ FleetTable::Column FleetTable::ColumnOf(Oid table, AttrNumber number) {
                    RequiredOption(table, "table_name"), why),
             errhint("Name the other columns, or ask a mirror. pgdiode.drift has each plant's type."));
   }
-  Column column{.plant_name = name, .value_sql = Quoted(name), .lacks = Lacks::In(options)};
+  Column column{.number = number, .plant_name = name, .value_sql = Quoted(name), .lacks = Lacks::In(options)};
   const auto expect = [&](const ExpectedColumn& expected) {
     column.expected = lappend(column.expected, New<ExpectedColumn>(expected));
   };
@@ -68,6 +70,7 @@ FleetTable::Column FleetTable::ColumnOf(Oid table, AttrNumber number) {
   int32 typmod = -1;
   Oid collation = InvalidOid;
   get_atttypetypmodcoll(table, number, &type, &typmod, &collation);
+  type = getBaseTypeAndTypmod(type, &typmod);
 
   if (const Oid composite = CompositeIn(type); OidIsValid(composite)) {
     column.described_sql = psprintf("(%s%s).*", column.value_sql, composite == type ? "" : "[1]");
@@ -75,7 +78,9 @@ FleetTable::Column FleetTable::ColumnOf(Oid table, AttrNumber number) {
     TupleDesc fields = FieldsOf(composite);
     for (int i = 0; i < fields->natts; ++i) {
       const FormData_pg_attribute& field = *TupleDescAttr(fields, i);
-      expect({name, field.atttypid, field.atttypmod, NameStr(field.attname)});
+      typmod = field.atttypmod;
+      const Oid base = getBaseTypeAndTypmod(field.atttypid, &typmod);
+      expect({name, base, typmod, NameStr(field.attname)});
     }
     return column;
   }
@@ -91,10 +96,32 @@ FleetTable::Column FleetTable::ColumnOf(Oid table, AttrNumber number) {
 }
 
 bool FleetTable::IsAt(const Historian& historian) const {
-  return !IsOneOf(historian.name, lacks_.absent_at) && !IsOneOf(historian.name, lacks_.missing_at);
+  return call_sql_ == nullptr && !IsOneOf(historian.name, lacks_.absent_at) &&
+         !IsOneOf(historian.name, lacks_.missing_at);
+}
+
+// The columns of a function's rows are named by their places. The check of assumptions.h covers their types.
+Question FleetTable::QuestionOfCall(Historian* historian, const char* select_list,
+                                    const char* clauses) const {
+  SqlList converted;
+  AttrNumber last = kHistorianColumn;
+  for (const Column& column : columns_) {
+    converted.Add(psprintf("%s%s", column.value_sql, column.conversion_sql));
+    last = Max(last, column.number);
+  }
+  SqlList names;
+  for (int place = 1; place < last; ++place) names.Add(psprintf("c%d", place));
+  const char* const source = *call_sql_ == '\0' ? ""
+                                                : psprintf(names.empty() ? " FROM %s f%s" : " FROM %s f (%s)",
+                                                           call_sql_, names.sql());
+  return {.historian = historian,
+          .table = name_sql_,
+          .rows_sql =
+              psprintf("SELECT %s FROM (SELECT %s%s) t%s", select_list, converted.sql(), source, clauses)};
 }
 
 Question FleetTable::QuestionFor(Historian* historian, const char* select_list, const char* clauses) const {
+  if (call_sql_ != nullptr) return QuestionOfCall(historian, select_list, clauses);
   const auto listed_in = [&](const List* names) {
     return historian != nullptr && IsOneOf(historian->name, names);
   };

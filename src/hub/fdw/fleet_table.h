@@ -12,8 +12,9 @@ constexpr AttrNumber kHistorianColumn = 1;
 class FleetTable {
  public:
   // `columns` has the numbers of those that a query uses. No other is named, since the reader may have no
-  // right to it. With `only`, the rows of the table's children are left out.
-  FleetTable(Oid table, const List* columns, bool only);
+  // right to it. With `only`, the rows of the table's children are left out. `call_sql` is empty unless the
+  // table has the rows of a plant's function.
+  FleetTable(Oid table, const List* columns, bool only, const char* call_sql = "");
 
   // Asks for `SELECT select_list FROM (the table) t clauses`. A null `historian` is one that lacks nothing.
   Question QuestionFor(Historian* historian, const char* select_list, const char* clauses) const;
@@ -35,6 +36,7 @@ class FleetTable {
   };
 
   struct Column {
+    AttrNumber number;
     const char* plant_name;
     const char* value_sql;
     const char* described_sql;   // The column, or else its fields.
@@ -46,6 +48,7 @@ class FleetTable {
   };
 
   static Column ColumnOf(Oid table, AttrNumber number);
+  Question QuestionOfCall(Historian* historian, const char* select_list, const char* clauses) const;
   const char* OtherCollationSql(const Column& column, const Historian& historian) const;
   const char* AbsenceSql(const char* column_literals) const;
 
@@ -53,6 +56,7 @@ class FleetTable {
   const char* name_;
   const char* name_sql_;
   bool only_;
+  const char* call_sql_;  // Null for a plant's table.
   Lacks lacks_;
   const List* unlike_at_;
   PlantEncodings encodings_;

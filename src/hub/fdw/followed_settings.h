@@ -23,4 +23,9 @@ constexpr std::array kFollowedSettings = {"DateStyle",
                                           "xmlbinary",
                                           "xmloption"};
 
+// Those in which the hub's own value would mislead, as by other days in daily totals. Where the plants have
+// no common value, the queries that depend on one of these fail. Any other is then the hub's.
+constexpr std::array kGuardedSettings = {"DateStyle", "TimeZone", "default_text_search_config",
+                                         "timezone_abbreviations"};
+
 }  // namespace pgdiode::hub

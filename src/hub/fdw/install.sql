@@ -39,8 +39,9 @@ BEGIN
 END
 $$;
 
--- Gives its argument, or fails if a real would round it. widening_check.cc puts it around a parameter.
-CREATE FUNCTION pgdiode.exact_as_real(anyelement) RETURNS anyelement
+-- Gives its argument, or fails if a real would round it. mixed_reals.cc puts it around a number without a
+-- type, and gives it the name of the column.
+CREATE FUNCTION pgdiode.exact_as_real(anyelement, text) RETURNS anyelement
   LANGUAGE c IMMUTABLE STRICT AS 'pgdiode_hub', 'pgdiode_exact_as_real';
 
 CREATE TYPE pgdiode.answer AS (

@@ -2,9 +2,8 @@
 
 #include <unistd.h>
 
-#include "hub/fdw/catalog_queries.h"
+#include "hub/fdw/assumptions.h"
 #include "hub/fdw/date_input.h"
-#include "hub/fdw/hidden_catalogs.h"
 #include "hub/fdw/join_planner.h"
 #include "hub/fdw/lease.h"
 #include "hub/fdw/logins.h"
@@ -17,7 +16,6 @@
 #include "hub/fdw/scan.h"
 #include "hub/fdw/settings.h"
 #include "hub/fdw/sql_files.h"
-#include "hub/fdw/type_readers.h"
 #include "pgext/reader_log.h"
 #include "pgext/reader_memory.h"
 
@@ -95,8 +93,11 @@ Datum Ask(FunctionCallInfo call) {
   auto* const rows = New<RowStore>(lappend_oid(NIL, TEXTOID));
   for (const Answer* answer :
        Each<Answer>(AskByName(TextDatumGetCString(call->args[0].value), call->args[1], *rows))) {
-    if (!answer->HasRows())
-      ReturnRow(call, {{answer->historian->name_as_text}, TextOrNull(nullptr), TextOrNull(answer->reason)});
+    if (answer->HasRows()) continue;
+    const char* const reason = answer->sqlstate == ERRCODE_INSUFFICIENT_PRIVILEGE
+                                   ? psprintf("%s. %s", answer->reason, CureForHiddenCatalogs())
+                                   : answer->reason;
+    ReturnRow(call, {{answer->historian->name_as_text}, TextOrNull(nullptr), TextOrNull(reason)});
   }
   while (const Historian* historian = rows->Next())
     ReturnRow(call, {{historian->name_as_text}, rows->Value(0), TextOrNull(nullptr)});
@@ -182,7 +183,6 @@ void _PG_init() {                                          // NOLINT(bugprone-re
   pgdiode::hub::InstallPlantViews();
   pgdiode::hub::InstallReadings();
   pgdiode::hub::InstallSqlFileHooks();
-  pgdiode::hub::InstallTypeReaders();
   pgdiode::hub::InstallLease();
 }
 
@@ -227,21 +227,8 @@ Datum pgdiode_plain_spelling(PG_FUNCTION_ARGS) {
                                                          TextDatumGetCString(PG_GETARG_DATUM(1))));
 }
 
-PG_FUNCTION_INFO_V1(pgdiode_unless_hidden_sql);
-Datum pgdiode_unless_hidden_sql(PG_FUNCTION_ARGS) {
-  return CStringGetTextDatum(pgdiode::hub::UnlessHiddenSql(TextDatumGetCString(PG_GETARG_DATUM(0)),
-                                                           TextDatumGetCString(PG_GETARG_DATUM(1))));
-}
-
-PG_FUNCTION_INFO_V1(pgdiode_searches_sql);
-Datum pgdiode_searches_sql(FunctionCallInfo /*fcinfo*/) {
-  return CStringGetTextDatum(pgdiode::hub::SearchesSql(NIL));
-}
-
-PG_FUNCTION_INFO_V1(pgdiode_overloads_sql);
-Datum pgdiode_overloads_sql(FunctionCallInfo /*fcinfo*/) {
-  return CStringGetTextDatum(pgdiode::hub::OverloadsSql(NIL));
-}
+PG_FUNCTION_INFO_V1(pgdiode_is_portable);
+Datum pgdiode_is_portable(PG_FUNCTION_ARGS) { PG_RETURN_BOOL(pgdiode::hub::IsPortable(PG_GETARG_OID(0))); }
 
 PG_FUNCTION_INFO_V1(pgdiode_widest_type);
 Datum pgdiode_widest_type(PG_FUNCTION_ARGS) {

@@ -2,12 +2,10 @@
 
 #include "hub/fdw/options.h"
 #include "hub/fdw/query_tree.h"
-#include "hub/fdw/type_readers.h"
 #include "hub/fdw/types.h"
 
 extern "C" {
 #include <foreign/foreign.h>
-#include <optimizer/tlist.h>
 }
 
 namespace pgdiode::hub {
@@ -40,8 +38,6 @@ void RequireOpaqueUnopened(Query* query) {
     const List* values = NIL;
     if (IsA(node, XmlExpr)) {
       values = list_concat_copy(As<XmlExpr>(node)->named_args, As<XmlExpr>(node)->args);
-    } else if (node == As(query) && StatementWritesRowsAsXml()) {
-      values = get_tlist_exprs(query->targetList, false);
     } else if ((MakesValue(node) || IsA(node, ArrayExpr)) && exprType(node) == array) {
       values = lappend(NIL, node);
     }

@@ -42,9 +42,9 @@ bool IsAllowed(const char* name, Oid catalog) {
     case UserMappingRelationId:
       return IsOneOf(name, {"user"});
     case ForeignTableRelationId:
-      return IsOneOf(name, {"schema_name", "table_name", "absent_at", "warned_at", "missing_at", "unlike_at",
-                            "encodings", "order_fault", "letters_fault", "has_text_faults", "has_widened",
-                            "own_definitions"});
+      return IsOneOf(
+          name, {"schema_name", "table_name", "absent_at", "warned_at", "missing_at", "unlike_at",
+                 "encodings", "order_fault", "letters_fault", "has_text_faults", "has_widened", "calls"});
     case AttributeRelationId:
       return IsOneOf(name, {"absent_at", "warned_at", "missing_at", "unshown", "has_name", "column_name",
                             "common_labels", "widened_from", "is_opaque_array", "order_fault",
@@ -94,8 +94,7 @@ void ValidateOptions(const List* options, Oid catalog) {
     if (!IsAllowed(name, catalog))
       ereport(ERROR, errcode(ERRCODE_FDW_INVALID_OPTION_NAME), errmsg("invalid option \"%s\"", name));
     if (ListsMirrors(name)) MirrorsOption(options, name);
-    if (IsOneOf(name, {"absent_at", "encodings", "common_labels", "widened_from", "own_definitions"}))
-      ListOption(options, name);
+    if (IsOneOf(name, {"absent_at", "encodings", "common_labels", "widened_from"})) ListOption(options, name);
   }
   const char* const user = TextOption(options, "user");
   if (catalog == UserMappingRelationId && user != nullptr &&

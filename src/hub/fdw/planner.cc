@@ -2,6 +2,7 @@
 
 #include "hub/fdw/fleet_table.h"
 #include "hub/fdw/plant_views.h"
+#include "hub/fdw/query_tree.h"
 
 extern "C" {
 #include <access/sysattr.h>
@@ -63,6 +64,42 @@ bool HasVolatileSubplan(const PlannerInfo& root) {
   return false;
 }
 
+// The arguments of a function that returns rows must be known before there is a row.
+void RequireSendableCall(const FleetRelation& relation) {
+  const Stub* const stub = StubBehind(relation.table);
+  if (stub == nullptr) return;
+  Deparser without_rows(relation.table, 0);
+  if (relation.arguments != NIL &&
+      without_rows.StubSql(*stub, list_copy_tail(relation.arguments, 1)) != nullptr)
+    return;
+  ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+          errmsg("the hub cannot send these arguments to the plants' own function %s", stub->name_sql),
+          errhint("Give it constants or parameters. For each row of a table, call it in a subquery of the "
+                  "select list."));
+}
+
+// The largest parts of `node` that call a stub and can be sent. Those within an aggregate go with that or not
+// at all.
+void FindStubCalls(Node* node, const FleetRelation& relation, List*& calls) {
+  if (!ContainsStub(node) || IsA(node, Aggref) || IsA(node, WindowFunc)) return;
+  if (!IsA(node, List) && !IsA(node, TargetEntry) && !IsA(node, CaseWhen) &&
+      Deparser(relation.table, relation.varno).Sql(node) != nullptr) {
+    calls = list_append_unique(calls, node);
+  } else {
+    VisitChildren(node, [&](Node* child) { FindStubCalls(child, relation, calls); });
+  }
+}
+
+// PostgreSQL takes a value from the scan's rows in place of an equal expression in the scan's own plan node.
+List* StubCallsOfScan(const PlannerInfo& root, const RelOptInfo& rel) {
+  const auto& relation = *As<FleetRelation>(rel.fdw_private);
+  List* calls = NIL;
+  for (const RestrictInfo* condition : Each<RestrictInfo>(relation.on_hub))
+    FindStubCalls(As(condition->clause), relation, calls);
+  if (bms_equal(root.all_baserels, rel.relids)) FindStubCalls(As(root.processed_tlist), relation, calls);
+  return calls;
+}
+
 void EstimateSize(PlannerInfo* root, RelOptInfo* rel, Oid table) {
   if (get_atttype(table, kHistorianColumn) != TEXTOID) {
     ereport(ERROR, errcode(ERRCODE_FDW_INVALID_DATA_TYPE),
@@ -75,6 +112,10 @@ void EstimateSize(PlannerInfo* root, RelOptInfo* rel, Oid table) {
   for (RestrictInfo* condition : Each<RestrictInfo>(rel->baserestrictinfo)) {
     if (condition->pseudoconstant) continue;  // PostgreSQL tests it above the scan.
     Node* const clause = As(condition->clause);
+    if (List* given = ArgumentsGivenBy(clause)) {
+      relation->arguments = given;
+      continue;
+    }
     Node* const test = HistorianTest(clause, *relation);
     if (test != nullptr) relation->historian_tests = lappend(relation->historian_tests, test);
     if (test == clause) continue;
@@ -82,6 +123,7 @@ void EstimateSize(PlannerInfo* root, RelOptInfo* rel, Oid table) {
         Deparser(table, rel->relid).Sql(clause) != nullptr ? relation->on_mirrors : relation->on_hub;
     place = lappend(place, condition);
   }
+  RequireSendableCall(*relation);
   rel->fdw_private = relation;
   rel->tuples = kAssumedTuples;
   set_baserel_size_estimates(root, rel);
@@ -99,9 +141,11 @@ bool LimitAppliesToScan(const PlannerInfo& root, const RelOptInfo& rel) {
 }
 
 void AddScanPaths(PlannerInfo* root, RelOptInfo* rel, Oid /*table*/) {
+  const List* const calls = StubCallsOfScan(*root, *rel);
   const auto write = [&](bool limited) {
     StatementWriter writer(*As<FleetRelation>(rel->fdw_private));
     writer.SelectRows(*rel);
+    writer.SelectCalls(*rel, calls);
     if (limited) writer.KeepFirstRows(*root->parse);
     return writer.Finish();
   };

@@ -42,7 +42,7 @@ DO $$
 DECLARE
   name name;
 BEGIN
-  FOREACH name IN ARRAY '{date, timestamp, timestamptz, timetz, interval}'::name[] LOOP
+  FOREACH name IN ARRAY '{date, timestamp, timestamptz, timetz}'::name[] LOOP
     EXECUTE format($sql$
       CREATE FUNCTION pgdiode.%1$s_in(cstring, oid, int) RETURNS %1$s
         LANGUAGE c STABLE STRICT PARALLEL SAFE AS 'pgdiode_hub', 'pgdiode_date_input';
@@ -61,6 +61,11 @@ EXCEPTION WHEN OTHERS THEN
 END
 $$;
 
+-- The plants' schemas that have a table or a stub.
+CREATE VIEW pgdiode.plant_schemas AS
+  SELECT schema_name FROM pgdiode.plant_tables
+  UNION SELECT one ->> 'schema' FROM pgdiode.surveyed, jsonb_array_elements(database -> 'stubs') one;
+
 -- The search path that finds on the hub what `path` finds for that role on a plant. On the hub, "$user" is the person.
 CREATE FUNCTION pgdiode.search_path_for(path text, plant_role text, plant_schemas text[]) RETURNS text LANGUAGE sql STABLE RETURN (
   SELECT coalesce(string_agg(CASE WHEN btrim(item, ' "') <> '$user' THEN item
@@ -77,7 +82,7 @@ CREATE FUNCTION pgdiode.with_public(path text) RETURNS text LANGUAGE sql STABLE
 CREATE VIEW pgdiode.found_settings AS
   SELECT key, value FROM pgdiode.surveyed, jsonb_each_text(database -> 'settings') WHERE key <> 'search_path'
   UNION
-  SELECT 'search_path', btrim(pgdiode.search_path_for(path, plant_role, ARRAY(SELECT DISTINCT schema_name FROM pgdiode.plant_tables)))
+  SELECT 'search_path', btrim(pgdiode.search_path_for(path, plant_role, ARRAY(TABLE pgdiode.plant_schemas)))
   FROM (SELECT DISTINCT database #>> '{settings, search_path}' AS path, option_value AS plant_role
         FROM pgdiode.surveyed, unnest(ARRAY[historian, 'all historians']) server
              JOIN pg_user_mappings ON srvname = server, pg_options_to_table(umoptions)) paths;
@@ -96,26 +101,7 @@ CREATE FUNCTION pgdiode.ambiguous_name(path text) RETURNS text LANGUAGE sql STAB
 CREATE TABLE pgdiode.plant_settings (name text, value text, fault text);
 GRANT SELECT ON pgdiode.plant_settings TO PUBLIC;
 
-CREATE FUNCTION pgdiode.ask_hub(query text) RETURNS SETOF text LANGUAGE plpgsql AS 'BEGIN RETURN QUERY EXECUTE query; END';
-REVOKE ALL ON FUNCTION pgdiode.ask_hub FROM PUBLIC;
-
--- The settings that tell the wrapper of the plants' catalogs and versions, as of the last sync_tables().
-CREATE TABLE pgdiode.wrapper_settings (name text, value text);
-
 CREATE PROCEDURE pgdiode.derive_settings() LANGUAGE sql BEGIN ATOMIC
-  DELETE FROM pgdiode.wrapper_settings;
-  INSERT INTO pgdiode.wrapper_settings VALUES
-    ('oldest_plant', (SELECT coalesce(min((database -> 'major')::int), 0)::text FROM pgdiode.surveyed)),
-    ('newest_plant', (SELECT coalesce(max((database -> 'major')::int), 0)::text FROM pgdiode.surveyed)),
-    ('plant_overloads', ARRAY(SELECT DISTINCT overload::text[]
-                              FROM pgdiode.surveyed, jsonb_array_elements_text(database -> 'overloads') overload ORDER BY 1)::text),
-    ('unlike_libraries', ARRAY(SELECT left(library, 1) || historian
-                               FROM pgdiode.surveyed, jsonb_array_elements_text(database -> 'libraries') library
-                               WHERE library NOT IN (SELECT pgdiode.ask_hub(pgdiode.libraries_sql())) ORDER BY 1)::text),
-    ('own_searches', ARRAY(SELECT pgdiode.ask_hub(pgdiode.searches_sql()))::text),
-    ('unlike_searches', ARRAY(SELECT DISTINCT split_part(search, ' ', 1)
-                              FROM pgdiode.ask_hub(pgdiode.searches_sql()) search, pgdiode.surveyed
-                              WHERE NOT database -> 'searches' ? search ORDER BY 1)::text);
   DELETE FROM pgdiode.plant_settings;
   INSERT INTO pgdiode.plant_settings
     SELECT key, CASE key WHEN 'search_path' THEN pgdiode.with_public(value) ELSE value END,

@@ -2,16 +2,14 @@
 
 #include <utility>
 
-#include "hub/fdw/bare_names.h"
-#include "hub/fdw/catalog_check.h"
+#include "hub/fdw/assumptions.h"
 #include "hub/fdw/constants.h"
-#include "hub/fdw/inlined_body.h"
+#include "hub/fdw/mixed_reals.h"
+#include "hub/fdw/oid_check.h"
 #include "hub/fdw/opaque_check.h"
-#include "hub/fdw/own_definitions.h"
 #include "hub/fdw/setting_check.h"
 #include "hub/fdw/text_check.h"
-#include "hub/fdw/version_check.h"
-#include "hub/fdw/widening_check.h"
+#include "hub/fdw/ties.h"
 
 extern "C" {
 #include <catalog/pg_language.h>
@@ -31,10 +29,9 @@ SettingSet settings_of_code = 0;  // Of all that the session has planned, since 
 
 // What the checks have found of a query.
 struct Findings {
-  SettingSet settings = 0;     // Those that it may depend on.
-  List* checked_bodies = NIL;  // The OIDs of functions that the planner may inline.
-  List* named_bare = NIL;      // The OIDs of the tables that the search path may have found.
-  UsedBuiltins builtins;
+  bool reads_plants = false;
+  SettingSet settings = 0;  // Those that it may depend on.
+  Assumptions assumptions;
 };
 Findings planned_query;
 
@@ -55,30 +52,11 @@ bool MustWatch(Oid function) {
   const FormData_pg_proc* const code = CodeOf(function);
   if (code == nullptr || !IsReadersSession()) return false;
   if (code->prolang != SQLlanguageId) return true;
-  const bool is_visited =
-      list_member_oid(planned_query.checked_bodies, function) ||
-      (code->proretset && !code->proisstrict && code->provolatile != PROVOLATILE_VOLATILE);
-  return !is_visited && (UnchosenSettings() & ~kSettingsOfSyntax) != 0;
+  const bool is_visited = code->proretset && !code->proisstrict && code->provolatile != PROVOLATILE_VOLATILE;
+  return !is_visited && UnchosenSettings() != 0;
 }
 
-// The rules that need no plant's column, for `query` and for the expressions that may be inlined in it.
-void CheckValues(Query* query, Findings& found) {
-  const SettingSet used = SettingsOfValues(query);
-  found.settings |= used;
-  RequireChosenSettings(found.settings);
-  RequirePlantsDefinitions(query, found.builtins);
-  RequireSameMeaningInVersions(query, used);
-  VisitQuery(query, [&](Node* node, const QueryScope& /*scope*/) {
-    const Oid function = FunctionUse::Of(node).function;
-    if (list_member_oid(found.checked_bodies, function)) return;
-    if (Query* body = ScalarBodyOf(node)) {
-      found.checked_bodies = lappend_oid(found.checked_bodies, function);
-      CheckValues(body, found);
-    }
-  });
-}
-
-Findings CheckRules(Query* query, const char* text) {
+Findings CheckRules(Query* query) {
   List* tables = NIL;
   bool has_code = running_code > 0;
   VisitQuery(query, [&](Node* node, const QueryScope& /*scope*/) {
@@ -87,25 +65,24 @@ Findings CheckRules(Query* query, const char* text) {
     has_code = has_code || CodeOf(FunctionUse::Of(node).function) != nullptr;
   });
   if (tables == NIL && !(has_code && IsReadersSession())) return {};
+  Findings found{.reads_plants = tables != NIL, .settings = SettingsOfValues(query)};
+  RequireChosenSettings(found.settings);
+  if (has_code) settings_of_code |= found.settings;
+  if (tables == NIL) return found;
+  RequireConstantsCanMatch(query);
+  RequireTiedJoins(query);
   RequirePlantsTextRules(query, tables);
-  RequireSameMeaningOfWidened(query, tables);
-  RequireNoOwnDefinition(query, text, tables);
-  if (tables != NIL) RequireOpaqueUnopened(query);
-  if (tables != NIL) RequireConstantsCanMatch(query);
-  Findings found;
-  if (tables != NIL) {
-    found.named_bare = TablesWithBareNames(query, text, tables);
-    found.settings = found.named_bare == NIL ? kSettingsOfSyntax & ~kSearchPath : kSettingsOfSyntax;
-  }
-  CheckValues(query, found);
-  if (has_code) settings_of_code |= found.settings & ~kSearchPath;
+  RequireOpaqueUnopened(query);
+  RequireOidsApart(query);
+  GuardMixedReals(query, tables);
+  found.assumptions.AddFrom(query);
   return found;
 }
 
 // The planner's other arguments differ between versions.
 template <typename... Others>
 PlannedStmt* CheckRulesAndPlan(Query* query, const char* text, Others... others) {
-  const Findings outer = std::exchange(planned_query, CheckRules(query, text));
+  const Findings outer = std::exchange(planned_query, CheckRules(query));
   PlannedStmt* plan = nullptr;
   Finally([&] { plan = planner_after_rules(query, text, others...); }, [&] { planned_query = outer; });
   return plan;
@@ -129,12 +106,13 @@ void CheckCodeOfCommand(const Node& command, Callback<> run) {
   Finally(run, [] { --running_code; });
 }
 
-SettingSet SettingsOfPlannedQuery(Oid table) {
-  return planned_query.settings &
-         (list_member_oid(planned_query.named_bare, table) ? kAllSettings : ~kSearchPath);
-}
+bool PlannedQueryReadsPlants() { return planned_query.reads_plants; }
 
-const char* ObjectionsToPlannedQuerySql() { return planned_query.builtins.ObjectionsSql(); }
+SettingSet SettingsOfPlannedQuery() { return planned_query.settings; }
+
+const char* ObjectionsToPlannedScanSql(Oid table, const List* columns) {
+  return planned_query.assumptions.ObjectionsSql(table, columns);
+}
 
 // A plan's invalItems list the functions that are not built in.
 SettingSet SettingsOfCodeAround(const PlannedStmt& plan) {

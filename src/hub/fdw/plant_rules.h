@@ -1,4 +1,4 @@
-// Checks each query that may use the plants' rows before it is planned, as the files named *_check.h say.
+// Checks each query that may use the plants' rows before it is planned.
 #pragma once
 
 #include "hub/fdw/query_tree.h"
@@ -15,11 +15,12 @@ void InstallPlantRules();
 // Calls `run`, which runs a utility command. The queries of a DO are checked as those of a function.
 void CheckCodeOfCommand(const Node& command, Callback<> run);
 
-// The settings that the query which is being planned may depend on, in its scans of that table.
-SettingSet SettingsOfPlannedQuery(Oid table);
-
-// As UsedBuiltins::ObjectionsSql().
-const char* ObjectionsToPlannedQuerySql();
+// These three are about the query that is being planned.
+bool PlannedQueryReadsPlants();
+// The settings that it may depend on.
+SettingSet SettingsOfPlannedQuery();
+// As Assumptions::ObjectionsSql().
+const char* ObjectionsToPlannedScanSql(Oid table, const List* columns);
 
 // The settings that the functions which run `plan`, or which it calls, may depend on.
 SettingSet SettingsOfCodeAround(const PlannedStmt& plan);

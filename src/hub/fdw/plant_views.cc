@@ -1,7 +1,7 @@
 #include "hub/fdw/plant_views.h"
 
+#include "hub/fdw/mixed_reals.h"
 #include "hub/fdw/query_tree.h"
-#include "hub/fdw/written_types.h"
 
 extern "C" {
 #include <access/relation.h>
@@ -128,7 +128,7 @@ void AfterAnalysis(ParseState* parser, Query* query, Rest... rest) {
   } else {
     VisitAnalyzed(As(query), &top);
   }
-  MarkWrittenTypes(*parser, *query);
+  MarkUntypedNumbers(*parser, *query);
   if (next_analysis_hook != nullptr) next_analysis_hook(parser, query, rest...);
 }
 

@@ -14,20 +14,6 @@ extern "C" {
 namespace pgdiode::hub {
 namespace {
 
-void VisitChildren(Node* node, Callback<Node*> visit) {
-  check_stack_depth();
-  CHECK_FOR_INTERRUPTS();
-  const auto walker = AsWalker([](Node* child, void* context) {
-    if (child != nullptr) (*As<Callback<Node*>>(context))(child);
-    return false;
-  });
-  if (IsA(node, Query)) {
-    query_tree_walker(As<Query>(node), walker, &visit, QTW_EXAMINE_RTES_BEFORE | QTW_IGNORE_JOINALIASES);
-  } else if (!IsA(node, RangeTblEntry)) {
-    expression_tree_walker(node, walker, &visit);
-  }
-}
-
 // The call that an item of FROM consists of, or null.
 FuncExpr* CallIn(const RangeTblEntry& entry) {
   if (entry.rtekind != RTE_FUNCTION || list_length(entry.functions) != 1) return nullptr;
@@ -57,23 +43,6 @@ void PrepareArguments(FuncExpr& call) {
       value = As(makeNullConst(exprType(value), exprTypmod(value), exprCollation(value)));
     call.args = lappend(call.args, value);
   }
-}
-
-// The query that the planner may put in place of a function in FROM. It is null if there is none.
-QueryScope InlinedBody(const RangeTblEntry& entry, const QueryScope& caller) {
-  const FuncExpr* const call = CallIn(entry);
-  if (call == nullptr || RecursesTo(entry, caller) != nullptr) return {};
-  auto* const copy = As<RangeTblEntry>(copyObjectImpl(&entry));
-  PrepareArguments(*CallIn(*copy));
-  auto* const root = makeNode(PlannerInfo);
-  root->glob = makeNode(PlannerGlobal);
-  root->parse = caller.query;
-#if PG_VERSION_NUM >= 190000
-  Query* const body = inline_function_in_from(root, copy);
-#else
-  Query* const body = inline_set_returning_function(root, copy);
-#endif
-  return {.query = body, .outer = &caller, .function = call->funcid};
 }
 
 // If `node` is a Query, `scope` is its own.
@@ -203,6 +172,36 @@ bool FitsAny(const char* text, std::initializer_list<const char*> patterns) {
 }
 
 }  // namespace
+
+void VisitChildren(Node* node, Callback<Node*> visit) {
+  check_stack_depth();
+  CHECK_FOR_INTERRUPTS();
+  const auto walker = AsWalker([](Node* child, void* context) {
+    if (child != nullptr) (*As<Callback<Node*>>(context))(child);
+    return false;
+  });
+  if (IsA(node, Query)) {
+    query_tree_walker(As<Query>(node), walker, &visit, QTW_EXAMINE_RTES_BEFORE | QTW_IGNORE_JOINALIASES);
+  } else if (!IsA(node, RangeTblEntry)) {
+    expression_tree_walker(node, walker, &visit);
+  }
+}
+
+QueryScope InlinedBody(const RangeTblEntry& entry, const QueryScope& caller) {
+  const FuncExpr* const call = CallIn(entry);
+  if (call == nullptr || RecursesTo(entry, caller) != nullptr) return {};
+  auto* const copy = As<RangeTblEntry>(copyObjectImpl(&entry));
+  PrepareArguments(*CallIn(*copy));
+  auto* const root = makeNode(PlannerInfo);
+  root->glob = makeNode(PlannerGlobal);
+  root->parse = caller.query;
+#if PG_VERSION_NUM >= 190000
+  Query* const body = inline_function_in_from(root, copy);
+#else
+  Query* const body = inline_set_returning_function(root, copy);
+#endif
+  return {.query = body, .outer = &caller, .function = call->funcid};
+}
 
 bool IsPlantTable(const RangeTblEntry& entry) {
   return entry.rtekind == RTE_RELATION && entry.relkind == RELKIND_FOREIGN_TABLE;

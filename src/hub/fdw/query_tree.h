@@ -42,6 +42,12 @@ inline auto AsWalker(bool (*typed)(Node*, void*)) {
 
 bool IsPlantTable(const RangeTblEntry& entry);
 
+// Visits the children of an expression or a Query that are not null. A Query's include its RangeTblEntries.
+void VisitChildren(Node* node, Callback<Node*> visit);
+
+// The query that the planner may put in place of a function in FROM. It is null if there is none.
+QueryScope InlinedBody(const RangeTblEntry& entry, const QueryScope& caller);
+
 // Visits each Query, RangeTblEntry and expression, also in the SQL functions that the planner will inline.
 void VisitQuery(Query* query, Callback<Node*, const QueryScope&> visit);
 

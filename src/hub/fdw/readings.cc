@@ -195,6 +195,13 @@ bool MightAskMirrors(Node* node, void* /*context*/) {
          (check_functions_in_node(node, MightAsk, nullptr) || AnyChild(node, MightAskMirrors));
 }
 
+bool AnyOpenQueryScans() {
+  for (const OpenQuery* each = open_queries; each != nullptr; each = each->next) {
+    if (each->readings != nullptr && !each->finished) return true;
+  }
+  return false;
+}
+
 void InstallReadings() {
   next_function_hook = std::exchange(object_access_hook, NoteFunction);
   next_parse_hook = post_parse_analyze_hook;

@@ -22,6 +22,9 @@ void RunCommand(const Node& command, Callback<> run);
 // Whether `node` calls a function that might read a foreign table.
 bool MightAskMirrors(Node* node, void* context);
 
+// Whether a query that has begun and has yet to finish reads a plant's table.
+bool AnyOpenQueryScans();
+
 // What one statement has read of the historians.
 class Readings {
  public:

@@ -1,7 +1,5 @@
 #include "hub/fdw/redefinitions.h"
 
-#include "hub/fdw/hidden_catalogs.h"
-
 namespace pgdiode::hub {
 namespace {
 
@@ -55,23 +53,13 @@ constexpr const char* kChangesOfUsedSql = R"(
       EXISTS (SELECT FROM used parent WHERE may_be_parent AND parent.relation <> u.relation) END))
   FROM used u)";
 
-constexpr const char* kChangesOfTablesSql = R"(
+constexpr const char* kChangesOfAllSql = R"(
   SELECT ARRAY[nspname, relname]::text[],
          unnest(ARRAY[c.xmax, n.xmax] || ARRAY(SELECT xmax FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0))
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-  WHERE c.oid >= 16384 AND relpersistence = 'p' AND relkind IN ('r', 'p', 'v', 'm', 'f'))";
-
-// Either catalog shows that a function has been replaced, and the plant may hide one.
-const char* ChangesOfAllSql() {
-  const char* const by_dependencies = UnlessHiddenSql("{pg_depend}", R"(
-    SELECT xmax::text FROM pg_depend WHERE classid = 'pg_proc'::regclass AND refclassid = 'pg_namespace'::regclass AND
-      xmax <> 0 AND NOT pg_is_other_temp_schema(refobjid))");
-  const char* const replacers = UnlessHiddenSql("{pg_proc}", R"(
-    SELECT xmax::text FROM pg_proc WHERE oid >= 16384 AND xmax <> 0 AND NOT pg_is_other_temp_schema(pronamespace))",
-                                                by_dependencies);
-  return psprintf("%s UNION ALL SELECT '{a function}', word::xid FROM (%s) replacers", kChangesOfTablesSql,
-                  replacers);
-}
+  WHERE c.oid >= 16384 AND relpersistence = 'p' AND relkind IN ('r', 'p', 'v', 'm', 'f')
+  UNION ALL
+  SELECT '{a function}', xmax FROM pg_proc WHERE oid >= 16384 AND xmax <> 0 AND NOT pg_is_other_temp_schema(pronamespace))";
 
 // The snapshot shows these rows, so whatever has deleted one and committed is later than the snapshot.
 constexpr const char* kCommittedSql = R"(
@@ -85,7 +73,7 @@ constexpr const char* kCommittedSql = R"(
 // The savepoint brings the plant's settings back.
 List* RedefinitionCheckSql(bool coarse, bool prepared) {
   const char* const prepare =
-      prepared ? nullptr : psprintf(kCommittedSql, coarse ? ChangesOfAllSql() : kChangesOfUsedSql);
+      prepared ? nullptr : psprintf(kCommittedSql, coarse ? kChangesOfAllSql : kChangesOfUsedSql);
   List* statements = NIL;
   for (const char* sql : {"SAVEPOINT settings", "SET LOCAL search_path = pg_catalog", "SET LOCAL jit = off",
                           prepare, "EXECUTE redefined", "ROLLBACK TO settings", "RELEASE settings"}) {

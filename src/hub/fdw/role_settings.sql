@@ -35,7 +35,7 @@ CREATE VIEW pgdiode.wanted_peoples_settings AS
   ), agreed AS MATERIALIZED (
     SELECT min(people) AS people, name, min(on_hub) AS value
     FROM found, concat(CASE WHEN name <> 'search_path' THEN value ELSE pgdiode.with_public(btrim(pgdiode.search_path_for(
-           value, plant_role, ARRAY(SELECT DISTINCT schema_name FROM pgdiode.plant_tables)))) END) on_hub
+           value, plant_role, ARRAY(TABLE pgdiode.plant_schemas)))) END) on_hub
     GROUP BY mapped, name HAVING count(DISTINCT lower(pgdiode.plain_spelling(name, on_hub))) = 1
   )
   SELECT unnest(people) AS person, name, value FROM agreed a

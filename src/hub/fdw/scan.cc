@@ -4,7 +4,6 @@
 
 #include "hub/fdw/custom_settings.h"
 #include "hub/fdw/fleet_table.h"
-#include "hub/fdw/hidden_catalogs.h"
 #include "hub/fdw/join_keys.h"
 #include "hub/fdw/plant_rules.h"
 #include "hub/fdw/readings.h"
@@ -38,7 +37,7 @@ class FleetScan {
   explicit FleetScan(ForeignScanState* node)
       : node_(node),
         statement_(Statement::FromNodes(plan().fdw_private)),
-        table_(statement_.table, statement_.columns, statement_.only),
+        table_(statement_.table, statement_.columns, statement_.only, statement_.call_sql),
         historian_test_(ExecInitQual(lappend(NIL, linitial(plan().fdw_exprs)), &node->ss.ps)),
         parameters_(ExecInitExprList(list_copy_tail(plan().fdw_exprs, 1), &node->ss.ps)),
         memory_(NewMemoryContext(CurrentMemoryContext, "pgdiode scan")) {}
@@ -128,8 +127,7 @@ class FleetScan {
 
   MirrorSettings OnMirrors(const char* objections) const {
     return MirrorSettings::For(
-        statement_.settings | SettingsOfCodeAround(*node_->ss.ps.state->es_plannedstmt), table_.schema(),
-        table_.name(), objections);
+        statement_.settings | SettingsOfCodeAround(*node_->ss.ps.state->es_plannedstmt), objections);
   }
 
   // A custom setting may change between rescans.

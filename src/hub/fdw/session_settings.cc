@@ -8,8 +8,6 @@
 #include "hub/fdw/sql_text.h"
 
 extern "C" {
-#include <catalog/namespace.h>
-#include <catalog/pg_class.h>
 #include <utils/varlena.h>
 }
 
@@ -142,8 +140,7 @@ const char* PlainSpelling(const char* name, const char* value) {
   return psprintf("%s%s", pnstrdup(value, strcspn(value, ".@")), value + strcspn(value, "@"));
 }
 
-MirrorSettings MirrorSettings::For(SettingSet used, const char* schema, const char* table,
-                                   const char* objections) {
+MirrorSettings MirrorSettings::For(SettingSet used, const char* objections) {
   // An earlier scan in the mirror's transaction may have set these, from a function with a SET clause.
   static SettingSet ever_passed = 0;
   const SettingSet chosen = ChosenBySession(kAllSettings) | SettingsIn(settings.chosen_settings);
@@ -161,21 +158,13 @@ MirrorSettings MirrorSettings::For(SettingSet used, const char* schema, const ch
       value_sql = quote_literal_cstr(OutputStyle(HubsValue(one)));
     }
     if (value_sql != nullptr) ever_passed |= one;
-    if (((ever_passed | (compared & ~kSearchPath)) & one) == 0) return;
+    if (((ever_passed | compared) & one) == 0) return;
     calls.Add(psprintf(one == kSearchPath ? "pg_catalog.set_config('%s', %s, true)"
                                           : R"(pg_catalog.set_config('%1$s', %2$s, true) AS "%1$s")",
                        FirstSetting(one),
                        value_sql == nullptr ? "NULL" : value_sql));  // Null stands for the plant's value.
   });
-  // The hub's search path is not the plant's text, so what counts is where each finds the table's bare name.
-  if ((compared & kSearchPath) != 0 &&
-      get_rel_namespace(RelnameGetRelid(table)) == get_namespace_oid(schema, true)) {
-    calls.Add(
-        psprintf("(pg_catalog.pg_identify_object_as_address(%d, pg_catalog.to_regclass(%s), "
-                 "0)).object_names[1] AS search_path",
-                 RelationRelationId, quote_literal_cstr(Quoted(table))));
-  }
-  return {calls.empty() ? nullptr : psprintf("SELECT %s", calls.sql()), compared, schema};
+  return {calls.empty() ? nullptr : psprintf("SELECT %s", calls.sql()), compared};
 }
 
 const char* MirrorSettings::Difference(const PGresult* result) const {
@@ -186,12 +175,6 @@ const char* MirrorSettings::Difference(const PGresult* result) const {
     const SettingSet one = SettingsIn(name) & compared;
     if (one == 0) continue;
     const char* const plants = PQgetvalue(result, 0, i);
-    if (one == kSearchPath) {
-      if (IsOneOf(plants, {"", schema})) continue;
-      return psprintf(R"(this reader's search_path finds the table's name in "%s" on the plant, )"
-                      R"(and in "%s" in this session. SET search_path)",
-                      plants, schema);
-    }
     if (strcmp(PlainSpelling(name, plants), PlainSpelling(name, HubsValue(one))) == 0) continue;
     if (one == kDateStyle && LacksDateOrder() && IsOneOf(OutputStyle(plants), {OutputStyle(HubsValue(one))}))
       continue;

@@ -54,16 +54,15 @@ const char* PlainSpelling(const char* name, const char* value);
 
 // The statement that comes before a scan on a mirror. Its effect ends with the mirror's transaction.
 struct MirrorSettings {
-  // For the session as it is now, and a scan of that table by a query in which the hub goes by `used`.
+  // For the session as it is now, and a scan by a query in which the hub goes by `used`.
   // `objections` has expressions, with commas between them. Any text that one gives is a reason not to
   // answer.
-  static MirrorSettings For(SettingSet used, const char* schema, const char* table, const char* objections);
+  static MirrorSettings For(SettingSet used, const char* objections);
   // Given the statement's result, why the hub would not answer as the plant does. Null if it would.
   const char* Difference(const PGresult* result) const;
 
   const char* sql = nullptr;
   SettingSet compared = 0;
-  const char* schema = nullptr;
 };
 
 }  // namespace pgdiode::hub

@@ -25,16 +25,8 @@ SettingSet SettingsOfType(Oid type) {
     if (OidIsValid(part)) return SettingsOfType(part);
   }
   if (get_typtype(type) == TYPTYPE_COMPOSITE) return SettingsOfFields(FieldsOf(type));
-  const char category = TypeCategory(type);
-  if (category == TYPCATEGORY_DATETIME)
-    return SettingsNamed({"TimeZone", "DateStyle", "timezone_abbreviations"});
-  if (category == TYPCATEGORY_TIMESPAN) return SettingsNamed({"IntervalStyle"});
-  if (type == FLOAT4OID || type == FLOAT8OID || category == TYPCATEGORY_GEOMETRIC)
-    return SettingsNamed({"extra_float_digits"});
-  if (type == BYTEAOID) return SettingsNamed({"bytea_output"});
-  if (type == XMLOID) return SettingsNamed({"xmlbinary", "xmloption"});
-  if (type == TSVECTOROID || type == TSQUERYOID) return kSearchSetting;
-  return type == MONEYOID ? SettingsNamed({"lc_monetary"}) : 0;
+  if (TypeCategory(type) == TYPCATEGORY_DATETIME) return kSettingsOfTimes;
+  return type == TSVECTOROID || type == TSQUERYOID ? kSearchSetting : 0;
 }
 
 SettingSet SettingsOfFields(TupleDesc fields) {
@@ -49,8 +41,7 @@ SettingSet SettingsOfFields(TupleDesc fields) {
 // The settings of the fields, if `node` makes a record. The fields of ROW() are nodes themselves.
 SettingSet SettingsOfNewRecord(Node* node, const QueryScope& scope) {
   if (IsA(node, Const) || IsA(node, Param))
-    return exprType(node) == RECORDOID || exprType(node) == RECORDARRAYOID ? kAllSettings & ~kSettingsOfSyntax
-                                                                           : 0;
+    return exprType(node) == RECORDOID || exprType(node) == RECORDARRAYOID ? kSettingsOfTimes : 0;
   SettingSet used = 0;
   if (IsA(node, RangeTblFunction)) {
     const List* const types = As<RangeTblFunction>(node)->funccoltypes;
@@ -67,15 +58,6 @@ SettingSet SettingsOfNewRecord(Node* node, const QueryScope& scope) {
   return used;
 }
 
-SettingSet SettingsOfFunction(const FunctionUse& use) {
-  if (use.IsNamed({"ts_match_tt"})) return kSearchSetting;
-  if (!use.IsNamed({"to_char", "to_number", "to_date", "to_timestamp"})) return 0;
-  if (use.IsNamed({"to_number"}) ||
-      TypeCategory(exprType(As(linitial(use.arguments)))) == TYPCATEGORY_NUMERIC)
-    return use.ArgumentMayFit(1, {"*[DGLSdgls]*"}) ? SettingsNamed({"lc_numeric", "lc_monetary"}) : 0;
-  return use.ArgumentMayFit(1, {"*[Tt][Mm]*"}) ? SettingsNamed({"lc_time"}) : 0;
-}
-
 }  // namespace
 
 SettingSet SettingsOfValues(Query* query) {
@@ -83,8 +65,8 @@ SettingSet SettingsOfValues(Query* query) {
   List* types = NIL;
   VisitQuery(query, [&](Node* node, const QueryScope& scope) {
     if (IsPassedOn(node, scope)) return;
-    const FunctionUse use = FunctionUse::Of(node);
-    used |= SettingsOfNewRecord(node, scope) | SettingsOfFunction(use);
+    used |= SettingsOfNewRecord(node, scope);
+    if (FunctionUse::Of(node).IsNamed({"ts_match_tt"})) used |= kSearchSetting;
     if (MakesValue(node)) types = list_append_unique_oid(types, exprType(node));
   });
   for (int i = 0; i < list_length(types); ++i) used |= SettingsOfType(list_nth_oid(types, i));

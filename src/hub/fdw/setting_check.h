@@ -6,12 +6,9 @@
 
 namespace pgdiode::hub {
 
-// These decide how any query is read, whatever its values are.
-constexpr SettingSet kSettingsOfSyntax =
-    SettingsNamed({"array_nulls", "quote_all_identifiers", "search_path", "standard_conforming_strings",
-                   "transform_null_equals"});
+constexpr SettingSet kSettingsOfTimes = SettingsNamed({"TimeZone", "DateStyle", "timezone_abbreviations"});
 
-// The settings that can change how one of the query's values is read, written or worked out.
+// Those of kGuardedSettings that can change how one of the query's values is read, written or worked out.
 SettingSet SettingsOfValues(Query* query);
 
 // Those of pgdiode.unchosen_settings that the session has not chosen either.

@@ -24,6 +24,13 @@ void DefineSettings() {
                 &settings.allow_partial);
   define_switch("pgdiode.use_audit_mirrors", "Asks audit mirrors in place of live ones.",
                 &settings.use_audit_mirrors);
+  DefineCustomBoolVariable(
+      "pgdiode.allow_mixed_joins", "Lets a join pair the rows of different historians without saying so.",
+      nullptr, &settings.allow_mixed_joins, false, PGC_USERSET, 0, nullptr,
+      [](bool allowed, void* /*extra*/) {
+        if (settings.allow_mixed_joins && !allowed) ResetPlanCache();
+      },
+      nullptr);
   define_limit("pgdiode.max_pull", "The most that a session may hold of the mirrors' rows.",
                &settings.max_pull_kb, GUC_UNIT_KB);
   define_limit("pgdiode.idle_connection_timeout", "How long an unused connection to a mirror stays open.",
@@ -46,27 +53,6 @@ void DefineSettings() {
       "pgdiode.unchosen_settings",
       "Settings that neither the plants nor the operator decide, with commas between them.", nullptr,
       &settings.unchosen_settings, "", PGC_SIGHUP, 0, nullptr, check_plans_again, nullptr);
-  const auto define_array = [](const char* name, const char* description, char** value) {
-    DefineCustomStringVariable(
-        name, description, nullptr, value, "{}", PGC_SIGHUP, 0, nullptr,
-        [](const char*, void*) { ResetPlanCache(); }, nullptr);
-  };
-  const auto define_major = [](const char* name, const char* description, int* value) {
-    DefineCustomIntVariable(
-        name, description, nullptr, value, 0, 0, PG_INT32_MAX, PGC_SIGHUP, 0, nullptr,
-        [](int, void*) { ResetPlanCache(); }, nullptr);
-  };
-  define_array("pgdiode.own_searches", "The digests of the hub's text search configurations.",
-               &settings.own_searches);
-  define_array("pgdiode.unlike_searches", "Text search configurations that differ on some plant.",
-               &settings.unlike_searches);
-  define_array("pgdiode.unlike_libraries",
-               "Historians with another version of a collation's provider, after its letter.",
-               &settings.unlike_libraries);
-  define_array("pgdiode.plant_overloads", "The plants' functions and operators with built-in names.",
-               &settings.plant_overloads);
-  define_major("pgdiode.oldest_plant", "The lowest of the plants' major versions.", &settings.oldest_plant);
-  define_major("pgdiode.newest_plant", "The highest of the plants' major versions.", &settings.newest_plant);
   MarkGUCPrefixReserved("pgdiode");
 }
 

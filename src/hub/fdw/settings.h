@@ -7,6 +7,7 @@ struct Settings {
   bool allow_stale = false;
   bool allow_partial = false;
   bool use_audit_mirrors = false;
+  bool allow_mixed_joins = false;
   int max_pull_kb = 1 << 20;
   int idle_connection_timeout_ms = 60'000;
   char* unhealthy_mirrors = nullptr;
@@ -14,12 +15,6 @@ struct Settings {
   char* followed_settings = nullptr;
   char* chosen_settings = nullptr;
   char* unchosen_settings = nullptr;
-  char* own_searches = nullptr;
-  char* unlike_searches = nullptr;
-  char* unlike_libraries = nullptr;
-  char* plant_overloads = nullptr;
-  int oldest_plant = 0;
-  int newest_plant = 0;
 };
 
 inline Settings settings;

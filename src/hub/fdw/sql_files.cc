@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "hub/fdw/stubs.h"
+
 extern "C" {
 #include <access/genam.h>
 #include <access/table.h>
@@ -149,6 +151,7 @@ template <typename... Rest>
 void NoteCommand(PlannedStmt* statement, Rest... rest) {
   if (file_run != nullptr && IsA(statement->utilityStmt, GrantStmt))
     NoteRevoke(*As<GrantStmt>(statement->utilityStmt));
+  if (file_run != nullptr) MakeWayForCommand(statement);
   next_command_hook(statement, rest...);
 }
 

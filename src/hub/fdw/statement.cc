@@ -18,7 +18,8 @@ bool DependsOnlyOnHistorian(Node* node, const FleetRelation& relation) {
   pull_varattnos(node, relation.varno, &used);
   return bms_is_subset(used, bms_make_singleton(kHistorianColumn - FirstLowInvalidHeapAttributeNumber)) &&
          !IsA(node, Aggref) && !IsA(node, GroupingFunc) && !contain_volatile_functions(node) &&
-         !(relation.volatile_subplans && contain_subplans(node)) && !expression_returns_set(node);
+         !(relation.volatile_subplans && contain_subplans(node)) && !expression_returns_set(node) &&
+         !ContainsStub(node);
 }
 
 List* Statement::ToNodes() const {
@@ -26,7 +27,7 @@ List* Statement::ToNodes() const {
   for (void* node : std::initializer_list<void*>{
            makeString(pstrdup(select_list)), makeString(pstrdup(clauses)), lappend_oid(NIL, table), zones,
            columns, targets, conversions, keys, makeBoolean(only), makeInteger(static_cast<int>(settings)),
-           makeString(pstrdup(objections_sql))}) {
+           makeString(pstrdup(objections_sql)), makeString(pstrdup(call_sql))}) {
     nodes = lappend(nodes, node);
   }
   return nodes;
@@ -44,11 +45,14 @@ Statement Statement::FromNodes(const List* nodes) {
           list(7),
           boolVal(list_nth(nodes, 8)),
           static_cast<SettingSet>(intVal(list_nth(nodes, 9))),
-          strVal(list_nth(nodes, 10))};
+          strVal(list_nth(nodes, 10)),
+          strVal(list_nth(nodes, 11))};
 }
 
 StatementWriter::StatementWriter(const FleetRelation& relation)
     : relation_(relation), deparser_(relation.table, relation.varno) {
+  if (const Stub* stub = StubBehind(relation.table))
+    statement_.call_sql = deparser_.StubSql(*stub, list_copy_tail(relation.arguments, 1));
   for (const RestrictInfo* condition : Each<RestrictInfo>(relation.on_mirrors))
     conditions_.Add(deparser_.Sql(As(condition->clause)));
 }
@@ -81,12 +85,26 @@ void StatementWriter::SelectRows(const RelOptInfo& rel) {
   }
 }
 
+// The scan's rows have all the table's columns first, in their places. They cannot have a whole row or a
+// tableoid.
+void StatementWriter::SelectCalls(const RelOptInfo& rel, const List* calls) {
+  if (calls == NIL) return;
+  List* needed = list_copy(rel.reltarget->exprs);
+  for (const RestrictInfo* condition : Each<RestrictInfo>(relation_.on_hub))
+    needed = lappend(needed, condition->clause);
+  for (const Var* column : Each<Var>(pull_var_clause(As(needed), PVC_RECURSE_PLACEHOLDERS))) {
+    if (column->varattno <= 0) return;
+  }
+  for (AttrNumber column = kHistorianColumn; column <= rel.max_attr; ++column)
+    scan_values_ = lappend(scan_values_, ColumnOfTable(relation_.table, relation_.varno, column));
+  for (Node* call : Each<Node>(calls)) {
+    scan_values_ = lappend(scan_values_, call);
+    Select(deparser_.Sql(call), list_length(scan_values_));
+  }
+}
+
 void StatementWriter::SelectGroups(const List* values) {
-  Var* const historian =
-      makeVar(static_cast<int>(relation_.varno), kHistorianColumn, InvalidOid, -1, InvalidOid, 0);
-  get_atttypetypmodcoll(relation_.table, kHistorianColumn, &historian->vartype, &historian->vartypmod,
-                        &historian->varcollid);
-  scan_values_ = lappend(NIL, historian);
+  scan_values_ = lappend(NIL, ColumnOfTable(relation_.table, relation_.varno, kHistorianColumn));
   SqlList groups;
   for (Node* value : Each<Node>(values)) {
     // The hub must compute these. PostgreSQL would make an equal parameter or test of the historian read the
@@ -152,10 +170,10 @@ PlannedStatement* StatementWriter::Finish() {
   if (list_length(statement_.targets) >= MaxTupleAttributeNumber) return nullptr;  // RowStore adds a column.
   statement_.table = relation_.table;
   statement_.only = relation_.only;
-  statement_.settings = SettingsOfPlannedQuery(relation_.table);
-  statement_.objections_sql = ObjectionsToPlannedQuerySql();
+  statement_.settings = SettingsOfPlannedQuery();
   statement_.zones = deparser_.zones();
   statement_.columns = deparser_.columns();
+  statement_.objections_sql = ObjectionsToPlannedScanSql(relation_.table, statement_.columns);
   return New<PlannedStatement>(
       PlannedStatement{&relation_, statement_, deparser_.parameters(), scan_values_});
 }

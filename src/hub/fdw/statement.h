@@ -21,6 +21,7 @@ struct FleetRelation {
   List* on_mirrors = NIL;
   List* on_hub = NIL;
   List* historian_tests = NIL;  // Expressions that choose whom to ask. They use no column but `historian`.
+  List* arguments = NIL;        // As ArgumentsGivenBy(), if the table has the rows of a plant's function.
 };
 
 // Whether `node` has one value in all of a historian's rows, given that it refers to no other table.
@@ -45,7 +46,8 @@ struct Statement {
   List* keys = NIL;         // For each column of the scan's outer plan, the parameter that lists its values.
   bool only = false;        // As FleetRelation::only.
   SettingSet settings = 0;  // Those that the whole query may depend on.
-  const char* objections_sql = "";  // As UsedBuiltins::ObjectionsSql().
+  const char* objections_sql = "";  // As Assumptions::ObjectionsSql().
+  const char* call_sql = "";        // The call that stands in the table's place, if any.
 };
 
 // A finished statement, with what else a plan needs. It is the only item of a ForeignPath's fdw_private.
@@ -63,6 +65,8 @@ class StatementWriter {
 
   // Selects those of the table's columns that the hub needs.
   void SelectRows(const RelOptInfo& rel);
+  // Then also selects these expressions, which call stubs.
+  void SelectCalls(const RelOptInfo& rel, const List* calls);
   // Selects each partial Aggref among `values`, and groups by the others.
   void SelectGroups(const List* values);
   // Keeps the rows that can be among the first that `query` asks for.

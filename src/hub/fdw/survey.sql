@@ -47,7 +47,7 @@ CREATE FUNCTION pgdiode.followed_settings() RETURNS text[] LANGUAGE sql STABLE
 -- The followed settings that the plant has given the mapped roles, or all roles. Each is an array of the role, the name,
 -- the value, and whether it is for this database alone.
 CREATE FUNCTION pgdiode.role_settings_sql() RETURNS text LANGUAGE sql STABLE
-RETURN pgdiode.unless_hidden_sql('{pg_db_role_setting}', format($$
+RETURN pgdiode.unless_hidden_sql('pg_db_role_setting', format($$
   SELECT ARRAY[role, name, substr(line, length(name) + 2), (setdatabase <> 0)::text]::text
   FROM pg_db_role_setting, unnest(setconfig) line, split_part(line, '=', 1) name,
        concat(pg_get_userbyid(nullif(setrole, 0))) role
@@ -104,17 +104,12 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
   FROM tables LEFT JOIN columns ON attrelid = tables.oid LEFT JOIN collations ON collations.oid = attcollation
   GROUP BY nspname, relname
   UNION ALL
-  SELECT jsonb_build_object(
+  SELECT (($$ || pgdiode.stubs_sql() || $$) || jsonb_build_object(
     'encoding', getdatabaseencoding(),
     'collated', (SELECT description FROM collations WHERE oid = '"default"'::regcollation),
     'collations', (SELECT jsonb_object_agg(description, options ORDER BY oid DESC) FROM collations),
-    'major', current_setting('server_version_num')::int / 10000,
-    'searches', ARRAY($$ || pgdiode.searches_sql() || $$),
-    'libraries', ARRAY($$ || pgdiode.libraries_sql() || $$),
-    'overloads', ARRAY($$ || pgdiode.overloads_sql() || $$),
-    'own_definitions', ARRAY($$ || pgdiode.own_definitions_sql() || $$),
     -- The settings below are those of a session that may have begun before these changed.
-    'login_settings', coalesce(($$ || pgdiode.unless_hidden_sql('{pg_db_role_setting}', $$
+    'login_settings', coalesce(($$ || pgdiode.unless_hidden_sql('pg_db_role_setting', $$
       SELECT encode(sha256(convert_to(concat(string_agg(s::text, '' ORDER BY setdatabase, setrole)), 'SQL_ASCII')), 'hex')
       FROM pg_db_role_setting s WHERE setrole = 0 OR pg_get_userbyid(setrole) = session_user$$) || $$), 'hidden'),
     'role', session_user,
@@ -123,7 +118,7 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
     'settings', (SELECT jsonb_object_agg(name, CASE name WHEN 'search_path'
                    THEN (ARRAY[set_config(name, NULL, true), set_config(name, 'pg_catalog', true)])[1]
                    ELSE current_setting(name) END)
-                 FROM unnest($$ || quote_literal(pgdiode.followed_settings()) || $$::text[]) name))::text
+                 FROM unnest($$ || quote_literal(pgdiode.followed_settings()) || $$::text[]) name)))::text
 $$;
 
 -- An aggregate over the rows of tables_sql(). It changes with a table or a column, and not with a partition.

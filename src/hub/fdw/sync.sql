@@ -157,6 +157,7 @@ BEGIN
   CALL pgdiode.derive_settings();
   CALL pgdiode.create_collations();
   RETURN QUERY SELECT command, 'labelled', NULL FROM pgdiode.alter_enums() command;
+  CALL pgdiode.create_domains();
   CALL pgdiode.create_types();
   FOR t IN
     SELECT schema_name, table_name, w AS wanted, p.columns AS present
@@ -184,6 +185,7 @@ BEGIN
       GROUP BY 1, 2;
     RETURN NEXT;
   END LOOP;
+  RETURN QUERY SELECT * FROM pgdiode.sync_stubs(cascades);
   CALL pgdiode.drop_unused_types();
   INSERT INTO pgdiode.found_drift SELECT * FROM pgdiode.column_drift WHERE on_hub IS NOT NULL;
   INSERT INTO pgdiode.found_drift

@@ -1,11 +1,9 @@
 #include "hub/fdw/text_check.h"
 
-#include <string_view>
-
 #include "hub/fdw/encodings.h"
 #include "hub/fdw/options.h"
 #include "hub/fdw/query_tree.h"
-#include "hub/fdw/settings.h"
+#include "hub/fdw/stubs.h"
 #include "hub/fdw/types.h"
 
 extern "C" {
@@ -15,19 +13,15 @@ extern "C" {
 #include <optimizer/optimizer.h>
 }
 
-static_assert(PG_MAJORVERSION_NUM <= 19, "look for new functions that use a collation or the encoding");
+static_assert(PG_MAJORVERSION_NUM <= 19, "look for new functions that use a collation");
 
 namespace pgdiode::hub {
 namespace {
 
-// The first three go by a collation.
-enum class TextRule { kOrder, kLetters, kLowerCase, kBytes, kCharacters };
+enum class TextRule { kOrder, kLetters };
 
 // For a comparison of rows, in which each field has its own collation, or of jsonb, which has the default.
 constexpr Oid kAnyCollation = InvalidOid;
-
-// As letters_fault() in collations.sql writes it.
-constexpr std::string_view kSameLowerCase = "only lower() and ILIKE are the same";
 
 bool HoldsText(Oid type) {
   if (type == RECORDOID || type == RECORDARRAYOID) return true;
@@ -42,18 +36,11 @@ bool HoldsText(Oid type) {
 
 const char* FaultIn(const List* options, TextRule rule) {
   const char* const fault = TextOption(options, rule == TextRule::kOrder ? "order_fault" : "letters_fault");
-  if (fault == nullptr || *fault == '\0') return nullptr;
-  return rule == TextRule::kLowerCase && std::string_view(fault).starts_with(kSameLowerCase) ? nullptr
-                                                                                             : fault;
+  return fault == nullptr || *fault == '\0' ? nullptr : fault;
 }
 
 // Why the hub cannot apply the rule to text from that column, or null if it can.
 const char* FaultOf(const PlantColumn& column, TextRule rule, Oid collation) {
-  if (rule == TextRule::kBytes || rule == TextRule::kCharacters) {
-    const PlantEncodings encodings(column.table);
-    if (rule == TextRule::kBytes ? encodings.HaveHubsBytes() : encodings.CountCharacters()) return nullptr;
-    return psprintf("a plant's encoding is not the hub's, which is %s", GetDatabaseEncodingName());
-  }
   Oid type = InvalidOid;
   int32 typmod = -1;
   Oid own = InvalidOid;
@@ -67,12 +54,10 @@ const char* FaultOf(const PlantColumn& column, TextRule rule, Oid collation) {
 }
 
 void RefuseText(TextRule rule, const PlantColumn& column, const char* fault) {
-  constexpr std::array kActions = {"order", "tell letters and their case in",
-                                   "tell letters and their case in", "use the bytes of",
-                                   "count the characters of"};
   ereport(ERROR, errcode(ERRCODE_INDETERMINATE_COLLATION),
           errmsg(R"(the hub cannot %s text from column "%s" of "%s" as the plants do: %s)",
-                 kActions[static_cast<size_t>(rule)], get_attname(column.table, column.number, false),
+                 rule == TextRule::kOrder ? "order" : "tell letters and their case in",
+                 get_attname(column.table, column.number, false),
                  TextOption(GetForeignTable(column.table)->options, "table_name"), fault),
           errhint(R"(To use the hub's rules, give the value a collation, as in COLLATE "%s".)",
                   PlantEncodings(column.table).HaveHubsOrder() ? "C" : "ucs_basic"));
@@ -83,37 +68,10 @@ void RequireOrderOfBytes(Oid collation, Node* value, const QueryScope& scope) {
   if (!OidIsValid(collation) || !IsOneOf(get_collation_name(collation), {"C", "POSIX"})) return;
   const auto check = [](const PlantColumn& column) {
     if (!PlantEncodings(column.table).HaveHubsOrder() && HoldsText(get_atttype(column.table, column.number)))
-      RefuseText(TextRule::kOrder, column, FaultOf(column, TextRule::kBytes, kAnyCollation));
+      RefuseText(TextRule::kOrder, column,
+                 psprintf("a plant's encoding is not the hub's, which is %s", GetDatabaseEncodingName()));
   };
   VisitSources(value, scope, check, [](Node*) { return false; });
-}
-
-// The plants have PostgreSQL's own collations too, each by its own version of the library. Those that an SQL
-// file has made are the hub's alone.
-void RequirePlantsLibrary(TextRule rule, Oid collation, Node* value, const QueryScope& scope) {
-  if (collation < FirstUnpinnedObjectId || collation >= FirstNormalObjectId) return;
-  HeapTuple row = SearchSysCacheCopy1(COLLOID, ObjectIdGetDatum(collation));
-  if (row == nullptr || heap_attisnull(row, Anum_pg_collation_collversion, nullptr)) return;
-  const char provider = As<FormData_pg_collation>(GETSTRUCT(row))->collprovider;
-  const auto check = [&](const PlantColumn& column) {
-    if (!HoldsText(get_atttype(column.table, column.number))) return;
-    const List* const absent_at = ListOption(GetForeignTable(column.table)->options, "absent_at");
-    for (const char* unlike : Each<char>(TextListOf(settings.unlike_libraries))) {
-      if (*unlike != provider || IsOneOf(unlike + 1, absent_at) ||
-          IsOneOf(unlike + 1, ListOption(GetForeignColumnOptions(column.table, column.number), "absent_at")))
-        continue;
-      RefuseText(rule, column,
-                 psprintf(R"(historian "%s" has another version of the collation "%s")", unlike + 1,
-                          get_collation_name(collation)));
-    }
-  };
-  VisitSources(value, scope, check, [](Node*) { return false; });
-}
-
-// What holds even if the query names the collation.
-void RequireSameCollation(TextRule rule, Oid collation, Node* value, const QueryScope& scope) {
-  if (rule == TextRule::kOrder) RequireOrderOfBytes(collation, value, scope);
-  if (rule < TextRule::kBytes) RequirePlantsLibrary(rule, collation, value, scope);
 }
 
 void RequireRule(TextRule rule, Oid collation, Node* value, const QueryScope& scope) {
@@ -123,7 +81,7 @@ void RequireRule(TextRule rule, Oid collation, Node* value, const QueryScope& sc
     return;
   }
   if (!HoldsText(exprType(value))) return;
-  RequireSameCollation(rule, collation, value, scope);
+  if (rule == TextRule::kOrder) RequireOrderOfBytes(collation, value, scope);
   VisitSources(value, scope, [&](const PlantColumn& column) {
     if (const char* fault = FaultOf(column, rule, collation)) RefuseText(rule, column, fault);
   });
@@ -132,7 +90,7 @@ void RequireRule(TextRule rule, Oid collation, Node* value, const QueryScope& sc
 void RequireRule(TextRule rule, Oid collation, List* values, const QueryScope& scope) {
   for (Node* value : Each<Node>(values)) {
     if (!NamesCollation(value)) continue;
-    RequireSameCollation(rule, collation, As(values), scope);
+    if (rule == TextRule::kOrder) RequireOrderOfBytes(collation, As(values), scope);
     return;
   }
   for (Node* value : Each<Node>(values)) RequireRule(rule, collation, value, scope);
@@ -153,11 +111,11 @@ bool PatternUsesLetters(const FunctionUse& use) {
   return uses;
 }
 
-// The names are those of PostgreSQL's functions that read their collation or the database's encoding.
+// The names are those of PostgreSQL's functions that read their collation.
 void CheckFunction(const FunctionUse& use, const QueryScope& scope) {
   if (use.arguments == NIL) return;
   const auto require = [&](TextRule rule) { RequireRule(rule, use.collation, use.arguments, scope); };
-  const bool unknown = use.function >= FirstNormalObjectId;
+  const bool unknown = use.function >= FirstNormalObjectId && FindStub(use.function) == nullptr;
   const bool regex = use.IsNamed({"*regex*"}) ||
                      (use.IsNamed({"substring"}) && exprType(As(llast(use.arguments))) == TEXTOID);
   const bool search = use.IsNamed({"*to_tsvector", "*to_tsquery", "ts_headline", "ts_match_t?"});
@@ -167,21 +125,10 @@ void CheckFunction(const FunctionUse& use, const QueryScope& scope) {
                    "*_larger", "*_smaller", "array_sort", "width_bucket"}))
     require(TextRule::kOrder);
   if (unknown || (regex && PatternUsesLetters(use)) ||
-      use.IsNamed({"upper", "initcap", "casefold", "*icregex*"}))
+      use.IsNamed({"lower", "upper", "*iclike", "*icnlike", "initcap", "casefold", "*icregex*"}))
     require(TextRule::kLetters);
-  if (use.IsNamed({"lower", "*iclike", "*icnlike"})) require(TextRule::kLowerCase);
   if (search || (use.IsNamed({"jsonb_path_*"}) && use.ArgumentMayFit(1, {"*like_regex*"})))
     RequireRule(TextRule::kLetters, DEFAULT_COLLATION_OID, use.arguments, scope);
-  if (unknown || use.IsNamed({"md5", "octet_length", "bit_length", "pg_column_size", "ascii", "to_ascii",
-                              "*hash*", "*send", "*_pattern_*"}))
-    require(TextRule::kBytes);
-  if (unknown || search || (regex && use.ArgumentMayFit(1, {"*[!a-zA-Z0-9 _|()^$-]*"})) ||
-      (use.IsNamed({"*like"}) && use.ArgumentMayFit(1, {"*_*"})) ||
-      (use.IsNamed({"bpchar", "varchar"}) && list_length(use.arguments) > 1) ||
-      (use.IsNamed({"?trim"}) && use.ArgumentMayFit(1, {"*[! -~]*"})) ||
-      use.IsNamed({"length", "char*_length", "substr*", "left", "right", "strpos", "position", "overlay",
-                   "?pad", "reverse", "translate", "ascii"}))
-    require(TextRule::kCharacters);
 }
 
 void CheckTextIn(Node* node, const QueryScope& scope) {
@@ -193,8 +140,6 @@ void CheckTextIn(Node* node, const QueryScope& scope) {
       CheckSort(window->orderClause, query.targetList, scope);
   } else if (IsA(node, Aggref)) {
     CheckSort(As<Aggref>(node)->aggorder, As<Aggref>(node)->args, scope);
-  } else if (IsA(node, CoerceViaIO) && exprType(node) == BYTEAOID) {
-    RequireRule(TextRule::kBytes, kAnyCollation, As(As<CoerceViaIO>(node)->arg), scope);
   } else if (IsA(node, MinMaxExpr)) {
     RequireRule(TextRule::kOrder, exprInputCollation(node), As<MinMaxExpr>(node)->args, scope);
   } else if (IsA(node, RowCompareExpr)) {
@@ -212,8 +157,7 @@ void RequirePlantsTextRules(Query* query, const List* tables) {
   for (int i = 0; i < list_length(tables); ++i) {
     const Oid table = list_nth_oid(tables, i);
     const char* const faulty = TextOption(GetForeignTable(table)->options, "has_text_faults");
-    if (!IsOneOf(settings.unlike_libraries, {"{}"}) || !PlantEncodings(table).AreHubs() ||
-        (faulty != nullptr && IsOneOf(faulty, {"true"})))
+    if (!PlantEncodings(table).HaveHubsOrder() || (faulty != nullptr && IsOneOf(faulty, {"true"})))
       return VisitQuery(query, [](Node* node, const QueryScope& scope) { CheckTextIn(node, scope); });
   }
 }

@@ -1,4 +1,4 @@
-// Refuses a query that would apply other rules to a plant's text than the plant does.
+// Refuses a query that would order a plant's text, or tell its letters, otherwise than the plant does.
 //
 // collations.sql finds the differences, and records them in the options of each foreign table and column.
 // Equality needs no rules, so it always works. So does whatever has a COLLATE clause.

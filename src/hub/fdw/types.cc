@@ -142,7 +142,7 @@ Parameters Parameters::Copy() const {
 }
 
 void Parameters::Set(int index, Oid type, Datum value, bool is_null) const {
-  types[index] = type;
+  types[index] = getBaseType(type);
   values[index] = nullptr;
   if (is_null) return;
   Oid send = InvalidOid;
@@ -155,7 +155,7 @@ void Parameters::Set(int index, Oid type, Datum value, bool is_null) const {
 }
 
 void Decoder::Prepare(Oid type) {
-  type_ = type;
+  type_ = type = getBaseType(type);
   composite_ = OidIsValid(CompositeIn(type));
   sent_type_ = HubType(type);  // The binary form of an enum is that of its label.
   Oid receive = InvalidOid;

@@ -51,8 +51,16 @@ bool MessageDeclares(const char* rest, int number) {
   return OidIsValid(type) && pg_ntoh32(type) != UNKNOWNOID;
 }
 
-// Hashes of a text and a parameter's number. A prepared statement is analysed again with the types that it
-// has taken, whenever its tables may have changed.
+// How many parameters' types the running PREPARE declares, or 0 if none is running.
+int TypesThatPrepareDeclares() {
+  if (ActivePortal == nullptr || ActivePortal->stmts == NIL) return 0;
+  Node* const command = As<PlannedStmt>(linitial(ActivePortal->stmts))->utilityStmt;
+  return command != nullptr && IsA(command, PrepareStmt) ? list_length(As<PrepareStmt>(command)->argtypes)
+                                                         : 0;
+}
+
+// Hashes of a text and a parameter's place in it. A prepared statement is analysed again with the types that
+// it has taken, whenever its tables may have changed.
 HTAB* untyped_parameters = nullptr;
 
 }  // namespace
@@ -65,12 +73,14 @@ UntypedParameters::UntypedParameters(const ParseState& parser, const Query& stat
   if (is_first_analysis_ && IsInParseMessage(text, statement)) declared_ = text + length + 1;
 }
 
-bool UntypedParameters::MayInclude(int number) const {
-  const uint64 key = hash_of_text_ + number;
+bool UntypedParameters::MayInclude(const Param& parameter) const {
+  const int number = parameter.paramid;
+  const uint64 key = hash_of_text_ + parameter.location;
   if (!is_first_analysis_)
     return untyped_parameters != nullptr &&
            hash_search(untyped_parameters, &key, HASH_FIND, nullptr) != nullptr;
-  if (declared_ != nullptr && MessageDeclares(declared_, number)) return false;
+  if (declared_ != nullptr ? MessageDeclares(declared_, number) : number <= TypesThatPrepareDeclares())
+    return false;
   if (untyped_parameters == nullptr) {
     HASHCTL sizes{.keysize = sizeof key, .entrysize = sizeof key};
     untyped_parameters = hash_create("untyped parameters", 16, &sizes, HASH_ELEM | HASH_BLOBS);

@@ -9,12 +9,12 @@ extern "C" {
 
 namespace pgdiode::hub {
 
-// For a statement that `parser` has just analysed. It does not know the types that PREPARE has declared.
+// For a statement that `parser` has just analysed.
 class UntypedParameters {
  public:
   UntypedParameters(const ParseState& parser, const Query& statement);
 
-  bool MayInclude(int number) const;
+  bool MayInclude(const Param& parameter) const;
 
  private:
   const bool is_first_analysis_;

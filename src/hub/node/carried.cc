@@ -3,14 +3,15 @@
 #include "base/embed.h"
 
 EMBED(kInstallSql, HUB_SOURCE "/fdw/install.sql")
-EMBED(kPlantCatalogsSql, HUB_SOURCE "/fdw/plant_catalogs.sql")
-EMBED(kOwnDefinitionsSql, HUB_SOURCE "/fdw/own_definitions.sql")
+EMBED(kStubSurveySql, HUB_SOURCE "/fdw/stub_survey.sql")
 EMBED(kSurveySql, HUB_SOURCE "/fdw/survey.sql")
 EMBED(kCollationsSql, HUB_SOURCE "/fdw/collations.sql")
 EMBED(kPlantDefaultsSql, HUB_SOURCE "/fdw/plant_defaults.sql")
 EMBED(kRoleSettingsSql, HUB_SOURCE "/fdw/role_settings.sql")
+EMBED(kDomainsSql, HUB_SOURCE "/fdw/domains.sql")
 EMBED(kDefinitionsSql, HUB_SOURCE "/fdw/definitions.sql")
 EMBED(kSyncSql, HUB_SOURCE "/fdw/sync.sql")
+EMBED(kStubsSql, HUB_SOURCE "/fdw/stubs.sql")
 EMBED(kConfigureSql, HUB_SOURCE "/node/configure.sql")
 EMBED(kSqlFilesSql, HUB_SOURCE "/node/sql_files.sql")
 
@@ -32,10 +33,10 @@ std::map<int, std::string_view> WrapperLibraries() {
 }
 
 std::vector<std::string_view> HubScripts() {
-  return {BYTES_OF(kInstallSql),      BYTES_OF(kPlantCatalogsSql), BYTES_OF(kOwnDefinitionsSql),
-          BYTES_OF(kSurveySql),       BYTES_OF(kCollationsSql),    BYTES_OF(kPlantDefaultsSql),
-          BYTES_OF(kRoleSettingsSql), BYTES_OF(kDefinitionsSql),   BYTES_OF(kSyncSql),
-          BYTES_OF(kConfigureSql),    BYTES_OF(kSqlFilesSql)};
+  return {BYTES_OF(kInstallSql),    BYTES_OF(kStubSurveySql),    BYTES_OF(kSurveySql),
+          BYTES_OF(kCollationsSql), BYTES_OF(kPlantDefaultsSql), BYTES_OF(kRoleSettingsSql),
+          BYTES_OF(kDomainsSql),    BYTES_OF(kDefinitionsSql),   BYTES_OF(kSyncSql),
+          BYTES_OF(kStubsSql),      BYTES_OF(kConfigureSql),     BYTES_OF(kSqlFilesSql)};
 }
 
 }  // namespace pgdiode

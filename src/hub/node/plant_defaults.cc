@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/locale/encoding_utf.hpp>
 
+#include "hub/fdw/followed_settings.h"
 #include "standby/process/conf_files.h"
 
 namespace pgdiode {
@@ -55,6 +56,9 @@ Result<PlantDefaults> PlantDefaults::Read(const HubConfig& config, bool needs_ut
     if (IsChosen(config, name)) continue;
     if (fault.empty()) {
       defaults.settings += fmt::format("{} = {}\n", name, QuoteForConf(row[1]));
+    } else if (std::ranges::count(hub::kGuardedSettings, name) == 0) {
+      defaults.warnings.push_back(
+          fmt::format("the hub has its own {}, since {}: choose it in postgres.settings", name, fault));
     } else {
       unchosen.push_back(name);
       defaults.warnings.push_back(
@@ -63,8 +67,6 @@ Result<PlantDefaults> PlantDefaults::Read(const HubConfig& config, bool needs_ut
     }
   }
   defaults.settings += fmt::format("pgdiode.unchosen_settings = '{}'\n", fmt::join(unchosen, ","));
-  for (const Row& row : TRY(query("TABLE pgdiode.wrapper_settings ORDER BY 1", {})))
-    defaults.settings += fmt::format("pgdiode.{} = {}\n", row[0], QuoteForConf(row[1]));
   // Where a plant hides them, they count as changed every minute.
   defaults.login_settings =
       TRY(query("SELECT replace(string_agg(database ->> 'login_settings', '' ORDER BY historian), 'hidden', "

@@ -32,6 +32,10 @@ BEGIN
   LOOP
     EXECUTE format('DROP SCHEMA %I', schema_name);
   END LOOP;
+  PERFORM pgdiode.create_stubs();  -- Some have made way for the files, or gone with their schemas.
+  FOR schema_name IN SELECT s.schema_name FROM pgdiode.stubs s EXCEPT SELECT unnest(plant_schemas) LOOP
+    EXECUTE format('ALTER SCHEMA %I OWNER TO pgdiode_sql_files', schema_name);
+  END LOOP;
   FOREACH schema_name IN ARRAY plant_schemas LOOP
     EXECUTE format('GRANT CREATE ON SCHEMA %I TO pgdiode_sql_files', schema_name);
   END LOOP;
@@ -53,6 +57,7 @@ DECLARE
 BEGIN
   ALTER ROLE pgdiode_sql_files RENAME TO pgdiode_aside;
   CREATE ROLE pgdiode_sql_files;
+  DELETE FROM pgdiode.stubs WHERE kind <> 'c';  -- They are made again in the new schemas.
   FOR r IN
     SELECT n.oid, nspname, tables FROM pg_namespace n LEFT JOIN (
       SELECT schema_name, array_agg(table_name) AS tables FROM pgdiode.present_definitions GROUP BY 1
@@ -113,6 +118,7 @@ DECLARE
   r record;
 BEGIN
   DISCARD TEMP;  -- A file's temporary table could hide a catalog from the superuser, whose session this is.
+  PERFORM pgdiode.create_stubs();  -- A file may have dropped one with its schema.
   FOR r IN SELECT oid::regclass AS relation, relkind FROM pg_class
            WHERE relowner = to_regrole('pgdiode_sql_files') AND relkind IN ('r', 'p', 'm', 'v') LOOP
     EXECUTE format(CASE r.relkind WHEN 'v' THEN 'ALTER VIEW %s SET (security_invoker)' ELSE 'ANALYZE %s' END,

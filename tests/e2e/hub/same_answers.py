@@ -1,9 +1,44 @@
 """Compares a hub's answer with that of a local union of the plants' tables."""
 
+import contextlib
 import decimal
 import math
 
 import psycopg
+
+_REAL = psycopg.postgres.types["float4"].oid
+
+
+@contextlib.contextmanager
+def union_of(hub, labs, tables, types=""):
+    """A session of a plain database in the hub's server. Its tables have the hub's types and all the rows.
+
+    `types` is run first. It must make each table that has one of the plants' own types.
+    """
+    columns = """SELECT string_agg(attname || ' ' || format_type(atttypid, atttypmod), ', ' ORDER BY attnum)
+                 FROM pg_attribute WHERE attrelid = %s::regclass AND attnum > 0"""
+    hub.admin.sql("CREATE DATABASE local")
+    with hub.admin.connect(dbname="local", options="-c search_path=public") as union:
+        union.prepare_threshold = None
+        union.execute(types)
+        for table in tables:
+            union.execute(
+                f"CREATE TABLE IF NOT EXISTS {table} ({hub.admin.value(columns, f'public.{table}')})"
+            )
+            for name, lab in labs.items():
+                with lab.historian.primary.connect() as plant:
+                    _copy_rows(plant, union, name, table)
+        yield union
+
+
+def _copy_rows(plant, union, name, table):
+    """A real goes by its own type, so that the union widens it as the hub does."""
+    described = plant.execute(f"TABLE {table} LIMIT 0").description
+    values = ", ".join(f"{c.name}::float8" if c.type_code == _REAL else c.name for c in described)
+    with plant.cursor().copy(f"COPY (SELECT '{name}', {values} FROM {table}) TO STDOUT") as source:
+        with union.cursor().copy(f"COPY {table} FROM STDIN") as target:
+            for data in source:
+                target.write(data)
 
 
 def answer(session, query):

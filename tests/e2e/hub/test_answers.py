@@ -210,7 +210,6 @@ def hub(request, labs):
         with hub.admin.connect(dbname="local") as union:
             _copy_union(labs, union)
             union.execute(f"{_TYPED}; {_INSTANTS}; {_COMPOSITES}; {_VIEWS_OF_UNION}; {_LOCAL}")
-        # PostgreSQL's own name for it is refused where a plant has another version of ICU.
         for database in ("historian", "local") if hub.value(_HAS_ICU) else ():
             with hub.admin.connect(dbname=database) as admin:
                 admin.execute('CREATE COLLATION public.english FROM "en-x-icu"')
@@ -221,6 +220,7 @@ def hub(request, labs):
 def sessions(hub):
     with hub.session() as fleet, hub.admin.connect(user="alice", dbname="local") as union:
         union.prepare_threshold = None
+        fleet.execute("SET pgdiode.allow_mixed_joins = on")
         yield fleet, union
 
 

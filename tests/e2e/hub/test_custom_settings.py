@@ -2,8 +2,8 @@
 
 import psycopg
 import pytest
-from hub_tools import HUB_SERVERS, change, fails, hub_over, needs_hub, outcome, rows
-from verdict import open_bug, promise
+from hub_tools import HUB_SERVERS, fails, hub_over, needs_hub, rows
+from verdict import promise
 
 pytestmark = needs_hub
 
@@ -87,37 +87,6 @@ def test_a_setting_that_changes_nothing_on_the_plant_is_no_obstacle(hub, setting
             assert rows(alice, f"SELECT tenant FROM {table} JOIN plain p USING (tenant)") == _OURS
 
 
-def test_where_a_plant_hides_its_views_any_may_read_a_setting(hub, lab):
-    change(lab, "REVOKE SELECT ON pg_rewrite FROM PUBLIC")
-    try:
-        with hub.session() as alice:
-            alice.execute("SET app.tenant = theirs")
-            assert rows(alice, "SELECT tenant FROM plain") == _OURS
-            for table in ("bills", "nested"):
-                with fails("HV000", "may read app.tenant"):
-                    alice.execute(f"TABLE {table}")
-    finally:
-        change(lab, "GRANT SELECT ON pg_rewrite TO PUBLIC")
-
-
-@pytest.mark.parametrize(
-    "right", ["SELECT ON pg_proc", "SELECT ON pg_depend", "EXECUTE ON FUNCTION pg_get_ruledef(oid)"]
-)
-def test_views_are_judged_without_the_other_catalogs(hub, lab, right):
-    change(lab, f"REVOKE {right} FROM PUBLIC")
-    try:
-        with hub.session() as alice:
-            alice.execute("SET app.user_name = alice")
-            for table in ("plain", "nested"):
-                assert rows(alice, f"SELECT tenant FROM {table}") == _OURS
-            alice.execute("SET app.tenant = theirs")
-            for table in ("bills", "nested", "composed", "called", "dynamic"):
-                with fails("HV000", "may read app.tenant"):
-                    alice.execute(f"TABLE {table}")
-    finally:
-        change(lab, f"GRANT {right} TO PUBLIC")
-
-
 def test_a_setting_that_changes_between_rescans_is_checked(hub):
     with hub.session() as alice, fails("40001", "may read app.tenant"):
         alice.execute(
@@ -143,15 +112,3 @@ def test_a_function_does_not_search_the_catalogs_with_each_call(hub):
         )
         counts = rows(alice, "SELECT pg_temp.look(i) FROM generate_series(1, 60) i")
     promise(len(set(counts)) < 20, counts)
-
-
-@open_bug("code that the plant hides is taken to read any setting")
-def test_a_hidden_function_that_reads_no_setting_is_no_obstacle(hub, lab):
-    change(lab, "REVOKE SELECT ON pg_proc FROM PUBLIC")
-    try:
-        with hub.session() as alice:
-            alice.execute("SET app.user_name = alice")
-            got = outcome(alice, "SELECT tenant FROM tidied")
-    finally:
-        change(lab, "GRANT SELECT ON pg_proc TO PUBLIC")
-    promise(got == _OURS, got)

@@ -1,10 +1,10 @@
 """A hub does not work a query out by its own catalogs where the plant's would give another answer."""
 
-import pytest
-from hub_tools import HUB_SERVERS, change, fails, hub_over, is_refusal, last_query, needs_hub, outcome, rows
-from verdict import open_bug, promise
+import re
 
-from lab import wait_for
+import pytest
+from hub_tools import HUB_SERVERS, change, hub_over, is_refusal, last_query, needs_hub, outcome, rows
+from verdict import promise
 
 pytestmark = needs_hub
 
@@ -54,12 +54,13 @@ def shared_hub(lab):
 @pytest.mark.parametrize(
     "query, reason",
     [
-        (_FINDS.format("", "pump down"), '"english" is not that of all plants'),
-        (_FINDS.format("'french', ", "arret"), '"french" is not that of all plants'),
-        ("SELECT count(*) FROM notes WHERE note @@ 'pump down'::text", '"english" is not that'),
-        ("SELECT round(value) FROM setpoints", "its own public.round(real)"),
-        ("SELECT sign(value) FROM setpoints", "its own public.sign(real)"),
-        ("SELECT value / 2 FROM setpoints", "its own public./(real, integer)"),
+        (_FINDS.format("", "pump down"), 'changed the text search configuration "english"'),
+        (_FINDS.format("'french', ", "arret"), 'changed the text search configuration "french"'),
+        ("SELECT count(*) FROM notes WHERE note @@ 'pump down'::text", 'configuration "english"'),
+        ("SELECT round(value) FROM setpoints", "own function public.round"),
+        ("SELECT sign(value) FROM setpoints", "own function public.sign"),
+        ("SELECT power(value, value) FROM setpoints", "own function public.power"),
+        ("SELECT value / 2 FROM setpoints", "own operator public./"),
         ("SELECT count(*) FROM logged_actions WHERE relid = 'setpoints'::regclass", "a plant's OIDs"),
         ("SELECT pg_get_userbyid(userid) FROM logged_actions", "a plant's OIDs"),
         ("SELECT relid::regclass FROM logged_actions", "a plant's OIDs"),
@@ -98,17 +99,30 @@ def test_an_sql_file_can_give_the_hub_the_plants_definitions(hub):
     assert hub.value(_FINDS.format("'own', ", "pump down")) == 1
 
 
-def test_a_plant_may_hide_those_catalogs(lab, hub):
-    change(lab, "REVOKE SELECT ON pg_proc, pg_ts_dict FROM PUBLIC; CREATE TABLE more AS SELECT 7")
+@pytest.mark.parametrize("catalog", ["pg_proc", "pg_operator", "pg_depend", "pg_rewrite"])
+def test_a_plant_that_hides_a_catalog_is_refused_until_it_is_cured(lab, hub, catalog):
+    change(lab, f"REVOKE SELECT ON {catalog} FROM PUBLIC")
     try:
-        hub.reload()
-        assert hub.value("SELECT count(*) FROM more") == 1
-        wait_for(lambda: "german" in hub.value("SHOW pgdiode.unlike_searches"), "the hub to follow")
-        with fails("0A000", '"german" is not that of all plants'):
-            hub.sql(_FINDS.format("'german', ", "defekte"))
+        with hub.session() as alice:
+            refusal = str(outcome(alice, "SELECT count(*) FROM notes"))
+        cure = re.search("On the plant, run: (GRANT .* TO pgdiode_readers)", refusal)
+        assert cure, refusal
+        change(lab, cure[1])
+        assert hub.value("SELECT count(*) FROM notes") == 4
     finally:
-        change(lab, "GRANT SELECT ON pg_proc, pg_ts_dict TO PUBLIC; DROP TABLE more")
-        wait_for(lambda: "german" not in hub.value("SHOW pgdiode.unlike_searches"), "the hub to follow")
+        change(
+            lab,
+            f"""GRANT SELECT ON {catalog} TO PUBLIC;
+                REVOKE ALL ON ALL TABLES IN SCHEMA pg_catalog FROM pgdiode_readers""",
+        )
+
+
+def test_the_status_has_the_cure_too(lab, hub):
+    change(lab, "REVOKE SELECT ON pg_proc FROM PUBLIC")
+    try:
+        hub.wait_until(lambda status: "GRANT SELECT ON pg_cast" in str(status), "name the cure")
+    finally:
+        change(lab, "GRANT SELECT ON pg_proc TO PUBLIC")
 
 
 def promise_right_or_refused(lab, hub, query):
@@ -138,25 +152,7 @@ def test_xml_keeps_its_meaning(lab, hub):
         "ARRAY(SELECT phases)::text",
         "xmlforest(phases)",
         "coalesce('b', tag)::text",
-        "query_to_xml('SELECT phases FROM relays', false, true, '')",
     ],
 )
 def test_an_opaque_value_does_not_pass_for_text(lab, hub, value):
     promise_right_or_refused(lab, hub, f"SELECT {value} FROM relays")
-
-
-@pytest.mark.parametrize(
-    "catalogs",
-    [
-        "pg_proc, pg_operator",
-        pytest.param("pg_proc, pg_depend", marks=open_bug("no other catalog lists a plant's functions")),
-    ],
-)
-def test_an_overload_counts_though_the_plant_hides_it(create_plant, catalogs):
-    lab = create_plant(pg_bin=HUB_SERVERS[0])
-    lab.historian.primary.sql(f"{_PLANT}; REVOKE SELECT ON {catalogs} FROM PUBLIC")
-    with hub_over({"north": lab}, HUB_SERVERS[0], allow_stale=True) as hub:
-        for value in "round(value)", "sign(value)", "value / 2", "power(value, value)":
-            promise_right_or_refused(lab, hub, f"SELECT {value} FROM setpoints")
-        query = "SELECT ceil(value), abs(value), value * 2, ARRAY[value::int] @> '{2}' FROM setpoints"
-        assert hub.sql(query) == lab.historian.primary.sql(query)

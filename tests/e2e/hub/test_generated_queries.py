@@ -3,6 +3,7 @@
 The plants have another locale, encoding, time zone and date order than the hub's machine.
 """
 
+import itertools
 import random
 import re
 import threading
@@ -81,7 +82,10 @@ _TOTALS = [
     ids=lambda server: f"hub{major_of(server)}",
 )
 def site(request, create_plant):
-    """The version, two fleets with the same rows, and a server with those. "mixed" has two encodings."""
+    """The version, two fleets with the same rows, and a server with those. "mixed" has two encodings.
+
+    The server has them once more in the database `utf8`, for a hub that cannot have the plants' encoding.
+    """
 
     def create(encoding, historian=""):
         lab = create_plant(
@@ -96,17 +100,19 @@ def site(request, create_plant):
     north, south, other_south = create("WIN1252"), create("WIN1252"), create("LATIN9")
     whole = create("WIN1252", "historian text,")
     union = whole.historian.primary
-    union.sql(_KINDS)
+    union.sql("CREATE DATABASE utf8 TEMPLATE template0 ENCODING UTF8")
     for seed, lab in (0, north), (1, south), (1, other_south):
         lab.historian.primary.sql(f"SELECT setseed({seed}); {_ROWS}")
     fleets = {"alike": {"north": north, "south": south}, "mixed": {"north": north, "south": other_south}}
-    for name, lab in fleets["alike"].items():
-        for table in _FILLED:
-            content = f"SELECT json_agg(t)::text FROM (SELECT '{name}' AS historian, * FROM ONLY {table}) t"
-            union.sql(
-                f"INSERT INTO {table} SELECT * FROM json_populate_recordset(NULL::{table}, %s)",
-                lab.historian.primary.value(content),
-            )
+    for database, tables in ("postgres", ""), ("utf8", _TABLES.format(historian="historian text,")):
+        with union.connect(dbname=database, client_encoding="UTF8") as local:
+            local.execute(f"{tables}; {_KINDS}")
+            for (name, lab), table in itertools.product(fleets["alike"].items(), _FILLED):
+                own = f"SELECT '{name}' AS historian, * FROM ONLY {table}"
+                local.execute(
+                    f"INSERT INTO {table} SELECT * FROM json_populate_recordset(NULL::{table}, %s)",
+                    [lab.historian.primary.value(f"SELECT json_agg(t)::text FROM ({own}) t")],
+                )
     yield request.param, fleets, union
     for lab in north, south, other_south, whole:
         lab.stop()
@@ -119,7 +125,7 @@ def site(request, create_plant):
     "plants, settings, reason, may_refuse",
     [
         ("alike", {}, None, 0),
-        ("mixed", {}, "cannot tell letters and their case", 0.2),
+        ("mixed", {}, None, 0),
         ("alike", {"postgres.locale": "C"}, "cannot tell letters|and the hub has C", 0.4),
     ],
     ids=["alike", "two_encodings", "other_locale"],
@@ -132,9 +138,11 @@ def test_a_hub_answers_as_the_plants_would(site, plants, settings, reason, may_r
     with hub_over(fleets[plants], server, allow_stale=True, **settings) as hub:
         (hub.sql_dir / "kinds.sql").write_text(_KINDS)
         hub.reload()
-        with hub.session(client_encoding="UTF8") as fleet, union.connect(client_encoding="UTF8") as local:
+        database = "utf8" if hub.value("SHOW server_encoding") == "UTF8" else "postgres"
+        local = union.connect(dbname=database, client_encoding="UTF8")
+        with hub.session(client_encoding="UTF8") as fleet, local:
             local.prepare_threshold = None
-            fleet.execute("SET pgdiode.use_audit_mirrors = on")
+            fleet.execute("SET pgdiode.use_audit_mirrors = on; SET pgdiode.allow_mixed_joins = on")
             for _ in range(count):
                 try:
                     with_rows += bool(compare((fleet, local), generator.query()))
@@ -164,7 +172,7 @@ def test_tables_agree_with_each_other_while_the_plants_commit(site):
         hub.session() as fleet,
         ThreadPoolExecutor() as pool,
     ):
-        fleet.execute("SET pgdiode.use_audit_mirrors = on")
+        fleet.execute("SET pgdiode.use_audit_mirrors = on; SET pgdiode.allow_mixed_joins = on")
         writers = [pool.submit(write, name) for name in labs]
         try:
             while len(seen) < 100 and not any(writer.done() for writer in writers):

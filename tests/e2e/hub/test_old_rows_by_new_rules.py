@@ -2,7 +2,7 @@
 
 import pytest
 from hub_tools import HUB_SERVERS, change, hub_over, is_refusal, needs_hub, waiting_query
-from verdict import open_bug, promise
+from verdict import promise
 
 pytestmark = needs_hub
 
@@ -82,22 +82,11 @@ def test_a_statement_outlasts_a_commit_that_leaves_its_rules_alone(hub, lab, tab
     assert sums_around(hub, lab, table, meanwhile) == _RIGHT
 
 
-@pytest.mark.parametrize(
-    "hidden",
-    [
-        ["pg_depend"],
-        ["pg_proc", "FUNCTION pg_lock_status"],
-        pytest.param(
-            ["pg_depend", "pg_proc"], marks=open_bug("no catalog that the hub may read shows the change")
-        ),
-    ],
-    ids=str,
-)
-def test_a_replaced_function_counts_though_the_plant_hides_a_catalog(create_plant, hidden):
+def test_a_replaced_function_counts_though_the_plant_hides_its_locks(create_plant):
     lab = create_plant()
     lab.historian.primary.sql(_PLANT)
     with hub_over({"north": lab}, HUB_SERVERS[0], allow_stale=True) as hub:
-        change(lab, "; ".join(f"REVOKE ALL ON {each} FROM PUBLIC" for each in hidden))
+        change(lab, "REVOKE ALL ON FUNCTION pg_lock_status FROM PUBLIC")
         hub.admin.sql(f"SET search_path = public; {_GATE}")
         with lab.historian.primary.connect() as keeper:
             keeper.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")

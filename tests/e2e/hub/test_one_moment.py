@@ -297,15 +297,14 @@ def test_a_statement_outlasts_what_redefines_nothing(hub, lab, table, meanwhile)
         assert answer.result() == [(0,)]
 
 
-@pytest.mark.parametrize("hidden", ["pg_rewrite", "pg_depend", "FUNCTION pg_lock_status"])
-def test_a_plant_may_hide_parts_of_its_catalog(hub, lab, hidden):
-    change(lab, f"REVOKE ALL ON {hidden} FROM PUBLIC")
+def test_a_plant_may_hide_its_locks(hub, lab):
+    change(lab, "REVOKE ALL ON FUNCTION pg_lock_status FROM PUBLIC")
     try:
         with hub.session() as session:
             assert rows(session, _DIFFERENCE) == [(0,)]
         test_a_late_rescan_does_not_read_another_schemas_table(hub, lab)
     finally:
-        change(lab, f"GRANT {'EXECUTE' if 'FUNCTION' in hidden else 'SELECT'} ON {hidden} TO PUBLIC")
+        change(lab, "GRANT EXECUTE ON FUNCTION pg_lock_status TO PUBLIC")
 
 
 def test_a_function_that_catches_an_error_keeps_the_moment(hub, lab, alice):

@@ -1,10 +1,7 @@
 """A hub with no settings, over one plant whose locale it has, answers as that plant's mirror does."""
 
 import pytest
-from hub_tools import HUB_SERVERS, fails, hub_over, needs_hub, outcome, rows
-from verdict import open_bug, promise
-
-from lab import wait_for
+from hub_tools import HUB_SERVERS, hub_over, needs_hub, rows
 
 pytestmark = needs_hub
 
@@ -33,22 +30,16 @@ def shared_hub(lab):
         yield hub
 
 
-def wait_for_unchosen(hub, names):
-    wait_for(lambda: hub.admin.value("SHOW pgdiode.unchosen_settings") == names, "the settings", interval=0.1)
-
-
 def test_a_name_means_what_it_does_for_the_plants_role(hub, lab):
     query = "SELECT (SELECT count(*) FROM sites), (SELECT count(*) FROM places)"
     assert hub.sql(query) == lab.historian.mirrors[0].sql(query) == [(1, 3)]
 
 
-def test_where_roles_find_different_tables_somebody_must_choose(hub):
+def test_where_roles_find_different_tables_the_hubs_own_path_counts(hub):
     hub.reload({"mapping": [{"role": "crew", "for": ["alice"]}, {"role": "reader"}]})
-    wait_for_unchosen(hub, "search_path")
-    with fails("0A000", "may depend on search_path"):
-        hub.sql("TABLE sites")
+    hub.wait_until(lambda status: "has its own search_path" in str(status), "warn of the search path")
     hub.reload({"mapping": [{"role": "reader"}]})
-    wait_for_unchosen(hub, "")
+    hub.wait_until(lambda status: "search_path" not in str(status), "follow the plant again")
 
 
 @pytest.mark.parametrize("person, comment", [("jan", "EUR"), ("jürgen", "EUR"), ("jan", "€")])
@@ -59,14 +50,4 @@ def test_a_name_or_a_comment_does_not_stop_ilike(hub, lab, person, comment):
         assert rows(alice, "SELECT count(*) FROM public.places WHERE name ILIKE 'b%'") == [(1,)]
         pairs = "SELECT a.n, b.n, lower(a.c) FROM letters a JOIN letters b ON a.c ILIKE b.c ORDER BY 1, 2"
         assert rows(alice, pairs) == lab.historian.mirrors[0].sql(pairs)
-        if (person, comment) != ("jan", "EUR"):
-            with fails("42P22", "only lower.. and ILIKE are the same"):  # LATIN1 has no capital of µ or ÿ.
-                alice.execute("SELECT upper(c) FROM letters")
-
-
-@open_bug("in UTF-8, the hub refuses upper() even of text whose capitals the plant's encoding has")
-def test_a_name_does_not_stop_upper(hub):
-    hub.reload({"person": [hub.person("alice"), hub.person("jürgen")]})
-    with hub.session() as alice:
-        got = outcome(alice, "SELECT upper(name) FROM public.places WHERE name = 'Zulu'")
-    promise(got == [("ZULU",)], got)
+        assert rows(alice, "SELECT upper(name) FROM public.places WHERE name = 'Zulu'") == [("ZULU",)]

@@ -1,8 +1,10 @@
 """A hub does not take a built-in function, operator, cast or type where a plant would take its own."""
 
+import re
+
 import pytest
 from hub_tools import BY_AGE, HUB_SERVERS, hub_over, needs_hub, outcome, rows
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab.hub import login_of, major_of
 
@@ -18,21 +20,21 @@ CREATE TABLE readings AS
     unnest('{bad,uncertain}'::quality[]) AS q, (1, 'k')::amount AS a, (1000, '')::amount AS b,
     '1.500' AS raw, timestamp '2026-01-05 12:00' AS ts, date '2026-01-05' AS day, 1.54 AS plain,
     'r'::phase AS phase, 'Fan'::citext AS loose, 0.74::real AS r, time '12:00' AS noon;
-CREATE FUNCTION alike(a tagname, b tagname) RETURNS bool RETURN lower(a) = lower(b);
+CREATE FUNCTION alike(a tagname, b tagname) RETURNS bool STABLE RETURN lower(a) = lower(b);
 CREATE OPERATOR = (LEFTARG = tagname, RIGHTARG = tagname, FUNCTION = alike);
-CREATE FUNCTION round(v kv) RETURNS numeric RETURN round(v::numeric, 1);
+CREATE FUNCTION round(v kv) RETURNS numeric STABLE RETURN round(v::numeric, 1);
 CREATE FUNCTION worse(a quality, b quality) RETURNS quality STRICT RETURN least(a, b);
 CREATE AGGREGATE max(quality) (SFUNC = worse, STYPE = quality);
 CREATE FUNCTION alike(a amount, b amount) RETURNS bool RETURN true;
 CREATE OPERATOR = (LEFTARG = amount, RIGHTARG = amount, FUNCTION = alike);
 CREATE SCHEMA reader AUTHORIZATION reader;
-CREATE FUNCTION reader.round(v real) RETURNS real RETURN round(v::numeric, 1);
+CREATE FUNCTION reader.round(v real) RETURNS real STABLE RETURN round(v::numeric, 1);
 
-CREATE FUNCTION number(t text) RETURNS numeric RETURN translate(t, ',.', '.')::varchar::numeric;
+CREATE FUNCTION number(t text) RETURNS numeric STABLE RETURN translate(t, ',.', '.')::varchar::numeric;
 CREATE CAST (text AS numeric) WITH FUNCTION number;
-CREATE FUNCTION shown(q quality) RETURNS text RETURN upper(concat(q));
+CREATE FUNCTION shown(q quality) RETURNS text STABLE RETURN upper(concat(q));
 CREATE CAST (quality AS text) WITH FUNCTION shown;
-CREATE FUNCTION shown(t time) RETURNS text RETURN left(concat(t), 5);
+CREATE FUNCTION shown(t time) RETURNS text STABLE RETURN left(concat(t), 5);
 CREATE CAST (time AS text) WITH FUNCTION shown(time);
 CREATE FUNCTION as_json(q quality) RETURNS json RETURN to_json(shown(q));
 CREATE CAST (quality AS json) WITH FUNCTION as_json;
@@ -84,7 +86,7 @@ def test_what_a_plant_works_out_its_own_way_is_right_or_fails(sessions):
     ):
         query = f"SELECT {value} FROM readings"
         got, right = outcome(sessions[0], query), rows(sessions[1], query)
-        if got != right and "its own" not in str(got):
+        if got != right and not re.search("the plants' own|cannot show column", str(got)):
             wrong.append(f"{value} gives {got} for {right}")
     promise(not wrong, wrong)
 
@@ -97,17 +99,25 @@ def test_all_else_is_answered(sessions):
         "min(q), max(phase), count(DISTINCT tag)",
         "q = 'bad', concat(q), phase::text, to_json(phase), raw::float8, raw::varchar::numeric",
         "'on ' || day, plain || '!', quote_literal(ts), quote_nullable(raw), concat(noon)",
+        "tag::text = 'Pump', round(coalesce(volts, 0)), (CASE q WHEN 'bad' THEN 1 END)::text, pump = 'pump'",
         "ts::pg_catalog.date, day = '2026-01-05', date_trunc('day', ts), plain::int8",
     ):
         query = f"SELECT {value} FROM readings"
         assert rows(sessions[0], query) == rows(sessions[1], query), value
 
 
-@open_bug("a column counts as of the plant's type wherever its value may come through")
-def test_what_no_definition_of_the_plants_applies_to_is_answered(sessions):
-    refused = []
-    for value in ("tag::text = 'Pump'", "round(coalesce(volts, 0))", "(CASE q WHEN 'bad' THEN 1 END)::text"):
+def test_what_is_not_volatile_runs_on_the_plant(sessions):
+    for value in (
+        "tag = 'pump', tag = 'fan'",
+        "round(volts), round(r)",
+        "raw::numeric, q::text, 'at ' || noon",
+        "ts >= date '2026-01-05 18:00', ts::date",
+    ):
         query = f"SELECT {value} FROM readings"
-        if outcome(sessions[0], query) != rows(sessions[1], query):
-            refused.append(value)
-    promise(not refused, refused)
+        assert rows(sessions[0], query) == rows(sessions[1], query), value
+
+
+def test_a_plants_cast_leaves_alone_the_queries_of_no_plant(sessions):
+    assert rows(
+        sessions[0], "SELECT t::numeric, noon::text FROM (VALUES ('1.500', time '12:00')) v (t, noon)"
+    ) == [(1.5, "12:00:00")]

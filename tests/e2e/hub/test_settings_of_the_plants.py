@@ -176,12 +176,11 @@ def test_a_person_is_not_answered_by_another_roles_settings(bea_with):
     assert rows(bea, _DECEMBER) == [(354,)]
 
 
-def test_a_person_is_not_answered_by_another_roles_search_path(labs, bea_with):
+def test_a_session_keeps_its_search_path_as_it_would_on_the_plant(labs, bea_with):
     bea = bea_with("search_path = shifts")
     for lab in labs.values():
         change(lab, "ALTER ROLE crew SET search_path = nights")
-    with fails("HV000", """finds the table's name in "nights" on the plant, and in "shifts" in this"""):
-        bea.execute("SELECT max(n) FROM log")
+    assert rows(bea, "SELECT max(n) FROM log") == [(364,)]
     assert rows(bea, "SELECT max(n) FROM nights.log") == [(7,)]
 
 

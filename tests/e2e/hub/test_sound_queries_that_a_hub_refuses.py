@@ -1,7 +1,7 @@
 """A hub's checks of settings and versions leave alone the queries that do not depend on them."""
 
 import pytest
-from hub_tools import BY_AGE, HUB_SERVERS, fails, hub_over, needs_hub, outcome, rows
+from hub_tools import BY_AGE, HUB_SERVERS, hub_over, needs_hub, outcome, rows
 from verdict import open_bug, promise
 
 from lab.hub import major_of
@@ -55,9 +55,8 @@ def shared_hub(plant_with):
 
 
 @pytest.mark.parametrize("call", ["dump(note)", "dumped(note)", "refolded()"])
-def test_a_function_that_depends_on_the_difference_is_refused(shared_hub, call):
-    with fails("0A000", "may depend on bytea_output"):
-        shared_hub.sql(f"SELECT {call} FROM notes")
+def test_a_setting_in_which_the_plants_differ_is_the_hubs(shared_hub, call):
+    assert shared_hub.value(f"SELECT DISTINCT left({call}, 2) FROM notes") == "\\x"
 
 
 @pytest.mark.parametrize("call", ["is_alarm(value)", "over(a => value)"])
@@ -86,24 +85,12 @@ def test_a_session_may_search_by_a_configuration_of_the_hubs(shared_hub, query):
     promise(got == [(2,)], got)
 
 
-def test_a_name_with_its_schema_needs_no_search_path(shared_hub):
+def test_a_name_means_what_the_hubs_search_path_finds(shared_hub):
     crew = {"person": [shared_hub.person("bea")], "mapping": [{"for": ["bea"], "role": "crew"}]}
     with shared_hub.also(**crew), shared_hub.session("bea") as bea:
         assert rows(bea, "SELECT max(n) FROM nights.notes") == [(7,)]
-        for query in (
-            "SELECT max(n) FROM public.notes",
-            """SELECT max(notes.n) AS notes FROM "public"."notes" notes WHERE note <> 'from notes'""",
-            "SELECT max(n) FROM public.notes, stems",
-            "SELECT max(n) FROM shared_notes",
-        ):
-            got = outcome(bea, query)
-            promise(got == [(3,)], got)
-        bea.execute("CREATE TEMP VIEW mine AS TABLE notes; PREPARE ready AS TABLE notes")
-        for other in (", notes b", 'CROSS JOIN ONLY "notes" b', ", (TABLE NOTES) b", ", mine", ", numbers()"):
-            with fails("HV000", "search_path finds"):
-                bea.execute(f"SELECT 1; SELECT FROM public.notes a {other}")
-        with fails("HV000", "search_path finds"):
-            bea.execute("EXECUTE ready")
+        for source in "public.notes", "notes", "shared_notes", "numbers() n":
+            assert rows(bea, f"SELECT max(n) FROM {source}") == [(3,)]
 
 
 @pytest.mark.parametrize(

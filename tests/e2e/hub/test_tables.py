@@ -247,10 +247,9 @@ def test_characters_are_not_counted_by_a_plant_in_sql_ascii(hub, alice, north, c
     change(old, "CREATE TABLE raw AS SELECT '°C' AS unit")
     with hub.also(historian=[hub.entry("old", old.historian)]):
         for test in ("length(unit) = 2", "unit LIKE '_C'", "unit LIKE ANY ('{__}')", "left(unit, 1) = '°'"):
-            with fails("42P22", "cannot count the characters"):  # The plant would count three.
-                alice.execute(f"SELECT unit FROM raw WHERE {test}")
-            by_hub = test.replace("unit", 'unit COLLATE "C"')
-            assert rows(alice, f"SELECT unit FROM raw WHERE {by_hub}") == [("°C",)], test
+            assert rows(alice, f"SELECT unit FROM raw WHERE {test}") == [
+                ("°C",)
+            ], test  # The plant would count three.
 
         # A catalog that cannot be read keeps no other plant from being followed.
         change(old, r"DO $$ BEGIN EXECUTE E'CREATE TABLE \xff ()'; END $$")

@@ -1,7 +1,8 @@
 """A hub orders, matches and measures text as its plants do, or fails and says why."""
 
 import pytest
-from hub_tools import HUB_SERVERS, change, fails, hub_over, is_refusal, last_query, needs_hub, outcome, rows
+from hub_tools import HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows
+from same_answers import compare, union_of
 from steps import ask
 from verdict import promise
 
@@ -65,6 +66,7 @@ _NO_RULES = [
     "SELECT DISTINCT a.id FROM places a JOIN places b USING (name) WHERE (a.id, b.id) < (3, 3) ORDER BY 1",
     "SELECT DISTINCT split_part(name, 'r', 1), to_json(name)::text FROM places WHERE id = 3",
 ]
+_MIXING = "-c pgdiode.allow_stale=on -c pgdiode.allow_mixed_joins=on"
 _ICU = ["--locale-provider=icu", "--icu-locale=en-US", "--locale=C.UTF-8"]
 
 
@@ -91,7 +93,7 @@ def english(plant_with):
 
 
 def require_same(hub, lab, queries):
-    with hub.session() as alice, lab.historian.primary.connect() as plant:
+    with hub.session(options=_MIXING) as alice, lab.historian.primary.connect() as plant:
         for query in queries:
             assert rows(alice, query) == rows(plant, query), query
 
@@ -105,7 +107,7 @@ def start_before_the_mirror(hub, lab):
 
 
 def require_refused(hub, queries, words):
-    with hub.session() as alice:
+    with hub.session(options=_MIXING) as alice:
         for query in queries:
             with fails("42P22", words):
                 pytest.fail(f"{query} gives {rows(alice, query)}")
@@ -198,15 +200,24 @@ def test_the_operators_locale_does_not_pass_for_the_one_that_all_plants_have(eng
 
 
 @pytest.mark.parametrize(
-    "encoding, refused",
-    [("WIN1252", _ORDER + _BYTES), ("SQL_ASCII", _CHARACTERS)],
-    ids=["win1252", "sql_ascii"],
+    "encoding, refused", [("WIN1252", _ORDER), ("SQL_ASCII", [])], ids=["win1252", "sql_ascii"]
 )
-def test_where_encodings_differ_what_depends_on_them_fails(plain, plant_with, encoding, refused):
+def test_where_encodings_differ_bytes_are_the_hubs_and_another_order_fails(
+    plain, plant_with, encoding, refused
+):
     old = plant_with([f"--encoding={encoding}"])
-    with hub_over({"north": old, "south": plain}, HUB_SERVERS[0], allow_stale=True) as hub:
+    labs = {"north": old, "south": plain}
+    with hub_over(labs, HUB_SERVERS[0], allow_stale=True) as hub:
         require_refused(hub, refused, "as the plants do")
         require_same(hub, old, _NO_RULES)
+        with hub.session() as alice, union_of(
+            hub,
+            labs,
+            ["places"],
+            "CREATE TABLE places (historian text, id int, name text, extra jsonb, sign text, names text[])",
+        ) as union:
+            for query in _BYTES + _CHARACTERS:
+                compare((alice, union), query)
     old.stop()
 
 
@@ -236,17 +247,11 @@ def test_another_version_of_icu_does_not_pass_for_the_plants(english):
             require_refused(hub, queries, "cannot order.*plants have icu en-u")
 
 
-def test_a_named_collation_has_the_plants_version_of_icu_or_fails(english):
+def test_a_named_collation_has_the_hubs_version_of_icu(english):
     # Unicode 16 gave this letter a capital.
     query = """SELECT upper(name || 'ɤ' COLLATE "en-x-icu") FROM {} WHERE name = 'Zone'"""
-    with hub_over({"north": english}, HUB_SERVERS[-1], allow_stale=True) as hub, hub.session() as alice:
-        right = english.historian.primary.sql(query.format("places"))
-        if rows(alice, query.format("(VALUES ('Zone')) v (name)")) == right:
-            pytest.skip("it needs two versions of ICU, from before and after Unicode 16")
-        got = outcome(alice, query.format("places"))
-        require_same(hub, english, ["""SELECT id FROM places WHERE name = 'Zone' COLLATE "en-x-icu" """])
-        require_refused(hub, ['SELECT id FROM places ORDER BY name COLLATE "sv-x-icu"'], "another version")
-    promise(got == right or is_refusal(got), f"the hub gives {got} for the plant's {right}")
+    with hub_over({"north": english}, HUB_SERVERS[-1], allow_stale=True) as hub:
+        assert hub.sql(query.format("places")) == hub.sql(query.format("(VALUES ('Zone')) v (name)"))
 
 
 def test_a_named_collation_of_the_plants_version_may_be_used(english):

@@ -1,0 +1,54 @@
+# One definition for the hub
+
+## The problem
+
+Up to 0.5.1, a hub promised each plant's own answer. It parsed a query by its own catalogs, and then searched it for anything that some plant might do otherwise:
+a narrower type, another version, an overload, a cast, a search path. That is a blacklist over all of PostgreSQL, and three things showed that it could not be finished.
+
+- It kept missing cases. The README still listed wrong answers for `age()`, `width_bucket()`, a zone's abbreviation in a parameter, a hidden `pg_proc`, and a collation of the same name.
+- It refused sound queries, such as `sum(value)` of a column that is `real` on one plant, and `tag::text = 'x'` beside a domain's operator.
+- The plants' own report functions did not work at all.
+
+And it missed the first mistake that people make. A plant's own join, pasted into the hub, pairs one site's tag numbers with another's readings. In a trial it gave 400, another site's kV, as a peak of 100 MW.
+
+## The decision
+
+> A hub answers as one PostgreSQL of its own version would, over the `UNION ALL` of the plants' tables. A plant's own function, operator or cast runs on that plant, or the query fails.
+
+A test can hold the hub to that, by comparing it with a plain database that has the union. A difference of types or versions is then no fault, and its search can go.
+For the rest, the hub's catalog tells the truth, so PostgreSQL's own parser finds a plant's `round(real)`.
+
+Options without a figure were judged by argument and by PostgreSQL's source, and were not built.
+
+| Matter | Chosen | Rejected, and why |
+|---|---|---|
+| The plants' functions | Stubs, which the deparser sends | Copying bodies would run a plant's code on the hub, without its tables. Sending whole statements cannot merge historians |
+| A stub's volatility | `STABLE`. A call without a column gets one more argument when it is planned | The planner runs a `STABLE` call of constants to estimate a condition, hence that argument. A `VOLATILE` stub is put off until after a sort, where it cannot be sent |
+| A function that returns rows | A foreign table, with the arguments in a condition | A C function that asks the mirrors would need its own choice of historians, single moment and pushdown |
+| A default | A marker, and the argument is left out | The expression is the plant's code, and can differ between plants |
+| A cast | Never implicit, and the built-in conversion in a query of no plant | A cast has no schema. The well-known implicit cast from `integer` to `text` makes `1 \|\| 'a'` ambiguous, also in the hub's own SQL and in what psql sends |
+| A domain with its own operator | A domain on the hub too | Following values back to such columns refused `tag::text = 'x'`. An opaque column would refuse all that works today |
+| Settings that a function makes | The mirror's transaction is rolled back | `RESET ALL` leaves the role. A new login for each statement takes about 50 ms |
+| A plant's change before the sync | A digest of each definition, compared only under the names that the statement uses | One digest of the whole catalog would fail every query after any `CREATE FUNCTION`, and for hours on an audit mirror that holds replay back |
+| A hidden catalog | The plant is refused, with the `GRANT` | Each fallback, through `pg_depend` or `pg_rewrite`, left a narrower wrong answer |
+| A join that mixes historians | An error with the missing condition, and a setting | A warning is invisible in Grafana and Excel. Adding the condition silently would break the definition |
+
+## What failed
+
+The first version chose a cast's fallback while planning, by whether the query named a plant's table. But `'at ' || noon` calls an SQL function that casts its argument.
+PostgreSQL would not inline that strict function around a stub that was not strict, and planned its body as a query of no plant. So the hub gave `12:00:00` for the plant's `12:00`.
+Now such stubs are strict, and the fallback is chosen when the cast runs, by whether any open query reads a plant.
+
+## What a tie is
+
+Pushdown needs proof that all of a join's rows come from one historian. A refusal needs the opposite: good reason to think that the author forgot.
+So `ties.cc` takes any condition that names both historians as a tie, even `<>`, and any equality with a constant or a local column as a choice.
+It lets rows meet totals of the whole fleet that are not grouped, or grouped by time alone, since time means the same everywhere. Totals by tag number are no such thing.
+
+## What stayed, against the plan
+
+- **The check of text.** The plan was to delete it, and let the catalog refuse: give a column a collation that cannot be used. But `texteq` also looks its collation up, so equality and joins would fail with the order.
+  Taking the nearest locale would sort a report otherwise in silence. So order and letters are still checked. Bytes, lengths and named collations are now the hub's.
+- **Text search.** Under the definition it is the hub's. But a plant that has added `unaccent` to `french` finds rows that the hub would miss, so a changed configuration still fails. Stems of another version do not.
+- **An enum's labels.** `enum_range()` would lack a new label for as long as the hub waits to follow, so labels have digests too.
+- **Parameters without a type.** After analysis, nothing tells `value > $1` of a driver that gave `float8` from that of one that gave no type. Only the Parse message does, so the code that reads it stays.

@@ -1,0 +1,33 @@
+-- A column of a plant's domain has the base type on the hub, unless the plant has an operator or an overload for that
+-- domain. Then it has a domain on the hub too, without constraints, so that the parser finds the stub for it alone.
+
+-- The hub's name for a domain that stubs_sql() describes.
+CREATE FUNCTION pgdiode.domain_name(domain jsonb) RETURNS text LANGUAGE sql STABLE
+  RETURN 'pgdiode.domain_' || left(encode(sha256(convert_to(domain::text, 'UTF8')), 'hex'), 32);
+
+-- As in types.h.
+CREATE FUNCTION pgdiode.is_portable(type oid) RETURNS boolean LANGUAGE c IMMUTABLE STRICT AS 'pgdiode_hub', 'pgdiode_is_portable';
+
+-- `field` is empty for the column itself.
+CREATE VIEW pgdiode.found_domains AS
+  SELECT DISTINCT schema_name, table_name, plant_name, field, pgdiode.domain_name(domain) AS domain_name,
+         (domain ->> 'type')::oid AS base, (domain ->> 'typmod')::int AS base_typmod
+  FROM pgdiode.surveyed, jsonb_to_recordset(database -> 'domains')
+         AS (schema_name text COLLATE "C", table_name text COLLATE "C", plant_name text COLLATE "C", field text, domain jsonb)
+  WHERE pgdiode.is_portable((domain ->> 'type')::oid);
+
+-- The domain is null if the plants have several.
+CREATE VIEW pgdiode.wanted_domains AS
+  SELECT schema_name, table_name, plant_name, field, min(base) AS base, min(base_typmod) AS base_typmod,
+         CASE count(*) WHEN 1 THEN to_regtype(min(domain_name))::oid END AS domain
+  FROM pgdiode.found_domains GROUP BY 1, 2, 3, 4;
+
+CREATE PROCEDURE pgdiode.create_domains() LANGUAGE plpgsql AS $$
+DECLARE
+  d record;
+BEGIN
+  FOR d IN SELECT DISTINCT domain_name, base, base_typmod FROM pgdiode.found_domains WHERE to_regtype(domain_name) IS NULL LOOP
+    EXECUTE format('CREATE DOMAIN %s AS %s', d.domain_name, format_type(d.base, d.base_typmod));
+  END LOOP;
+END
+$$;

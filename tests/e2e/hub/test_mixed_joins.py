@@ -1,0 +1,125 @@
+"""A hub refuses a join that would pair one historian's rows with another's, unless the query says so."""
+
+import pytest
+from hub_tools import HUB_SERVERS, fails, hub_over, needs_hub, rows
+from same_answers import compare, union_of
+
+from lab.hub import major_of
+
+pytestmark = needs_hub
+
+# Each site numbers its tags in its own way.
+_PLANT = """
+CREATE TABLE tags (id int, name text);
+INSERT INTO tags VALUES ({site}, 'MW'), (3 - {site}, 'KV');
+CREATE TABLE readings AS
+  SELECT id AS tag_id, date '2026-01-05' AS day, CASE name WHEN 'MW' THEN 100 ELSE 400 END + {site} AS value
+  FROM tags;
+CREATE FUNCTION all_tags() RETURNS SETOF int STABLE LANGUAGE sql AS 'SELECT id FROM tags'"""
+_SHARED = """
+CREATE TABLE assets AS SELECT 'north' AS historian, 1 AS id;
+CREATE VIEW named AS
+  SELECT r.historian, t.historian AS tagged_at, name, value FROM readings r JOIN tags t ON id = tag_id;
+CREATE FUNCTION ids(wanted text) RETURNS TABLE (historian text, id int) STABLE LANGUAGE sql
+  AS 'SELECT historian, id FROM tags WHERE name = wanted'"""
+_TIE = "t.historian = r.historian"
+
+# Each is refused as it is, and answered with the tie in place of `true`.
+_MIXING = [
+    "readings r JOIN tags t ON t.id = r.tag_id AND true",
+    "readings r, tags t WHERE true",
+    "readings r LEFT JOIN tags t ON t.id = r.tag_id AND true",
+    "readings r JOIN tags t ON t.id = r.tag_id AND true WHERE r.historian = 'north'",
+    "readings r, tags t WHERE true AND r.historian IN ('north', 'south') AND t.historian <> 'south'",
+    "readings r, tags t, tags u WHERE u.historian = t.historian AND true",
+    "readings r JOIN assets a USING (historian) JOIN tags t ON t.id = a.id AND true",
+    "readings r WHERE tag_id IN (SELECT id FROM tags t WHERE name = 'MW' AND true)",
+    "readings r WHERE tag_id = (SELECT id FROM tags t WHERE name = 'MW' AND true)",
+    "readings r WHERE tag_id = ANY (ARRAY(SELECT id FROM tags t WHERE name = 'MW' AND true))",
+    "readings r WHERE NOT EXISTS (SELECT FROM tags t WHERE id = tag_id AND name = 'MW' AND true)",
+    "(SELECT (SELECT max(value) FROM readings r WHERE tag_id = id AND true) FROM tags t OFFSET 0) s",
+    "tags t, LATERAL (SELECT value FROM readings r WHERE tag_id = id AND true ORDER BY day LIMIT 1) s",
+    "(SELECT historian, tag_id FROM readings GROUP BY 1, 2) r JOIN tags t ON id = tag_id AND true",
+    "(WITH w AS (TABLE readings) SELECT FROM w r JOIN w t ON r.tag_id = t.tag_id AND true) s",
+    "(TABLE readings UNION ALL TABLE readings) r JOIN tags t ON id = tag_id AND true",
+    "readings r JOIN ids('MW') t ON id = tag_id AND true",
+]
+_HARMLESS = [
+    "readings JOIN tags USING (historian)",
+    "readings FULL JOIN tags USING (historian) JOIN tags u USING (historian)",
+    "readings r JOIN tags t ON (t.historian, t.id) = (r.historian, r.tag_id)",
+    "readings r JOIN tags t ON t.historian IS NOT DISTINCT FROM r.historian",
+    "readings r JOIN tags t ON t.historian <> r.historian",
+    "readings r, tags t WHERE r.historian = 'north' AND t.historian IN ('south')",
+    "readings r, tags t, assets a WHERE a.historian = r.historian AND a.historian = t.historian",
+    "readings r JOIN assets a ON a.id = r.tag_id",
+    "readings WHERE (historian, tag_id) IN (SELECT historian, id FROM tags)",
+    "readings WHERE historian IN (SELECT historian FROM tags WHERE id = 1 AND name = 'MW')",
+    "readings WHERE value > (SELECT avg(value) FROM readings)",
+    "readings WHERE EXISTS (SELECT FROM tags)",
+    "readings, (SELECT max(value) FROM readings) m",
+    "readings JOIN (SELECT day, avg(value) FROM readings GROUP BY 1) a USING (day)",
+    "(SELECT name FROM tags GROUP BY 1) a JOIN (SELECT name, count(*) FROM tags GROUP BY 1) b USING (name)",
+    "(SELECT (SELECT min(id) FROM tags) + (SELECT value FROM readings ORDER BY 1 LIMIT 1)) s",
+    "(SELECT id FROM tags UNION SELECT tag_id FROM readings) u",
+    "(SELECT historian || id FROM tags) t (k) JOIN (SELECT historian || 1 FROM readings) r (k) USING (k)",
+    "named WHERE tagged_at = historian",
+    "readings r, generate_series(1, r.tag_id)",
+    "(WITH RECURSIVE w AS (SELECT historian, id FROM tags UNION"
+    " SELECT historian, tag_id FROM w JOIN readings USING (historian)) TABLE w) s",
+]
+
+
+@pytest.fixture(scope="module")
+def labs(create_plant):
+    labs = {"north": create_plant(), "south": create_plant()}
+    for site, lab in enumerate(labs.values(), 1):
+        lab.historian.primary.sql(_PLANT.format(site=site))
+    return labs
+
+
+@pytest.fixture(scope="module", params=sorted({*HUB_SERVERS[:1], *HUB_SERVERS[-1:]}), ids=major_of)
+def sessions(request, labs):
+    with hub_over(labs, request.param, allow_stale=True) as hub:
+        (hub.sql_dir / "shared.sql").write_text(_SHARED)
+        hub.reload()
+        with hub.session() as fleet, union_of(hub, labs, ["tags", "readings"]) as union:
+            union.execute(_SHARED)
+            yield fleet, union
+
+
+@pytest.mark.parametrize("source", _MIXING)
+def test_a_join_that_says_nothing_of_the_historians_is_refused(sessions, source):
+    query = f"SELECT count(*) FROM {source}"
+    with fails("0A000", r"other historians' rows.*Add the condition \w.historian = \w.historian"):
+        sessions[0].execute(query)
+    compare(sessions, query.replace("true", _TIE))
+
+
+@pytest.mark.parametrize("source", _HARMLESS)
+def test_all_else_is_answered(sessions, source):
+    compare(sessions, f"SELECT count(*) FROM {source}")
+
+
+def test_a_view_and_a_plants_function_count_as_their_tables(sessions):
+    for source in "named", "readings JOIN all_tags() ON all_tags = tag_id":
+        with fails("0A000", "other historians' rows"):
+            sessions[0].execute(f"SELECT FROM {source}")
+
+
+def test_a_setting_allows_it(sessions):
+    fleet = sessions[0]
+    with fleet.transaction():
+        fleet.execute(
+            "SET LOCAL pgdiode.allow_mixed_joins = on; PREPARE peak AS SELECT max(value) FROM named"
+        )
+        assert rows(fleet, "EXECUTE peak") == [(402,)]
+        compare(sessions, f"SELECT count(*) FROM {_MIXING[0]}")
+    with fails("0A000", "other historians' rows"):
+        fleet.execute("EXECUTE peak")
+
+
+def test_one_historian_has_nothing_to_mix(labs):
+    query = "SELECT max(value) FROM readings JOIN tags ON id = tag_id WHERE name = 'MW'"
+    with hub_over({"north": labs["north"]}, HUB_SERVERS[0], allow_stale=True) as hub:
+        assert hub.value(query) == 101

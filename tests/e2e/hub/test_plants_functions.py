@@ -1,0 +1,188 @@
+"""The plants' own functions and operators work by their names, and run on the plant of each row."""
+
+import pytest
+from hub_tools import BY_AGE, HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows
+
+from lab.hub import major_of
+
+pytestmark = needs_hub
+
+_PLANT = """
+CREATE TYPE quality AS ENUM ('good', 'bad'); CREATE DOMAIN tagname AS text;
+CREATE TABLE readings AS
+  SELECT i AS id, ('tag' || i % 2)::tagname AS tag, i::float8 AS value, 'good'::quality AS q
+  FROM generate_series(1, 6) i;
+CREATE FUNCTION to_kv(v float8) RETURNS float8 IMMUTABLE RETURN v * {factor};
+CREATE FUNCTION scaled(v float8, gain int DEFAULT {factor}, base int DEFAULT 0) RETURNS float8
+  STABLE RETURN v * gain + base;
+CREATE FUNCTION factor() RETURNS int STABLE RETURN {factor};
+CREATE FUNCTION total(VARIADIC int[]) RETURNS int8 STABLE RETURN (SELECT sum(i) + {factor} FROM unnest($1) i);
+CREATE FUNCTION label(t tagname, q quality) RETURNS tagname STABLE RETURN concat(t, q, {factor});
+CREATE FUNCTION near(a float8, b int) RETURNS bool IMMUTABLE RETURN abs(a - b) < {factor};
+CREATE OPERATOR ~~~ (LEFTARG = float8, RIGHTARG = int, FUNCTION = near);
+CREATE SCHEMA "Reports"; GRANT USAGE ON SCHEMA "Reports" TO PUBLIC;
+CREATE FUNCTION "Reports".trend(name text, since int DEFAULT {factor})
+  RETURNS TABLE (id int, kv float8, historian quality) STABLE LANGUAGE sql
+  AS 'SELECT id, to_kv(value), q FROM readings WHERE tag = name AND id >= since';
+CREATE FUNCTION newest() RETURNS SETOF readings STABLE LANGUAGE sql
+  AS 'SELECT * FROM readings ORDER BY id DESC LIMIT {factor}';
+CREATE FUNCTION extremes(OUT low float8, OUT high float8) STABLE LANGUAGE sql
+  AS 'SELECT min(value), to_kv(max(value)) FROM readings';
+CREATE FUNCTION steps(n int) RETURNS SETOF int IMMUTABLE LANGUAGE sql
+  AS 'SELECT generate_series(1, n * {factor})';
+
+CREATE FUNCTION noisy(float8) RETURNS float8 RETURN random();
+CREATE FUNCTION noises() RETURNS SETOF float8 LANGUAGE sql AS 'SELECT random()';
+CREATE FUNCTION unlike(int) RETURNS {result} STABLE RETURN 1;
+CREATE FUNCTION worst() RETURNS quality STABLE RETURN 'bad'::quality;
+CREATE FUNCTION become(tenant text) RETURNS text STABLE LANGUAGE plpgsql
+  AS $$ BEGIN RETURN set_config('app.tenant', tenant, false); END $$;
+CREATE VIEW tenants AS SELECT current_setting('app.tenant', true) AS tenant, pg_backend_pid() AS pid;
+
+CREATE FUNCTION as_text(int) RETURNS text IMMUTABLE RETURN concat($1);
+CREATE CAST (int AS text) WITH FUNCTION as_text(int) AS ASSIGNMENT;
+CREATE FUNCTION as_text(uuid) RETURNS text IMMUTABLE RETURN concat('#', $1);
+CREATE CAST (uuid AS text) WITH FUNCTION as_text(uuid) AS IMPLICIT;
+CREATE FUNCTION pg_catalog.btrim(text, int) RETURNS text IMMUTABLE RETURN 'own';
+CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE EXTENSION intarray; CREATE EXTENSION pg_trgm;
+CREATE EXTENSION pgcrypto; CREATE EXTENSION btree_gist; CREATE EXTENSION ltree; CREATE EXTENSION tablefunc;
+CREATE EXTENSION isn; CREATE EXTENSION cube; CREATE EXTENSION earthdistance;
+CREATE EXTENSION pg_stat_statements"""
+
+
+@pytest.fixture(scope="module")
+def labs(create_plant):
+    labs = {"north": create_plant(pg_bin=BY_AGE[0]), "south": create_plant(pg_bin=BY_AGE[-1])}
+    for lab, factor, result in zip(labs.values(), (2, 3), ("int", "bigint")):
+        lab.historian.primary.sql(_PLANT.format(factor=factor, result=result))
+    labs["north"].historian.primary.sql("CREATE FUNCTION only_north(int) RETURNS int STABLE RETURN -$1")
+    return labs
+
+
+@pytest.fixture(scope="module", params=HUB_SERVERS, ids=major_of)
+def shared_hub(request, labs):
+    with hub_over(labs, request.param, allow_stale=True) as hub:
+        yield hub
+
+
+@pytest.fixture
+def alice(shared_hub):
+    with shared_hub.session() as session:
+        yield session
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT {h} to_kv(value), to_kv(to_kv(value)) + 1, initcap(label(tag, q)) FROM readings",
+        "SELECT {h} id FROM readings WHERE to_kv(value) > 7 AND id > factor()",
+        "SELECT {h} id FROM readings WHERE ln(to_kv(value)) > 2",
+        "SELECT {h} id FROM readings WHERE value ~~~ 4",
+        "SELECT {h} scaled(value), scaled(value, 7), scaled(value, base => 1), scaled(1) FROM readings",
+        "SELECT {h} CASE WHEN id > 1 THEN to_kv(1 / (value - 1)) END, total(1, 2), factor() FROM readings",
+        "SELECT {h} sum(to_kv(value)) FROM readings GROUP BY {h} tag",
+        "SELECT {h} to_kv(value), count(*) FROM readings GROUP BY {h} to_kv(value)",
+        "SELECT {h} id::text, btrim(tag, 1), similarity(tag, 'tag1'), digest(tag, 'sha1') FROM readings",
+        "SELECT {h} rank() OVER (PARTITION BY {h} true ORDER BY kv), kv"
+        " FROM (SELECT {h} to_kv(value) AS kv FROM readings OFFSET 0) r",
+        """SELECT {h} id, kv FROM "Reports".trend('tag1')""",
+        """SELECT {h} max(kv) FROM "Reports".trend(since => 1, name => 'tag' || '0') t
+           WHERE id < 5 GROUP BY {h} id""",
+        "SELECT {h} id, tag, value, concat(q) FROM newest()",
+        "SELECT {h} low, high FROM extremes()",
+        "SELECT {h} steps FROM steps(2)",
+    ],
+)
+def test_each_plant_gives_its_own_answer(labs, alice, query):
+    on_plant = query.format(h="")
+    wanted = [(name, *row) for name, lab in labs.items() for row in lab.historian.primary.sql(on_plant)]
+    assert sorted(rows(alice, query.format(h="historian,")), key=str) == sorted(wanted, key=str)
+
+
+def test_calls_go_with_the_rest_of_a_query(alice):
+    for query, wanted, pulled in (
+        ("SELECT to_kv(value) FROM readings ORDER BY id DESC, historian LIMIT 2", [(12,), (18,)], 2),
+        ("SELECT to_kv(value) FROM readings ORDER BY 1 DESC LIMIT 1", [(18,)], 1),
+        ("SELECT historian, factor() FROM pgdiode.plants ORDER BY 1", [("north", 2), ("south", 3)], 1),
+        ("SELECT sum(steps) FROM steps(100)", [(65250,)], 1),
+    ):
+        assert rows(alice, query) == wanted
+        assert set(last_query(alice, "rows").values()) == {pulled}
+    join = "SELECT count(*) FROM readings a JOIN readings b USING (historian, id) WHERE a.id > factor()"
+    assert rows(alice, join) == [(7,)]
+    assert rows(alice, "SELECT (SELECT count(*) FROM steps(i)) FROM generate_series(1, 2) i") == [(5,), (10,)]
+
+
+def test_a_condition_chooses_whom_to_call(alice):
+    for _ in range(8):  # By then it has a generic plan.
+        assert rows(alice, "SELECT count(*) FROM steps(%s) WHERE historian = %s", 2, "south") == [(6,)]
+        assert list(last_query(alice, "rows")) == ["south"]
+    assert rows(alice, "SELECT min(only_north(id)) FROM readings WHERE historian = 'north'") == [(-6,)]
+    with fails("42883", 'historian "south".*only_north'):
+        alice.execute("SELECT only_north(id) FROM readings")
+
+
+@pytest.mark.parametrize(
+    "query, reason",
+    [
+        ("SELECT noisy(value) FROM readings", "public.noisy, since it is VOLATILE"),
+        ("SELECT * FROM noises()", "public.noises, since it is VOLATILE"),
+        ("SELECT unlike(id) FROM readings", "declare it in more than one way"),
+        ("SELECT worst() FROM readings", "lacks the type of its result"),
+        ("SELECT to_kv(max(value)) FROM readings", "public.to_kv runs only on a plant"),
+        ("SELECT factor()", "FROM pgdiode.plants"),
+        ("""SELECT label(tag COLLATE "POSIX", q) FROM readings""", "runs only on a plant"),
+        ("SELECT * FROM generate_series(1, 2) i, steps(i)", "cannot send these arguments"),
+        ("""SELECT * FROM "Reports".trend((SELECT 'tag1'))""", "Call it in FROM"),
+    ],
+)
+def test_what_cannot_run_on_a_plant_fails(alice, query, reason):
+    with fails("0A000", reason):
+        alice.execute(query)
+
+
+def test_no_setting_outlasts_its_statement(alice):
+    before = rows(alice, "SELECT pid FROM tenants ORDER BY historian")
+    for query in "SELECT become('theirs') FROM pgdiode.plants", "SELECT FROM readings WHERE become(tag) > ''":
+        alice.execute(query)
+        after = rows(alice, "SELECT pid FROM tenants WHERE coalesce(tenant, '') = '' ORDER BY historian")
+        assert after == before
+
+
+def test_extensions_leave_the_hub_sound(shared_hub, alice):
+    faults = rows(alice, "SELECT DISTINCT on_hub FROM pgdiode.drift WHERE on_hub ~ '^calls fail'")
+    assert faults == [("calls fail, since the plants declare it in more than one way",)]
+    assert rows(alice, "SELECT 1 || 'a', n::text, ARRAY[n] @> '{1}' FROM generate_series(1, 1) n") == [
+        ("1a", "1", True)
+    ]
+    assert shared_hub.admin.value("SELECT count(*) FROM pg_proc WHERE prosrc ~ 'generate_series.1, n'") == 0
+
+
+def test_an_sql_file_wins_and_may_use_the_others(hub):
+    file = hub.sql_dir / "a.sql"
+    file.write_text(
+        """CREATE EXTENSION pg_trgm; CREATE SCHEMA "Reports";
+        CREATE FUNCTION to_kv(v numeric) RETURNS numeric RETURN 7;
+        CREATE VIEW "Reports".odd AS SELECT * FROM "Reports".trend('tag1')"""
+    )
+    hub.reload()
+    assert hub.sql("SELECT to_kv(2), similarity('a', 'a'), count(*) FROM \"Reports\".odd") == [(7, 1, 4)]
+    file.unlink()
+    hub.reload()
+    assert hub.value("SELECT max(to_kv(value)) FROM readings") == 18
+
+
+def test_the_hub_follows_a_function(labs, hub):
+    (hub.sql_dir / "a.sql").write_text("CREATE VIEW shared AS SELECT scaled(value) FROM readings")
+    hub.reload()
+    try:
+        for lab in labs.values():
+            change(lab, "ALTER FUNCTION scaled VOLATILE")
+        hub.reload()
+        with fails("0A000", "VOLATILE"):
+            hub.sql("TABLE shared")
+    finally:
+        for lab in labs.values():
+            change(lab, "ALTER FUNCTION scaled STABLE")
+    hub.reload()
+    assert hub.value("SELECT max(scaled) FROM shared") == 18
