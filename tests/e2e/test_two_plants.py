@@ -39,8 +39,13 @@ def plants_shown(mirror: Mirror) -> str | None:
 
 
 def wait_for_two_plants(*nodes: Node) -> None:
+    def names_both(status):  # A clone that is heard first is a new machine until then.
+        return (status["state"], status["cause"]) == ("stale", "two_plants") and "two plants" in status[
+            "reason"
+        ]
+
     for node in nodes:
-        assert "two plants" in wait_for_cause(node, "stale", "two_plants", timeout=30)["reason"]
+        node.wait_until(names_both, "name two plants", 30)
 
 
 def name_the_original(h: Historian) -> None:
