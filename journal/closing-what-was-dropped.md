@@ -23,5 +23,6 @@ A dropped object fails on the plant too, so this ends no audit that the plant wo
 - **A transaction that has the table open.** The plant's `DROP` would have waited for it. At the permission check the lock is always held, so it tells nothing, and `LOCK TABLE`, which `pg_dump` relies on, calls no such hook.
   The closed objects therefore come as a setting. A session reloads between statements, and what it has locked then, it had open before. In shared memory, each transaction would have had to record all that it opens.
 - **A table that is swapped each night.** The plant never lacks it, so failing it would be a false alarm. It is compared with the table that now has its name, and a drop is reported 3 s late so that the grants can follow.
+- **A function that runs as its caller.** It shows no row by itself, and the planner may inline it past our hook, so it is not closed. But a policy can call it by name, so one that is made again counts as replaced.
 - **Large objects.** Closing all of them at any change of `pg_largeobject_metadata` needs the WAL, which a backlog withholds. The sender now reports the ends of each range of OIDs with one owner, in blocks of 4,096.
   A million objects of one owner make 245 entries. Owners that alternate cost 9 bytes an object before packing. An object in the middle of a range that gets a new owner and is unlinked at once is still missed.

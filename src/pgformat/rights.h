@@ -82,8 +82,9 @@ struct Right {
     kDefinition = 'q',  // `part` is a hash of what a view or function does, or 0 for any other object.
     kParent = 'h',      // The table's rows show in the table `part`.
     kViewName = 'v',    // `part` is a hash of a view's schema and name.
-    kObjectName = 'N',  // The same for any other relation, or a SECURITY DEFINER function. Not from 0.5.1.
-    kDropped = 'd',     // The column `part` is reported as open to all only because it has been dropped.
+    // The same for any other relation or a function, but not from 0.5.1. `role` is 1 for SECURITY DEFINER.
+    kObjectName = 'N',
+    kDropped = 'd',  // The column `part` is reported as open to all only because it has been dropped.
   };
 
   Kind kind = kUse;
@@ -136,12 +137,12 @@ struct Holders {
   bool operator==(const Holders&) const = default;
 };
 
-// Whether a mirror closes such an object when the plant drops it. Other functions show no row by themselves.
-inline bool IsListed(const Securable& object, const Holders& holders) {
+// Whether the sender reports the drop of such an object.
+inline bool IsListed(const Securable& object) {
   constexpr Oid kFirstNormalObjectId = 16384;
   return object.kind == Securable::kLargeObject ||
-         (object.kind == Securable::kRelation && object.oid >= kFirstNormalObjectId) ||
-         (object.kind == Securable::kFunction && holders.Find(Right::kObjectName));
+         ((object.kind == Securable::kRelation || object.kind == Securable::kFunction) &&
+          object.oid >= kFirstNormalObjectId);
 }
 inline Right Listing(const Securable& object) {
   return {Right::kUse, object.oid, static_cast<Oid>(object.kind)};

@@ -80,8 +80,8 @@ constexpr const char* kObjects = R"(
     UNION ALL SELECT 'n', oid, 0, nspacl, nspowner, 'USAGE', '' FROM pg_namespace
     UNION ALL SELECT 'f', oid, pronamespace, proacl, proowner, 'EXECUTE', CASE WHEN oid >= 16384 THEN concat(' q ',
       hashtext(concat(prosrc, {body}, proconfig, CASE WHEN prosecdef THEN proowner END)) & 4294967295, ' 0',
-      CASE WHEN prosecdef THEN concat(' N ', hashtext(concat(pronamespace, ' ', proname, ' ', proargtypes)) & 4294967295, ' 0') END)
-      END FROM pg_proc
+      ' N ', hashtext(concat((SELECT nspname FROM pg_namespace n WHERE n.oid = pronamespace), '.', proname, ' ', proargtypes))
+      & 4294967295, ' ', prosecdef::int) END FROM pg_proc
     UNION ALL SELECT 'L', oid, 0, lomacl, lomowner, 'SELECT', '' FROM pg_largeobject_metadata
   ) objects (kind, oid, schema, acl, owner, privilege, more) LEFT JOIN (
     SELECT oid, string_agg(' n 0 ' || grantee, '') FROM pg_namespace, aclexplode(coalesce(nspacl, acldefault('n', nspowner)))
@@ -103,7 +103,7 @@ constexpr const char* kLargeObjectOwners = R"(
 constexpr const char* kListed = R"(
   SELECT {0}, 'A', {0}, string_agg(concat(' r ', oid, ' ', ascii(kind)), '') FROM (
     SELECT oid, 'r' FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersistence <> 't' AND oid >= 16384
-    UNION ALL SELECT oid, 'f' FROM pg_proc WHERE prosecdef AND oid >= 16384
+    UNION ALL SELECT oid, 'f' FROM pg_proc WHERE oid >= 16384
     UNION ALL SELECT oid, 'L' FROM pg_largeobject_metadata WHERE lomacl IS NOT NULL) objects (oid, kind))";
 
 constexpr const char* kSeesVersions =

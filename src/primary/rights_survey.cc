@@ -193,8 +193,9 @@ RightsReport RightsSurvey::TakeDrops(Lsn position) {
 // A list also tells of what was dropped while no sender ran.
 void RightsSurvey::ListObjects(const std::set<Oid>& databases, RightsReport& found) const {
   std::map<Oid, std::set<Right>> lists;
-  for (const auto& [object, holders] : found) {
-    if (IsListed(object, holders)) lists[object.database].insert(Listing(object));
+  for (const auto& entry : found) {
+    const Securable& object = entry.first;
+    if (IsListed(object)) lists[object.database].insert(Listing(object));
   }
   for (const auto& entry : vanished_) lists[entry.first.database].insert(Listing(entry.first));
   for (const Oid oid : databases) found[{oid, Securable::kObjects, oid}].rights = std::move(lists[oid]);
@@ -289,10 +290,11 @@ Result<RightsReport> RightsSurvey::Read(const ChangedRelations& changed) {
     return securable.kind == Securable::kRelation ? partly_read.at(oid).contains(securable.oid)
                                                   : securable.kind != Securable::kObjects;
   };
-  for (const auto& [securable, holders] : known_) {
+  for (const auto& entry : known_) {
+    const Securable& securable = entry.first;
     if (!whole.contains(securable.database) && !partly_read.contains(securable.database)) continue;
     if (found.contains(securable) || !covers(securable)) continue;
-    if (IsListed(securable, holders)) vanished_.try_emplace(securable, Now());
+    if (IsListed(securable)) vanished_.try_emplace(securable, Now());
     if (securable.kind == Securable::kLargeObjectOwners) found.try_emplace(securable);
   }
   std::erase_if(vanished_, [&](const auto& entry) { return found.contains(entry.first); });

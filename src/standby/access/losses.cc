@@ -336,7 +336,8 @@ Losses LossFinder::Settle(const Connect& connect, const Roles& roles, const Role
   return losses;
 }
 
-void LossFinder::Close(const Roles& roles, const RightsReport& plant, Lsn replayed, Losses& losses) {
+void LossFinder::Close(const Roles& roles, const RightsReport& plant, Lsn replayed, Losses& losses,
+                       RolesByCause& doubts) {
   RightsReport dropped;
   for (const auto& [cause, objects] : dropped_) {
     if (plant.at(cause).at > replayed) dropped.insert(objects.begin(), objects.end());
@@ -345,7 +346,11 @@ void LossFinder::Close(const Roles& roles, const RightsReport& plant, Lsn replay
   for (const auto& [view, old] : remade_) {
     if (!IsDropped(plant, view, plant.at(view).at)) dropped.erase(old);
   }
-  withdrawals_ = CloseDropped(roles, dropped, plant);
+  std::set<Securable> redefined;
+  withdrawals_ = CloseDropped(roles, dropped, plant, redefined);
+  for (const Securable& function : redefined) {
+    for (const auto& role : roles.by_oid) doubts[function].insert(role.first);
+  }
   withdrawals_.merge(CloseParts(roles, standby_, plant));
   if (withdrawals_.size() <= kMostWithdrawals) return;
   std::set<Oid> databases;
@@ -409,8 +414,8 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
     return plant.at(entry.first).at <= replayed && asked_.erase(entry.first) > 0;
   });
   Losses losses = FindLosses(roles, standby_, plant);
-  Close(roles, plant, replayed, losses);
   RolesByCause doubts;
+  Close(roles, plant, replayed, losses, doubts);
   Remainders remainders;
   for (auto& [cause, doubted] : FindDoubts(roles, standby_, plant, remainders)) {
     const auto old = remade_.find({cause.database, Securable::kRelation, cause.oid});

@@ -35,7 +35,8 @@ class LossFinder {
 
   Losses Settle(const Connect& connect, const Roles& roles, const RolesByCause& doubts, Remainders remainders,
                 Lsn catalogs);
-  void Close(const Roles& roles, const RightsReport& plant, Lsn replayed, Losses& losses);
+  void Close(const Roles& roles, const RightsReport& plant, Lsn replayed, Losses& losses,
+             RolesByCause& doubts);
 
   Withdrawals withdrawals_;
   std::map<Securable, RightsReport> dropped_;  // The standby's objects that an entry says are dropped.

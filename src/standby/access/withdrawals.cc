@@ -64,14 +64,15 @@ bool IsDropped(const RightsReport& plant, const Securable& object, Lsn since) {
          (list != plant.end() && list->second.at > since && !list->second.rights.contains(listing));
 }
 
-Withdrawals CloseDropped(const Roles& roles, const RightsReport& dropped, const RightsReport& plant) {
+Withdrawals CloseDropped(const Roles& roles, const RightsReport& dropped, const RightsReport& plant,
+                         std::set<Securable>& redefined) {
   if (dropped.empty()) return {};
   std::map<Securable, const Holders*> named;  // The OID of each key is the hash of a name.
   RightsReport memberships;
   for (const auto& [securable, holders] : plant) {
     if (securable.kind == Securable::kMemberships) memberships[securable] = holders;
     const auto name = NameOf(holders);
-    if (!name || !IsListed(securable, holders) || IsDropped(plant, securable, holders.at)) continue;
+    if (!name || IsDropped(plant, securable, holders.at)) continue;
     const Holders*& latest = named[{securable.database, securable.kind, name->part}];
     if (!latest || latest->at < holders.at) latest = &holders;
   }
@@ -79,8 +80,12 @@ Withdrawals CloseDropped(const Roles& roles, const RightsReport& dropped, const 
   for (const auto& [object, before] : dropped) {
     const auto name = NameOf(before);
     const auto successor = name ? named.find({object.database, object.kind, name->part}) : named.end();
-    if (successor == named.end() ||
-        successor->second->Find(Right::kDefinition) != before.Find(Right::kDefinition)) {
+    const bool same = successor != named.end() &&
+                      successor->second->Find(Right::kDefinition) == before.Find(Right::kDefinition);
+    if (name && object.kind == Securable::kFunction &&
+        before.rights.contains(*name)) {  // Not SECURITY DEFINER.
+      if (successor != named.end() && !same) redefined.insert(object);
+    } else if (!same) {
       withdrawals.insert({object, object.oid});
     } else if (!successor->second->GrantsTheSame(before)) {
       RightsReport after = memberships;

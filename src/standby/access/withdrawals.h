@@ -10,8 +10,11 @@ namespace pgdiode {
 bool IsDropped(const RightsReport& plant, const Securable& object, Lsn since = 0);
 
 // `dropped` has the standby's entries for the objects that the plant has dropped. One stays open to a role if
-// the plant has put another in its place, under the same name, from which the role gets as much.
-Withdrawals CloseDropped(const Roles& roles, const RightsReport& dropped, const RightsReport& plant);
+// the plant has put another in its place, under the same name, from which the role gets as much. A function
+// that runs as its caller shows no row by itself, and stays open. But a policy may call it by its name, so it
+// is added to `redefined` if its successor differs.
+Withdrawals CloseDropped(const Roles& roles, const RightsReport& dropped, const RightsReport& plant,
+                         std::set<Securable>& redefined);
 
 // Dropped columns, to those who had a grant on just the column, and large objects, to their former owners.
 Withdrawals CloseParts(const Roles& roles, const RightsReport& standby, const RightsReport& plant);

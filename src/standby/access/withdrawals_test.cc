@@ -19,7 +19,8 @@ RightsReport::value_type Drop(const Securable& object, Lsn at) {
 }
 Withdrawals Close(RightsReport plant) {
   plant.insert(Drop(kOld, 100));
-  return CloseDropped(TwoReaders(), {{kOld, Table(0, kPublic)}}, plant);
+  std::set<Securable> redefined;
+  return CloseDropped(TwoReaders(), {{kOld, Table(0, kPublic)}}, plant, redefined);
 }
 
 TEST(WithdrawalsTest, ADroppedTableIsClosedUnlessItsSuccessorGivesAsMuch) {

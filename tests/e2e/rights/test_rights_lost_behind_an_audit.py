@@ -33,6 +33,12 @@ LOSSES = {
         {POLICY} (allowed(level))""",
         CLEARANCE.format(1),
     ),
+    "function_made_again": (
+        f"""{CLEARANCE.format(3)};
+        CREATE FUNCTION allowed(int) RETURNS bool LANGUAGE sql AS 'SELECT $1 <= @.@_level()';
+        {POLICY} (allowed(level))""",
+        f"DROP FUNCTION @_level; {CLEARANCE.format(1)}",
+    ),
     "owners_function": (
         f"""{HIDE}; ALTER TABLE all_memos RENAME TO @_rows; {DEFINER.format("TABLE @_rows")};
         REVOKE ALL ON FUNCTION listed FROM PUBLIC; GRANT ALL ON FUNCTION listed TO @;
@@ -73,6 +79,7 @@ HARMLESS = {
     ),
     "same_view": (f"{HIDE}; {VIEW}; {ONLY_VIEW}", f"ALTER TABLE all_memos ADD x int; {VIEW}"),
     "plain_function": (CLEARANCE.format(3), CLEARANCE.format(1)),
+    "plain_function_made_again": (CLEARANCE.format(3), f"DROP FUNCTION @_level; {CLEARANCE.format(1)}"),
     "included": (f"{POLICY} (level = 3 OR pg_has_role('@_group', 'MEMBER'))", JOIN),
     "unread_setting": (f"{POLICY} (true)", "ALTER DATABASE postgres SET app.release = 2"),
 }
