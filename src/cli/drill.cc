@@ -35,7 +35,7 @@ Action DeclareDrill(CLI::App& app) {
     std::string subject = "the vault " + setup.vault_directory.string();
     const auto drill = [&]() -> Result<std::string> {
       const PinnedMoment moment =
-          TRY(options.Pin(setup, unproven->as<bool>() ? Trust::kAny : Trust::kProven));
+          TRY(options.Pin(setup, unproven->as<bool>() ? Trust::kAny : Trust::kProven, stop));
       const RestorePlan& plan = moment.plan;
       subject =
           fmt::format("{} (position {}) from {}", FormatExactTime(plan.time), FormatLsn(plan.stop), subject);

@@ -102,8 +102,12 @@ Action DeclareExport(CLI::App& app) {
   const auto* partial = app.add_flag("--partial")
                             ->description("Go on without nodes that do not answer, and stop at a gap")
                             ->needs(for_plant);
+  const auto* without_patches = app.add_flag("--without-patches")
+                                    ->description("Stop at a gap even if a patch leads over it")
+                                    ->needs(for_plant);
   return [=]() -> Result<> {
-    if (*for_plant) return ExportForPlant(Value(config), Value(out), !partial->empty());
+    if (*for_plant)
+      return ExportForPlant(Value(config), Value(out), !partial->empty(), without_patches->empty());
     if (!*range.from) throw CLI::RequiredError("--from");
     return Export(Value(config), TRY(range.Parse()), Value(wal_dir), Value(out), !trust_archive->empty());
   };

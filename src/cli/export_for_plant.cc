@@ -9,6 +9,7 @@
 #include "ops/node/config.h"
 #include "ops/node/past_settings.h"
 #include "past/plant/gather.h"
+#include "past/vault/signed_copy.h"
 #include "past/vault/signed_history.h"
 
 namespace pgdiode {
@@ -40,7 +41,7 @@ class Survey {
   }
 
   const Keys& keys() const { return keys_; }
-  const FrameHolders& holders() const { return holders_; }
+  FrameHolders& holders() { return holders_; }
 
  private:
   Survey(Keys keys, bool partial) : keys_(std::move(keys)), partial_(partial) {}
@@ -137,7 +138,7 @@ class Survey {
   }
 
   Result<> AddCopies(const vault::Period& period) {
-    for (const SnapshotId& id : TRY(period.Snapshots())) {
+    for (const SnapshotId& id : TRY(period.SnapshotsAndPatches())) {
       if (!id.signed_copy) continue;
       if (const Result<> added = AddCopy(period, id); !added) Warn(added.error().message);
     }
@@ -146,12 +147,9 @@ class Survey {
 
   Result<> AddCopy(const vault::Period& period, const SnapshotId& id) {
     const vault::PinnedCopy copy = TRY(vault::PinnedCopy::Open(period, id));
-    const size_t before = holders_.vault_copies.size();
-    const Result<> read = copy.ForEachFrame([&](const Frame& first) -> Result<> {
-      holders_.vault_copies.push_back({first, std::bind_front(&vault::PinnedCopy::ForEachFrame, copy)});
-      return Fail("one frame is enough");
-    });
-    return holders_.vault_copies.size() > before ? Result<>() : read;
+    holders_.vault_copies.push_back(
+        {TRY(vault::FirstCopyFrame(period, id)), std::bind_front(&vault::PinnedCopy::ForEachFrame, copy)});
+    return {};
   }
 
   // Puts the period's runs in front of `runs`.
@@ -188,8 +186,9 @@ class Survey {
 
 }  // namespace
 
-Result<> ExportForPlant(const Path& config, const Path& out, bool partial) {
-  const Survey survey = TRY(Survey::Of(config, partial));
+Result<> ExportForPlant(const Path& config, const Path& out, bool partial, bool use_patches) {
+  Survey survey = TRY(Survey::Of(config, partial));
+  survey.holders().use_patches = use_patches;
   std::unique_ptr<ExportDraft> draft;
   std::optional<Progress> progress;
   const auto begin = [&](uint64_t copy_bytes) -> Result<> {
@@ -222,7 +221,7 @@ Result<> ExportForPlant(const Path& config, const Path& out, bool partial) {
   fmt::print(
       "Wrote the base copy of {}, and the WAL up to {}, to {} ({}).\n"
       "Next, run `pgdiode restore --for-plant` on the plant's side.\n",
-      FormatTime(gathered.chain.copy()->time), end, out.string(),
+      FormatTime(gathered.chain.whole_copy()->time), end, out.string(),
       FormatBytes(static_cast<double>(draft->size())));
   return {};
 }

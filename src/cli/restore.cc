@@ -77,7 +77,8 @@ Action DeclareRestore(CLI::App& app) {
       use = "for readers at " + address.Text();
       for (const std::string& name : setup.server.allowed) use += ", allowing " + name;
     }
-    const PinnedMoment moment = TRY(options.Pin(setup, unproven->as<bool>() ? Trust::kAny : Trust::kProven));
+    const PinnedMoment moment =
+        TRY(options.Pin(setup, unproven->as<bool>() ? Trust::kAny : Trust::kProven, stop));
     const RestorePlan& plan = moment.plan;
     if (!plan.proven) {
       spdlog::warn(

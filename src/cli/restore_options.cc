@@ -86,7 +86,8 @@ Result<RestoreSetup> RestoreOptions::Load() const {
   return setup;
 }
 
-Result<PinnedMoment> RestoreOptions::Pin(const RestoreSetup& setup, Trust trust) const {
+Result<PinnedMoment> RestoreOptions::Pin(const RestoreSetup& setup, Trust trust,
+                                         const std::stop_token& stop) const {
   std::optional<RestoreTarget> target;
   const auto plant_now = [&]() -> Result<WallTime> {
     const Result<WallTime> now = ReadPlantClock(Value(config));
@@ -95,7 +96,8 @@ Result<PinnedMoment> RestoreOptions::Pin(const RestoreSetup& setup, Trust trust)
                       "give the time itself, with its zone");
   };
   if (*at) target = {TRY(ParseRestoreTarget(Value(at), plant_now)), *period_ ? period_->as<uint32_t>() : 0};
-  return PinMoment(setup.vault_directory, setup.keys, target, trust);
+  return PinMoment(setup.vault_directory, setup.keys, target, trust, setup.server,
+                   ShowProgress("Writing the database before the gap"), stop);
 }
 
 std::stop_token StopOnSignal() {

@@ -21,7 +21,7 @@ class RestoreOptions {
 
   Result<RestoreSetup> Load() const;
   // The moment of --at and --period, or a random one.
-  Result<PinnedMoment> Pin(const RestoreSetup& setup, Trust trust = Trust::kProven) const;
+  Result<PinnedMoment> Pin(const RestoreSetup& setup, Trust trust, const std::stop_token& stop) const;
 
   CLI::Option* config;
   CLI::Option* at;

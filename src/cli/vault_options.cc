@@ -57,7 +57,7 @@ VaultOptions::VaultOptions(CLI::App& app, CLI::Option* config)
 Result<vault::Store> VaultOptions::Open() const {
   if (names_a_copy()) {
     const KeyFile keys = TRY(KeyFile::Read(Value(keys_)));
-    vault::Store store{&RealDisk(), Value(directory_), {keys.verifier(), keys.export_keys()}};
+    vault::Store store{&RealDisk(), Value(directory_), {keys.verifier().OfThePast(), keys.export_keys()}};
     TRY(RealDisk().List(store.directory));
     if (!IsVault(store)) return Fail(store.directory.string() + " holds no vault");
     return store;
@@ -66,7 +66,7 @@ Result<vault::Store> VaultOptions::Open() const {
   const MirrorConfig config = TRY(LoadMirrorConfig(Value(config_)));
   const std::optional<PastConfig> past = TRY(LoadPastConfig(Value(config_)));
   if (!past) return Fail("this mirror keeps no vault", "set past.keep_days");
-  return vault::Store{&RealDisk(), past->directory, {config.keys.verifier, config.keys.exports}};
+  return vault::Store{&RealDisk(), past->directory, {config.keys.verifier.OfThePast(), config.keys.exports}};
 }
 
 bool IsVault(const vault::Store& store) {
@@ -86,10 +86,12 @@ Result<Json> DescribeVault(const vault::Store& store) {
     total += bytes;
     const std::vector<SnapshotId> snapshots = TRY(period.Snapshots());
     const auto copies = std::ranges::count(snapshots, true, &SnapshotId::signed_copy);
+    const auto patches = std::ranges::count(TRY(period.SnapshotsAndPatches()), true, &SnapshotId::patch);
     Json& json = periods.emplace_back(Json{{"period", period.number()},
                                            {"bytes", bytes},
                                            {"snapshots", std::ssize(snapshots) - copies},
                                            {"signed_copies", copies},
+                                           {"patches", patches},
                                            {"missing_snapshots", Json::array()},
                                            {"spans", Json::array()},
                                            {"unproven_spans", Json::array()}});
@@ -109,8 +111,9 @@ void PrintPeriods(const Json& description) {
   fmt::print("The vault of historian \"{}\" holds {}.\n", TextAt(description, "historian"),
              FormatBytes(description["bytes"]));
   for (const Json& period : description["periods"]) {
-    fmt::print("Period {}: {}, snapshots: {}, signed base copies: {}\n", period["period"].dump(),
-               FormatBytes(period["bytes"]), period["snapshots"].dump(), period["signed_copies"].dump());
+    fmt::print("Period {}: {}, snapshots: {}, signed base copies: {}{}\n", period["period"].dump(),
+               FormatBytes(period["bytes"]), period["snapshots"].dump(), period["signed_copies"].dump(),
+               period["patches"] == 0 ? "" : ", patches: " + period["patches"].dump());
     PrintSpans(period["unproven_spans"], "  only with --unproven");
     PrintSpans(period["spans"], "");
     for (const Json& path : period["missing_snapshots"])

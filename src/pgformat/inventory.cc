@@ -10,14 +10,12 @@ namespace pgdiode {
 // With these, a missing key reads as the field's default and an unknown one is ignored.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory::Collation, provider, locale, version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory::Extension, name, version)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory, version, superuser, limits, machine, architecture,
-                                                collations, collation_users, extensions, preloaded_libraries,
-                                                settings, restricted_settings, changed_settings,
-                                                possible_extensions, zones, zone_digests, dictionary_digests,
-                                                settings_trouble, settings_cure, tablespaces, unseen,
-                                                zone_grids, rule_zones, abbreviations, collators,
-                                                sender_version, collation_digests, unusual_zones,
-                                                extension_packages, all_packages, format_digests)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    Inventory, version, superuser, limits, machine, architecture, collations, collation_users, extensions,
+    preloaded_libraries, settings, restricted_settings, changed_settings, possible_extensions, zones,
+    zone_digests, dictionary_digests, settings_trouble, settings_cure, settings_changed_after,
+    settings_changed_by, tablespaces, unseen, zone_grids, rule_zones, abbreviations, collators,
+    sender_version, collation_digests, unusual_zones, extension_packages, all_packages, format_digests)
 
 namespace {
 

@@ -1,66 +1,87 @@
 #include "past/keeper/receivers_copy.h"
 
+#include "past/vault/period_wal.h"
+
 namespace pgdiode {
 
-bool ReceiversCopy::SuitsVault(const RunSummary& run, const Outlook& outlook) {
-  return run.facts.is_copy && run.facts.basis.pieces && !run.facts.is_patch() &&
-         outlook.plants != Plants::kTwo && !outlook.shunned.contains(run.run);
-}
-
-const RunSummary* ReceiversCopy::Newest(const Outlook& outlook, uint64_t system_id) {
-  const RunSummary* newest = nullptr;
-  for (const RunSummary& run : outlook.catalog.runs) {
-    const RunFacts& facts = run.facts;
-    if (SuitsVault(run, outlook) && facts.system_id == system_id &&
-        (newest == nullptr || facts.time > newest->facts.time) && HasAllPasses(run, outlook.catalog.runs)) {
-      newest = &run;
-    }
-  }
-  return newest;
-}
-
-ReceiversCopy::ReceiversCopy(const MirrorConfig& config, const VaultInbox& inbox, const Outlook& outlook,
-                             RunSummary copy, const std::stop_token& stop)
-    : inbox_(inbox), verifier_(config.keys.verifier), copy_(std::move(copy)), passes_{{copy_.run}} {
-  for (const EarlierPass& pass : EarlierPasses(copy_, outlook.catalog.runs))
-    passes_.insert(passes_.begin(), {pass.run, pass.bytes});
+HeldFrames::HeldFrames(const MirrorConfig& config, const VaultInbox& inbox, const std::stop_token& stop)
+    : inbox_(inbox), verifier_(config.keys.verifier.OfThePast()) {
   for (const Endpoint& receiver : config.receivers)
     receivers_.emplace_back(receiver, *config.keys.channel, stop);
 }
 
-Result<std::vector<Frame>> ReceiversCopy::Fetch(RunId run, uint64_t position, uint64_t until) {
-  if (inbox_.Has(run)) return inbox_.Read(position);
+Result<std::vector<Frame>> HeldFrames::Fetch(RunId run, uint64_t position, uint64_t until) {
+  const auto verified = [&](Result<std::vector<Frame>> answer) {
+    std::vector<Frame> frames = std::move(answer).value_or(std::vector<Frame>());
+    uint64_t end = position;
+    const auto breaks = [&](const Frame& frame) {
+      const FrameHeader& header = frame.header();
+      const uint64_t from = std::exchange(end, header.end);
+      return header.place.segment.run != run || header.start > from || header.end <= from || from >= until ||
+             !frame.SignedBy(verifier_);
+    };
+    frames.erase(std::ranges::find_if(frames, breaks), frames.end());
+    return frames;
+  };
+  if (std::vector<Frame> frames = verified(inbox_.Read(run, position)); !frames.empty()) return frames;
   for (size_t tried = 0; tried < receivers_.size(); ++tried) {
-    auto frames = receivers_.front().Fetch({run, position, until});
-    if (frames && !frames->empty()) {
-      const FrameHeader& first = frames->front().header();
-      if (first.place.segment.run == run && first.start <= position && first.end > position &&
-          frames->front().SignedBy(verifier_))
-        return frames;
-    }
+    if (std::vector<Frame> frames = verified(receivers_.front().Fetch({run, position, until}));
+        !frames.empty())
+      return frames;
     std::rotate(receivers_.begin(), receivers_.begin() + 1, receivers_.end());
   }
-  return Fail(fmt::format("no receiver that answers has byte {} of base copy {}", position, FormatRun(run)));
+  return Fail(fmt::format("no receiver that answers has byte {} of run {}", position, FormatRun(run)));
 }
 
-Result<ReceiversCopy::Facts> ReceiversCopy::ReadFacts() {
-  const uint64_t size = copy_.facts.copy_size;
-  const FrameNotes first = TRY(TRY(Fetch(copy_.run, 0, 1)).front().Notes());
-  const Frame last = TRY(Fetch(copy_.run, size - 1, size)).front();
-  const Lsn consistent_at = TRY(last.Notes()).consistent_at;
-  return Facts{last.header().mark, consistent_at, first.log_run, first.inventory};
+bool HeldCopy::SuitsVault(const RunSummary& run, const Outlook& outlook) {
+  return run.facts.is_copy && run.facts.basis.pieces && outlook.plants != Plants::kTwo &&
+         !outlook.shunned.contains(run.run);
 }
 
-Result<vault::NewSnapshot> ReceiversCopy::Store(const vault::Period& period,
-                                                const vault::SnapshotWriter::Options& options) {
-  vault::SignedCopyWriter writer(period, passes_, options);
+std::vector<HeldCopy> HeldCopy::All(const Outlook& outlook) {
+  std::vector<HeldCopy> copies;
+  for (const RunSummary& run : outlook.catalog.runs) {
+    if (!SuitsVault(run, outlook) || !HasAllPasses(run, outlook.catalog.runs)) continue;
+    HeldCopy& copy = copies.emplace_back(HeldCopy{run.run, run.facts});
+    copy.passes = {{.run = run.run, .since = run.facts.basis.since}};
+    for (const EarlierPass& pass : EarlierPasses(run, outlook.catalog.runs))
+      copy.passes.insert(copy.passes.begin(), {pass.run, pass.bytes});
+  }
+  std::ranges::sort(copies, {}, [](const HeldCopy& copy) { return copy.facts.time; });
+  return copies;
+}
+
+Result<Branch> HeldCopy::ReadBranch(HeldFrames& frames) const {
+  const Frame first = TRY(frames.Fetch(run, 0, 1)).front();
+  const Frame last = TRY(frames.Fetch(run, facts.copy_size - 1, facts.copy_size)).front();
+  Branch branch = Branch::OfCopy(first.header(), TRY(first.Notes()));
+  if (!std::has_single_bit(branch.layout.segment_bytes))
+    return Fail("the base copy does not describe its WAL");
+  return branch.Offshoot(last.header().timeline, last.header().mark, TRY(last.Notes()).consistent_at);
+}
+
+Result<vault::NewSnapshot> HeldCopy::Store(HeldFrames& frames, const vault::Period& period,
+                                           const vault::SnapshotWriter::Options& options) const {
+  vault::SignedCopyWriter writer(period, passes, options);
   while (!writer.stored()) {
-    const RunId run = writer.run();
-    for (const Frame& frame : TRY(Fetch(run, writer.position(), UINT64_MAX))) {
-      if (writer.run() == run) TRY(writer.Add(frame));
+    const RunId pass = writer.run();
+    for (const Frame& frame : TRY(frames.Fetch(pass, writer.position()))) {
+      if (writer.run() == pass) TRY(writer.Add(frame));
     }
   }
   return *writer.stored();
+}
+
+Result<std::vector<vault::Period>> FindPeriodsOf(const Branch& copy, const vault::Store& store) {
+  std::vector<vault::Period> found;
+  for (const vault::Period& period : TRY(vault::Period::List(store))) {
+    const auto wal = TRY(vault::PeriodWal::Open(period));
+    if (ReachFrom(wal->held(), copy.tip.point.lsn) < copy.pinned_until) continue;
+    const Result<bool> shares = wal->SharesHistory(copy.legs.front().run, copy.pinned_until);
+    if (!shares && shares.error().code == kVaultDamaged) continue;
+    if (TRY(shares)) found.push_back(period);
+  }
+  return found;
 }
 
 }  // namespace pgdiode

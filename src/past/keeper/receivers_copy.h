@@ -1,9 +1,10 @@
-// Reads the plant's newest base copy from the receivers or the inbox, as the frames that the plant signed.
+// Reads what the plant has signed from the receivers, or from the vault's inbox.
 #pragma once
 
 #include <deque>
 
 #include "link/channel/client.h"
+#include "mirror/branch.h"
 #include "mirror/sources.h"
 #include "ops/node/config.h"
 #include "past/keeper/vault_inbox.h"
@@ -12,35 +13,37 @@
 namespace pgdiode {
 
 // For one thread.
-class ReceiversCopy {
+class HeldFrames {
  public:
-  // Whether the run is a copy that is no patch, and is vouched for.
-  static bool SuitsVault(const RunSummary& run, const Outlook& outlook);
-  // Null unless the receivers hold all of a copy of that cluster which is no patch.
-  static const RunSummary* Newest(const Outlook& outlook, uint64_t system_id);
+  HeldFrames(const MirrorConfig& config, const VaultInbox& inbox, const std::stop_token& stop);
 
-  ReceiversCopy(const MirrorConfig& config, const VaultInbox& inbox, const Outlook& outlook, RunSummary copy,
-                const std::stop_token& stop);
-
-  struct Facts {
-    Lsn start = 0;
-    Lsn consistent_at = 0;
-    RunId log_run = 0;  // Whose WAL makes it consistent.
-    std::string inventory;
-  };
-  // From its first and last frames.
-  Result<Facts> ReadFacts();
-  Result<vault::NewSnapshot> Store(const vault::Period& period,
-                                   const vault::SnapshotWriter::Options& options);
-  // The first holds that position, and is the plant's.
-  Result<std::vector<Frame>> Fetch(RunId run, uint64_t position, uint64_t until);
+  // The first holds that position, each of the others begins where the last ended, and all are the plant's.
+  Result<std::vector<Frame>> Fetch(RunId run, uint64_t position, uint64_t until = UINT64_MAX);
 
  private:
   const VaultInbox& inbox_;
   const Verifier verifier_;
-  const RunSummary copy_;
-  std::vector<vault::SignedCopyWriter::Pass> passes_;
   std::deque<ReceiverClient> receivers_;  // The last that helped comes first.
 };
+
+// A base copy or a patch, of which all passes are held.
+struct HeldCopy {
+  RunId run = 0;
+  RunFacts facts;
+  std::vector<vault::SignedCopyWriter::Pass> passes;
+
+  // Whether the run is a copy in pieces, and is vouched for.
+  static bool SuitsVault(const RunSummary& run, const Outlook& outlook);
+  // The oldest comes first.
+  static std::vector<HeldCopy> All(const Outlook& outlook);
+
+  // The branch of a database that is built from it. Its one leg is the run that makes the copy consistent.
+  Result<Branch> ReadBranch(HeldFrames& frames) const;
+  Result<vault::NewSnapshot> Store(HeldFrames& frames, const vault::Period& period,
+                                   const vault::SnapshotWriter::Options& options) const;
+};
+
+// The periods that have the WAL which makes a copy consistent. `copy` is from ReadBranch().
+Result<std::vector<vault::Period>> FindPeriodsOf(const Branch& copy, const vault::Store& store);
 
 }  // namespace pgdiode

@@ -1,6 +1,5 @@
 #include "past/keeper/vault_inbox.h"
 
-#include "mirror/seed_order.h"
 #include "past/keeper/receivers_copy.h"
 
 namespace pgdiode {
@@ -8,17 +7,19 @@ namespace {
 
 constexpr uint32_t kFileBytes = 16 << 20;
 
-// The newest copy whose start the receivers hold, unless they hold all of it.
-const RunSummary* FindArriving(const Outlook& outlook) {
-  const RunSummary* newest = nullptr;
-  for (const RunSummary& run : outlook.catalog.runs) {
-    if (ReceiversCopy::SuitsVault(run, outlook) && (newest == nullptr || run.facts.time > newest->facts.time))
-      newest = &run;
-  }
-  const bool arriving = newest != nullptr && Holds(newest->held, 0) && !newest->CompleteCopy() &&
-                        EarlierPasses(*newest, outlook.catalog.runs).empty() &&
-                        !CannotFinish(newest->run, 0, outlook);
-  return arriving ? newest : nullptr;
+// The oldest first.
+std::vector<EarlierPass> PassesOf(const RunSummary& copy, const Catalog& catalog) {
+  std::vector<EarlierPass> passes = EarlierPasses(copy, catalog.runs);
+  std::ranges::reverse(passes);
+  passes.push_back({copy.run, copy.facts.copy_size != 0 ? copy.facts.copy_size : UINT64_MAX, &copy});
+  return passes;
+}
+
+bool HasLostAPart(const std::vector<EarlierPass>& passes, const Catalog& catalog) {
+  return std::ranges::any_of(passes, [&](const EarlierPass& pass) {
+    return (pass.held ? ReachFrom(pass.held->held, 0) : 0) <
+           std::min(pass.bytes, catalog.EvictedOf(pass.run));
+  });
 }
 
 }  // namespace
@@ -29,126 +30,152 @@ VaultInbox::VaultInbox(const MirrorConfig& config, const vault::Store& vault, co
       store_{vault.disk, vault.directory / (std::string("inbox") + vault::kUnfinished), vault.keys},
       space_(space) {}
 
-Result<> VaultInbox::Clear() {
-  arriving_.reset();
-  whole_.Set(nullptr);
-  TRY(store_.disk->Remove(store_.directory));
-  clear_ = true;
+void VaultInbox::Collection::Note(const FrameHeader& header) {
+  pass.run = header.place.segment.run;
+  pass.facts.Merge(RunFacts::Of(header));
+  pass.held.add(Interval(0, header.end));
+}
+
+// They are those of the newest copy, and of the newest that has ended, since a new period may need that.
+std::vector<EarlierPass> VaultInbox::Wanted(const Outlook& receivers, const Outlook& with_inbox) {
+  const Catalog& catalog = with_inbox.catalog;
+  const RunSummary* newest = nullptr;
+  const RunSummary* ended = nullptr;
+  for (const RunSummary& run : catalog.runs) {
+    if (!HeldCopy::SuitsVault(run, with_inbox)) continue;
+    if (newest == nullptr || run.facts.time > newest->facts.time) newest = &run;
+    if (HasAllPasses(run, catalog.runs) && (ended == nullptr || run.facts.time > ended->facts.time))
+      ended = &run;
+  }
+  const Collections collections = collections_.Get();
+  std::vector<EarlierPass> wanted;
+  uint64_t bytes = 0;
+  for (const RunSummary* copy : {newest, ended != newest ? ended : nullptr}) {
+    if (copy == nullptr || released_.Get().contains(copy->run)) continue;
+    const RunSummary* offered = receivers.catalog.Find(copy->run);
+    const std::vector<EarlierPass> passes = PassesOf(*copy, catalog);
+    if ((offered != nullptr && HasAllPasses(*offered, receivers.catalog.runs)) ||
+        HasLostAPart(passes, catalog))
+      continue;
+    for (const EarlierPass& pass : passes)
+      bytes += collections.contains(pass.run) ? collections.at(pass.run).stored_bytes : 0;
+    // The vault needs as much room again to take the copy, and its WAL comes first.
+    if (space_.room() < bytes && (copy != ended || !wanted.empty())) {
+      spdlog::info("the vault collects base copy {} no further, for lack of room", FormatRun(copy->run));
+      Release(copy->run);
+      continue;
+    }
+    wanted.insert(wanted.begin(), passes.begin(), passes.end());
+  }
+  return wanted;
+}
+
+Result<> VaultInbox::KeepOnly(const std::vector<EarlierPass>& wanted) {
+  for (const auto& [run, collection] : collections_.Get()) {
+    if (std::ranges::count(wanted, run, &EarlierPass::run) > 0) continue;
+    const bool none_left =
+        collections_.With([run = run](Collections& all) { return all.erase(run), all.empty(); });
+    TRY(store_.disk->Remove(none_left ? store_.directory : store_.directory / collection.files.name()));
+  }
   return {};
 }
 
-Result<bool> VaultInbox::Step(const Outlook& outlook, const std::stop_token& stop) {
-  const RunSummary* copy = FindArriving(outlook);
-  const auto whole = whole_.Get();
-  if (const Collection* held = whole ? whole.get() : arriving_ ? &*arriving_ : nullptr) {
-    const RunId run = held->copy.run;
-    const RunSummary* offered = outlook.catalog.Find(run);
-    // The vault needs as much room again to take the copy, and its WAL comes first.
-    const bool hopeless = !whole && (space_.room() < held->stored_bytes ||
-                                     CannotFinish(run, ReachFrom(held->copy.held, 0), outlook));
-    if (hopeless) {
-      spdlog::info("the vault collects base copy {} no further, for lack of room or of its rest",
-                   FormatRun(run));
-      released_ = run;
-    }
-    const RunSummary* complete = ReceiversCopy::Newest(outlook, held->copy.facts.system_id);
-    const auto is_newer = [&](const RunSummary* other) {
-      return other != nullptr && other->run != run && other->facts.time > held->copy.facts.time;
-    };
-    if (released_ == run || is_newer(copy) || is_newer(complete) ||
-        (offered != nullptr && offered->CompleteCopy())) {
-      TRY(Clear());
-    } else if (!whole && offered != nullptr && Holds(offered->held, ReachFrom(held->copy.held, 0))) {
-      TRY(Collect(outlook, *offered, stop));
-      return arriving_ && Holds(offered->held, ReachFrom(arriving_->copy.held, 0));
-    }
-    return false;
+Result<bool> VaultInbox::Step(const Outlook& receivers, const std::stop_token& stop) {
+  // With two plants no copy suits, and either's may be wanted later.
+  if (receivers.plants == Plants::kTwo) return false;
+  if (!std::exchange(resumed_, false)) TRY(Resume());
+  const Outlook with_inbox = AddTo(receivers);
+  const std::vector<EarlierPass> wanted = Wanted(receivers, with_inbox);
+  TRY(KeepOnly(wanted));
+  bool more = false;
+  for (const EarlierPass& pass : wanted) {
+    const uint64_t start = collections_.With([&](const Collections& all) {
+      return all.contains(pass.run) ? ReachFrom(all.at(pass.run).pass.held, 0) : 0;
+    });
+    const RunSummary* offered = receivers.catalog.Find(pass.run);
+    const uint64_t limit = offered != nullptr ? std::min(pass.bytes, ReachFrom(offered->held, start)) : 0;
+    if (start >= limit || space_.room() / 2 < kFileBytes) continue;
+    TRY(Collect(pass.run, start, limit, stop));
+    more |= collections_.With(
+        [&](const Collections& all) { return !Holds(all.at(pass.run).pass.held, limit - 1); });
   }
-  if (!clear_ && Resume().value_or(false)) return true;
-  if (!clear_) TRY(Clear());
-  if (copy == nullptr || copy->run == released_ || space_.room() / 2 < kFileBytes) return false;
-  clear_ = false;
-  TRY(store_.disk->MakeDirectories(store_.directory));
-  arriving_ = {TRY(vault::Period::Create(store_)), {copy->run, copy->facts}};
-  return true;
+  resumed_ = true;
+  return more;
 }
 
-Result<> VaultInbox::Collect(const Outlook& outlook, const RunSummary& copy, const std::stop_token& stop) {
-  ReceiversCopy receivers(config_, *this, outlook, copy, stop);
-  const uint64_t start = ReachFrom(arriving_->copy.held, 0);
-  const uint64_t limit = ReachFrom(copy.held, start);
-  vault::SealedWriter file = TRY(vault::SealedWriter::Create(arriving_->files, vault::DataName(start)));
-  uint64_t end = start;
-  while (end < limit && file.size() < kFileBytes) {
-    for (const Frame& frame : TRY(receivers.Fetch(copy.run, end, limit))) {
-      const FrameHeader& header = frame.header();
-      if (header.start > end || header.end <= end || !frame.SignedBy(store_.keys.verifier)) break;
+Result<> VaultInbox::Collect(RunId pass, uint64_t start, uint64_t limit, const std::stop_token& stop) {
+  if (start == 0) TRY(store_.disk->MakeDirectories(store_.directory));
+  Collection collection =
+      start == 0 ? Collection{TRY(vault::Period::Create(store_))} : collections_.Get().at(pass);
+  HeldFrames held(config_, *this, stop);
+  vault::SealedWriter file = TRY(vault::SealedWriter::Create(collection.files, vault::DataName(start)));
+  for (uint64_t end = start; end < limit && file.size() < kFileBytes;) {
+    for (const Frame& frame : TRY(held.Fetch(pass, end, limit))) {
       TRY(file.Add(frame.bytes(), vault::Compression::kNone));
-      arriving_->copy.facts.Merge(RunFacts::Of(header));
-      end = header.end;
+      collection.Note(frame.header());
+      end = frame.header().end;
     }
   }
   TRY(file.Finish({}));
-  arriving_->starts.insert(start);
-  arriving_->stored_bytes += file.size();
-  arriving_->copy.held.add(Interval(start, end));
-  PublishIfWhole();
+  collection.starts.insert(start);
+  collection.stored_bytes += file.size();
+  collections_.With([&](Collections& all) { all.insert_or_assign(pass, std::move(collection)); });
   return {};
 }
 
 // Each file was durable before the next was begun, so the last tells how far they reach.
-Result<bool> VaultInbox::Resume() {
-  const std::vector<vault::Period> periods = TRY(vault::Period::List(store_));
-  if (periods.size() != 1) return false;
-  Collection found{periods.front()};
-  const std::vector<vault::DataId> starts = TRY(found.files.DataFiles());
-  if (starts.empty() || starts.front() != 0) return false;
-  TRY(found.files.RemoveUnfinishedSnapshots());
-  const auto last = TRY(vault::SealedReader::Open(found.files, vault::DataName(starts.back())));
+Result<VaultInbox::Collection> VaultInbox::Reopen(const vault::Period& files) const {
+  const std::vector<vault::DataId> starts = TRY(files.DataFiles());
+  if (starts.empty() || starts.front() != 0) return Fail("it lacks its start");
+  TRY(files.RemoveUnfinishedSnapshots());
+  Collection found{files, {}, {starts.begin(), starts.end()}};
+  const auto last = TRY(vault::SealedReader::Open(files, vault::DataName(starts.back())));
   TRY(last.ForEachBlock([&](const vault::SealedReader::Block& block) -> Result<> {
     const std::optional<Frame> frame = Frame::Parse(block.content);
     if (!frame || !frame->SignedBy(store_.keys.verifier)) return last.Malformed();
-    found.copy.run = frame->header().place.segment.run;
-    found.copy.facts.Merge(RunFacts::Of(frame->header()));
-    found.copy.held.add(Interval(0, frame->header().end));
+    found.Note(frame->header());
     return {};
   }));
-  found.starts = {starts.begin(), starts.end()};
   for (const uint64_t start : starts)
-    found.stored_bytes += TRY(vault::SealedReader::Open(found.files, vault::DataName(start))).size();
-  arriving_ = std::move(found);
-  PublishIfWhole();
-  return true;
+    found.stored_bytes += TRY(vault::SealedReader::Open(files, vault::DataName(start))).size();
+  return found;
 }
 
-void VaultInbox::PublishIfWhole() {
-  if (arriving_->copy.CompleteCopy())
-    whole_.Set(std::make_shared<const Collection>(*std::exchange(arriving_, std::nullopt)));
+Result<> VaultInbox::Resume() {
+  Collections found;
+  for (const vault::Period& files : vault::Period::List(store_).value_or(std::vector<vault::Period>())) {
+    const Result<Collection> collection = Reopen(files);
+    if (!collection || !found.emplace(collection->pass.run, *collection).second)
+      TRY(store_.disk->Remove(store_.directory / files.name()));
+  }
+  if (found.empty()) TRY(store_.disk->Remove(store_.directory));
+  collections_.Set(std::move(found));
+  return {};
 }
 
 Outlook VaultInbox::AddTo(Outlook outlook) const {
-  if (const auto whole = whole_.Get()) AddRun(whole->copy, outlook.catalog.runs);
+  collections_.With([&](const Collections& all) {
+    for (const auto& [run, collection] : all) AddRun(collection.pass, outlook.catalog.runs);
+  });
   return outlook;
 }
 
-bool VaultInbox::Has(RunId copy) const {
-  const auto whole = whole_.Get();
-  return whole && whole->copy.run == copy;
-}
-
-Result<std::vector<Frame>> VaultInbox::Read(uint64_t position) const {
-  const auto whole = whole_.Get();
-  if (!whole) return Fail("the copy has left the vault's inbox");
-  const uint64_t start = *std::prev(whole->starts.upper_bound(position));
-  const vault::SealedReader file = TRY(vault::SealedReader::Open(whole->files, vault::DataName(start)));
+Result<std::vector<Frame>> VaultInbox::Read(RunId pass, uint64_t position) const {
+  using Place = std::optional<std::pair<vault::Period, uint64_t>>;
+  const Place place = collections_.With([&](const Collections& all) -> Place {
+    const auto found = all.find(pass);
+    if (found == all.end() || !Holds(found->second.pass.held, position)) return std::nullopt;
+    return std::pair(found->second.files, *std::prev(found->second.starts.upper_bound(position)));
+  });
   std::vector<Frame> frames;
+  if (!place) return frames;
+  const auto file = TRY(vault::SealedReader::Open(place->first, vault::DataName(place->second)));
   TRY(file.ForEachBlock([&](const vault::SealedReader::Block& block) -> Result<> {
     std::optional<Frame> frame = Frame::Parse(block.content);
     if (!frame) return file.Malformed();
     if (frame->header().end > position) frames.push_back(std::move(*frame));
     return {};
   }));
-  if (frames.empty()) return file.Malformed();
   return frames;
 }
 

@@ -8,44 +8,51 @@
 
 namespace pgdiode {
 
-// A base copy can be larger than a receiver's spool, and a vault can take it only once it has ended. So this
-// collects the frames of a copy while it arrives, sealed, on the vault's disk. Step() is for one thread.
+// A base copy or a patch can be larger than a receiver's spool, and a vault can take it only once it has
+// ended. So this collects the frames of each pass while it arrives, sealed, on the vault's disk. Step() is
+// for one thread.
 class VaultInbox {
  public:
   VaultInbox(const MirrorConfig& config, const vault::Store& vault, const vault::Space& space);
 
   // Returns whether there may be more to collect at once.
-  Result<bool> Step(const Outlook& outlook, const std::stop_token& stop);
+  Result<bool> Step(const Outlook& receivers, const std::stop_token& stop);
 
-  // Adds the copy to the catalog, if all of it is here.
+  // Adds what is here to the catalog.
   Outlook AddTo(Outlook outlook) const;
-  bool Has(RunId copy) const;
-  // Of that copy. The first holds `position`.
-  Result<std::vector<Frame>> Read(uint64_t position) const;
-  // The vault has stored that copy. Any other stays until the next arrives, since a new period may need it.
-  void Release(RunId copy) { released_ = copy; }
+  // The first holds `position`. None if that is not here.
+  Result<std::vector<Frame>> Read(RunId pass, uint64_t position) const;
+  // The vault has no more use for that copy.
+  void Release(RunId copy) {
+    released_.With([&](std::set<RunId>& released) { released.insert(copy); });
+  }
 
  private:
+  // The start of one pass, without a hole.
   struct Collection {
     vault::Period files;  // Each is named for the position at which it starts.
-    RunSummary copy;
+    RunSummary pass;
     std::set<uint64_t> starts;
     uint64_t stored_bytes = 0;
-  };
 
-  Result<> Collect(const Outlook& outlook, const RunSummary& copy, const std::stop_token& stop);
-  // Takes up what an earlier start has collected. False if that is nothing.
-  Result<bool> Resume();
-  void PublishIfWhole();
-  Result<> Clear();
+    void Note(const FrameHeader& header);
+  };
+  using Collections = std::map<RunId, Collection>;
+
+  // The passes to have, the oldest first, each with the bytes that count.
+  std::vector<EarlierPass> Wanted(const Outlook& receivers, const Outlook& with_inbox);
+  Result<> KeepOnly(const std::vector<EarlierPass>& wanted);
+  Result<> Collect(RunId pass, uint64_t start, uint64_t limit, const std::stop_token& stop);
+  // Takes up what an earlier start has collected, and removes what cannot be read.
+  Result<> Resume();
+  Result<Collection> Reopen(const vault::Period& files) const;
 
   const MirrorConfig& config_;
   const vault::Store store_;
   const vault::Space& space_;
-  bool clear_ = false;  // Nothing is on the disk.
-  std::optional<Collection> arriving_;
-  Guarded<std::shared_ptr<const Collection>> whole_;
-  std::atomic<RunId> released_ = 0;
+  bool resumed_ = false;  // The disk has only what `collections_` says.
+  mutable Guarded<Collections> collections_;
+  Guarded<std::set<RunId>> released_;
 };
 
 }  // namespace pgdiode

@@ -3,7 +3,6 @@
 #include "base/units.h"
 #include "mirror/seeder.h"
 #include "pagestore/slice_reader.h"
-#include "past/keeper/receivers_copy.h"
 #include "past/keeper/vault_recorder.h"
 #include "past/keeper/vault_snapshot.h"
 #include "past/vault/doubts.h"
@@ -149,10 +148,14 @@ void VaultKeeper::WatchDoubts(Replica& replica, const std::stop_token& stop) {
     const ByteView bytes = TRY(reader.Read(path, page, SliceReader::From::kCache)).bytes;
     return bytes.size() < kPageBytes ? Bytes() : Bytes(bytes.begin(), bytes.begin() + kPageBytes);
   };
-  const auto review = [&](const vault::MirrorPages& pages) -> Result<> {
+  const auto review = [&](vault::MirrorPages pages) -> Result<> {
     TRY(Open());
     const auto one_at_a_time = TRY(disk_.Lock(doubts_));
-    for (const vault::Period& period : TRY(vault::Period::List(store_))) {
+    const std::vector<vault::Period> periods = TRY(vault::Period::List(store_));
+    pages.lacks_images = std::ranges::any_of(periods, [&](const vault::Period& period) {
+      return disk_.Exists(period.PathOf(vault::kNoImagesReceipt));
+    });
+    for (const vault::Period& period : periods) {
       const std::vector<SnapshotId> before = TRY(period.DoubtedSnapshots());
       TRY(vault::ReviewDoubts(period, pages));
       if (TRY(period.DoubtedSnapshots()) != before)
@@ -217,10 +220,10 @@ void VaultKeeper::Maintain(Lifecycle& lifecycle, const std::stop_token& stop) {
       next_survey = Now() + (Now() - began) * kRestPerFailure;
     }
     bool copy_waits = false;
+    if (recording && recording->period.name() != state.surveyed) next_copy_ = {};
     if (recording && Now() >= next_copy_) {
       const Instant began = Now();
-      const Result<bool> settled =
-          StoreCopy(*recording, inbox_.AddTo(lifecycle.context().sources.outlook(began)), stop);
+      const Result<bool> settled = StoreCopies(*recording, lifecycle.context().sources.outlook(began), stop);
       if (stop.stop_requested()) return;
       if (!troubles_.Note("the plant's base copy is not stored in the vault", settled)) {
         next_copy_ = Now() + kRetry + (Now() - began) * kRestPerFailure;
@@ -235,10 +238,28 @@ void VaultKeeper::Maintain(Lifecycle& lifecycle, const std::stop_token& stop) {
   }
 }
 
+// The last period counts as ended once it has stopped growing, as it does at a fork.
+Result<> VaultKeeper::WriteRecords() {
+  const std::vector<vault::Period> periods = TRY(vault::Period::List(store_));
+  TRY(vault::WriteMissingReceipts(periods));
+  for (const vault::Period& period : periods) {
+    const auto total = TRY(vault::PeriodWal::Open(period))->total();
+    if (!total) continue;
+    const std::pair end(period.name(), total->end);
+    if (&period == &periods.back() && std::exchange(last_end_, end) != end) continue;
+    // A full or damaged vault has its own warning.
+    const Result<> recorded = vault::PeriodKeys::Record(period, total->end);
+    if (!recorded && recorded.error().code != kDiskFull && recorded.error().code != kVaultDamaged)
+      return recorded;
+  }
+  return {};
+}
+
 Result<> VaultKeeper::Expire() {
   TRY(Open());
   Result<> expired = expiry_.Run(now().age - past_.keep, WriterOptions().damaged);
   if (expired) troubles_.Note("part of the vault cannot be read", expiry_.readable());
+  if (expired) expired = WriteRecords();
   TRY(Survey());
   return expired;
 }
@@ -286,28 +307,13 @@ vault::SnapshotWriter::Options VaultKeeper::WriterOptions() const {
   return options;
 }
 
-Result<bool> VaultKeeper::StoreCopy(const Recording& recording, const Outlook& outlook,
-                                    const std::stop_token& stop) {
-  const vault::Period& period = recording.period;
-  const RunSummary* newest = ReceiversCopy::Newest(outlook, recording.layout.system_id);
-  if (newest == nullptr || judged_copy_ == std::pair(period.name(), newest->run)) return true;
-  const auto is_as_new = [&](const SnapshotId& id) {
-    return id.signed_copy && id.start >= newest->facts.log_start;
+Result<bool> VaultKeeper::StoreCopies(const Recording& recording, const Outlook& outlook,
+                                      const std::stop_token& stop) {
+  const auto publish = [&](const vault::Period& period, vault::NewSnapshot copy) {
+    return Publish(period, std::move(copy), stop);
   };
-  if (std::ranges::none_of(TRY(period.Snapshots()), is_as_new)) {
-    if (recording.end < newest->facts.log_start) return false;
-    ReceiversCopy copy(config_, inbox_, outlook, *newest, stop);
-    const ReceiversCopy::Facts facts = TRY(copy.ReadFacts());
-    if (recording.end < facts.consistent_at) return false;
-    const auto wal = TRY(vault::PeriodWal::Open(period));
-    if (ReachFrom(wal->held(), recording.layout.SegmentStart(facts.start)) >= facts.consistent_at &&
-        TRY(wal->SharesHistory(facts.log_run, facts.consistent_at))) {
-      TRY(Publish(recording, TRY(copy.Store(period, WriterOptions())), stop));
-      inbox_.Release(newest->run);
-    }
-  }
-  judged_copy_ = {period.name(), newest->run};
-  return true;
+  return archiver_.Step(outlook, {recording.period.name(), recording.layout, recording.end}, WriterOptions(),
+                        publish, stop);
 }
 
 bool VaultKeeper::SnapshotIfDue(Lifecycle& lifecycle, const std::stop_token& stop) {
@@ -366,7 +372,7 @@ Result<std::string> VaultKeeper::TakeSnapshot(const Replica::Loan& loan, const S
   state_.With([&](State& latest) { latest.healing &= latest.damage != state.damage; });
   if (!snapshot || repeats)
     return "The last snapshot is of the plant's latest checkpoint, so none is needed.";
-  TRY(Publish(*state.recording, *snapshot, either.get_token()));
+  TRY(Publish(period, *snapshot, either.get_token()));
   taken_ = snapshot->id;
   taken_in_ = start;
   return fmt::format("The vault has a snapshot for the moments from {} on.",
@@ -392,18 +398,21 @@ Result<> VaultKeeper::AwaitWal(const vault::Period& period, Lsn end, const std::
   return AwaitRecorder(period, stored, stop);
 }
 
-Result<> VaultKeeper::Publish(const Recording& recording, vault::NewSnapshot snapshot,
+Result<> VaultKeeper::Publish(const vault::Period& period, vault::NewSnapshot snapshot,
                               const std::stop_token& stop) {
   // A copy of the vault takes only finished files, and must have the WAL of each snapshot that it takes.
-  const uint64_t close = state_.With([](State& state) { return ++state.closes_asked; });
-  close_asked_.Notify();
-  TRY(AwaitRecorder(
-      recording.period, [&](const State& state) { return state.closes_done >= close; }, stop));
+  const std::vector<vault::Period> periods = TRY(vault::Period::List(store_));
+  if (periods.empty() || periods.back().number() <= period.number()) {
+    const uint64_t close = state_.With([](State& state) { return ++state.closes_asked; });
+    close_asked_.Notify();
+    TRY(AwaitRecorder(
+        period, [&](const State& state) { return state.closes_done >= close; }, stop));
+  }
   snapshot.snapshot.summary.age = now().age;  // It serves no moment at which it was still being taken.
-  TRY(snapshot.snapshot.Publish(recording.period, snapshot.id));
+  TRY(snapshot.snapshot.Publish(period, snapshot.id));
   ++published_;
-  spdlog::info("the vault has stored {} of {}",
-               snapshot.id.signed_copy ? "the plant's base copy" : "a snapshot",
+  const char* const of_the_plant = snapshot.id.patch ? "the plant's patch" : "the plant's base copy";
+  spdlog::info("the vault has stored {} of {}", snapshot.id.signed_copy ? of_the_plant : "a snapshot",
                FormatLsn(snapshot.id.start));
   return Survey();
 }

@@ -3,7 +3,7 @@
 #include "base/text/json.h"
 #include "mirror/lifecycle.h"
 #include "ops/node/config.h"
-#include "past/keeper/vault_inbox.h"
+#include "past/keeper/copy_archiver.h"
 #include "past/keeper/vault_scrub_notes.h"
 #include "past/keeper/vault_sums.h"
 #include "past/keeper/vault_witness.h"
@@ -80,10 +80,11 @@ class VaultKeeper {
   // Keeps restores from the snapshots that hold a page which the standby withholds.
   void WatchDoubts(Replica& replica, const std::stop_token& stop);
   void CollectCopies(const Sources& sources, const std::stop_token& stop);
+  Result<> WriteRecords();
   Result<> Expire();
   Result<> Survey();
   // False while a copy waits for its WAL.
-  Result<bool> StoreCopy(const Recording& recording, const Outlook& outlook, const std::stop_token& stop);
+  Result<bool> StoreCopies(const Recording& recording, const Outlook& outlook, const std::stop_token& stop);
   // Returns whether one failed, and so may have left files to remove.
   bool SnapshotIfDue(Lifecycle& lifecycle, const std::stop_token& stop);
   Result<std::string> TakeSnapshot(const Replica::Loan& loan, const State& state,
@@ -91,7 +92,7 @@ class VaultKeeper {
   Result<> AwaitRecorder(const vault::Period& period, const std::function<bool(const State&)>& done,
                          const std::stop_token& stop) const;
   Result<> AwaitWal(const vault::Period& period, Lsn end, const std::stop_token& stop) const;
-  Result<> Publish(const Recording& recording, vault::NewSnapshot snapshot, const std::stop_token& stop);
+  Result<> Publish(const vault::Period& period, vault::NewSnapshot snapshot, const std::stop_token& stop);
   void Answer(uint64_t requests, const Result<std::string>& outcome);
   Result<> ScrubOnce(VaultScrubNotes& notes, const std::stop_token& stop);
 
@@ -118,7 +119,8 @@ class VaultKeeper {
 
   // Only for Maintain().
   vault::Expiry expiry_;
-  std::pair<std::string, RunId> judged_copy_;  // By the period's name.
+  CopyArchiver archiver_{config_, store_, inbox_};
+  std::pair<std::string, Lsn> last_end_;  // Of the last period, at the last expiry.
   Instant next_copy_;
   Instant next_snapshot_;
   SnapshotId taken_;

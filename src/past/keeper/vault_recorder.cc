@@ -3,7 +3,6 @@
 #include "mirror/halts.h"
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
-#include "past/keeper/receivers_copy.h"
 #include "past/vault/period_wal.h"
 #include "standby/process/pgdata.h"
 
@@ -14,16 +13,66 @@ constexpr Duration kStep = 1s;
 // WAL that the sender cannot repair is given up soon only if every receiver says that it lacks it.
 constexpr Duration kPatience = 3s, kPatienceWithSilentReceivers = 10min;
 
+bool Follows(const Branch& branch, RunId run) {
+  return std::ranges::count(branch.legs, run, &Branch::Leg::run) > 0;
+}
+
+// The digest at the end of a period.
+struct PeriodEnd {
+  WalLayout layout;
+  LogHasher hasher;
+  Timeline timeline = 0;
+
+  // Nothing if the period's own frames disagree.
+  static Result<std::optional<PeriodEnd>> Of(const vault::Period& period, Lsn end) {
+    const auto wal = TRY(vault::PeriodWal::Open(period));
+    const WalLayout layout = TRY(wal->ContextAt(end - 1)).layout;
+    const Lsn start = layout.SegmentStart(end - 1);
+    PeriodEnd found{layout, {layout, start, TRY(wal->FrameHolding(start))->header().digest.previous}};
+    while (found.hasher.position() < end) {
+      const auto frame = TRY(wal->FrameHolding(found.hasher.position()));
+      if (Continue(found.hasher, found.timeline, frame->header(), TRY(frame->Open())) == Kinship::kDiffers)
+        return std::nullopt;
+      found.timeline = frame->header().timeline;
+    }
+    return found;
+  }
+
+  // For a frame that holds the next byte.
+  Result<bool> LeadsTo(const Frame& frame) const {
+    LogHasher next = hasher;
+    return frame.header().system_id == layout.system_id &&
+           Continue(next, timeline, frame.header(), TRY(frame.Open())) == Kinship::kSame;
+  }
+};
+
+Result<WallTime> TimeOfFirstFrame(const vault::Period& period) {
+  const auto wal = TRY(vault::PeriodWal::Open(period));
+  if (wal->held().empty()) return WallTime();
+  return TRY(wal->FrameHolding(wal->held().begin()->lower()))->header().time;
+}
+
+// Whether the receivers have the WAL from `from` to `goal`, or a patch for what they lack.
+bool LeadsOn(const Outlook& outlook, uint64_t system_id, Lsn from, Lsn goal) {
+  const Intervals log = HeldLog(outlook.catalog.runs, system_id);
+  Lsn reach = ReachFrom(log, from);
+  for (const HeldCopy& copy : HeldCopy::All(outlook)) {
+    if (copy.facts.is_patch() && copy.facts.system_id == system_id && copy.facts.basis.since <= reach)
+      reach = std::max(reach, ReachFrom(log, copy.facts.log_start));
+  }
+  return reach >= goal;
+}
+
 }  // namespace
 
 VaultRecorder::VaultRecorder(const MirrorConfig& config, vault::Store store, const VaultInbox& inbox,
                              Replica& replica, const std::stop_token& stop)
     : config_(config),
       store_(std::move(store)),
-      inbox_(inbox),
       replica_(replica),
       stop_(stop),
-      feed_(config, replica.follower(), stop) {}
+      feed_(config, replica.follower(), stop),
+      held_(config, inbox, stop) {}
 
 Result<> VaultRecorder::Written(Result<> outcome) {
   if (!outcome) {
@@ -62,82 +111,184 @@ Result<bool> VaultRecorder::Step(const Outlook& outlook, const vault::KeeperTime
   if (outlook.heard && outlook.heard->beacon.plant) sender_runs_.Note(outlook.heard->beacon);
   if (writer_ && !store_.disk->Exists(writer_->period().PathOf("")))
     TRY(Written(Fail("its last period has been removed")));
-  if (!attached_) TRY(Attach(outlook, now));
-  return attached_ ? Copy(outlook, now) : true;
+  const bool busy = !attached_ && TRY(Attach(outlook, now));
+  return attached_ ? Copy(outlook, now) : !busy;
 }
 
 // A run is one history, so the branch continues the period if both have its last byte from the same run.
 // Otherwise the digests must prove it, as they do when a mirror changes runs.
-Result<std::optional<bool>> VaultRecorder::ContinuesPeriod() {
+Result<std::optional<bool>> VaultRecorder::ContinuesPeriod(const Outlook& outlook) {
   const Lsn end = writer_->end();
   const Branch branch = replica_.follower().branch();
   const LogPoint& tip = branch.tip.point;
   if (branch.LegAt(std::max(end - 1, branch.legs.front().from))->first == writer_->run())
     return end <= tip.lsn ? std::optional(true) : std::nullopt;  // It may yet turn to another run.
-  if (tip.lsn < end) return false;
-
-  const auto wal = TRY(vault::PeriodWal::Open(writer_->period()));
-  if (TRY(wal->ContextAt(end - 1)).layout != branch.layout) return false;
-  const Lsn start = branch.layout.SegmentStart(end - 1);
-  LogHasher hasher(branch.layout, start, TRY(wal->FrameHolding(start))->header().digest.previous);
-  Timeline timeline = 0;
-  while (hasher.position() < end) {
-    const auto frame = TRY(wal->FrameHolding(hasher.position()));
-    if (Continue(hasher, timeline, frame->header(), TRY(frame->Open())) == Kinship::kDiffers) return false;
-    timeline = frame->header().timeline;
+  if (tip.lsn < end) {
+    const RunSummary* followed = outlook.catalog.Find(branch.legs.back().run);
+    return followed != nullptr && ReachFrom(followed->held, tip.lsn) >= end ? std::nullopt
+                                                                            : std::optional(false);
   }
-  if (tip.lsn == end) return Compare(hasher.point(timeline), tip) == Kinship::kSame;
+
+  const std::optional<PeriodEnd> last = TRY(PeriodEnd::Of(writer_->period(), end));
+  if (!last || last->layout != branch.layout) return false;
+  if (tip.lsn == end) return Compare(last->hasher.point(last->timeline), tip) == Kinship::kSame;
   const std::optional<Frame> next = TRY(feed_.ReadFrame(end));
   if (!next) return std::nullopt;
-  return Continue(hasher, timeline, next->header(), TRY(next->Open())) == Kinship::kSame;
+  return TRY(last->LeadsTo(*next));
 }
 
-Result<> VaultRecorder::Attach(const Outlook& outlook, const vault::KeeperTime& now) {
+Result<bool> VaultRecorder::Extend(const Outlook& outlook, RunId run, const vault::KeeperTime& now) {
+  const RunSummary* summary = outlook.catalog.Find(run);
+  if (summary == nullptr || summary->facts.is_copy || outlook.shunned.contains(run)) return false;
+  const Lsn from = writer_->end();
+  const Lsn goal = ReachFrom(summary->held, from);
+  for (const Instant deadline = Now() + kStep; writer_->end() < goal && Now() < deadline;) {
+    const Result<std::vector<Frame>> frames = held_.Fetch(run, writer_->end(), goal);
+    if (!frames) {
+      if (writer_->end() == from && !GivesUp(outlook)) return Fail(frames.error());
+      break;
+    }
+    if (run != writer_->run()) {
+      const auto last = PeriodEnd::Of(writer_->period(), from).value_or(std::nullopt);
+      if (!last || !TRY(last->LeadsTo(frames->front()))) return false;
+    }
+    for (const Frame& frame : *frames) TRY(Written(writer_->Add(frame, now)));
+    missing_since_.reset();
+  }
+  TRY(Written(writer_->Sync(now)));
+  return writer_->end() > from;
+}
+
+// At a fork, the history that the plant left first comes first.
+Result<bool> VaultRecorder::ExtendByAnyRun(const Outlook& outlook, const vault::KeeperTime& now) {
+  std::vector<RunSummary> runs = outlook.catalog.runs;
+  std::ranges::sort(
+      runs, {}, [&](const RunSummary& run) { return std::pair(run.run != writer_->run(), run.facts.time); });
+  for (const RunSummary& run : runs) {
+    if (TRY(Extend(outlook, run.run, now))) return true;
+  }
+  return false;
+}
+
+Result<bool> VaultRecorder::Attach(const Outlook& outlook, const vault::KeeperTime& now) {
+  const auto begin = [&](std::string_view why) -> Result<bool> {
+    const uint32_t last = writer_ ? writer_->period().number() : 0;
+    TRY(BeginPeriod(outlook, 0, now, why));
+    return writer_ && writer_->period().number() != last;
+  };
   if (!writer_) {
     const std::vector<vault::Period> periods = TRY(vault::Period::List(store_));
-    if (periods.empty()) return BeginPeriod(outlook, 0, now, "the vault is new");
+    if (periods.empty()) return begin("the vault is new");
     writer_ = TRY(vault::WalWriter::Resume(periods.back(), {}));
-    if (!writer_ && TRY(periods.back().RemoveIfEmpty())) return {};
-    if (!writer_) return BeginPeriod(outlook, 0, now, "the end of the last one is damaged or missing");
+    if (!writer_ && TRY(periods.back().RemoveIfEmpty())) return true;
+    if (!writer_) return begin("the end of the last one is damaged or missing");
   }
-  const Result<std::optional<bool>> continues = ContinuesPeriod();
+  // The database may continue the period by another history than the one that it was recording.
+  if (replica_.follower().branch().legs.back().run != writer_->run() &&
+      TRY(Extend(outlook, writer_->run(), now)))
+    return true;
+  const Result<std::optional<bool>> continues = ContinuesPeriod(outlook);
+  if (continues && *continues != false) {
+    attached_ = continues->has_value();
+    missing_since_.reset();
+    return false;
+  }
+  if (outlook.plants == Plants::kTwo) return false;
+  if (TRY(ExtendByAnyRun(outlook, now))) return true;
+  // A receiver that has the period's last byte would have any later one.
+  const RunSummary* own = outlook.catalog.Find(writer_->run());
+  const bool ends = outlook.silent.empty() || (own != nullptr && Holds(own->held, writer_->end() - 1));
   if (!continues && !GivesUp(outlook)) return Fail(continues.error());
-  if (!continues || *continues == false)
-    return BeginPeriod(outlook, 0, now, "a gap or a fork follows the last one");
-  attached_ = continues->has_value();
-  missing_since_.reset();
-  return {};
+  if (continues && !ends && !GivesUp(outlook))
+    return Fail("a receiver that does not answer may have the end of the last period");
+  return begin("a gap or a fork follows the last one");
 }
 
-// It begins with the plant's newest copy if the receivers have all WAL since, and otherwise where the
-// standby's next snapshot can start. The copy must start beyond `after`.
-Result<> VaultRecorder::BeginPeriod(const Outlook& outlook, Lsn after, const vault::KeeperTime& now,
-                                    std::string_view why) {
-  attached_ = false;
+// Nothing if the vault has no use for the copy, or cannot have its WAL.
+Result<std::optional<VaultRecorder::Beginning>> VaultRecorder::BeginningAt(const HeldCopy& copy,
+                                                                           const Outlook& outlook, Lsn after,
+                                                                           Lsn standby_start) {
+  const Result<Branch> read = copy.ReadBranch(held_);
+  if (!read || (copy.facts.is_patch() && (!writer_ || copy.facts.basis.since > writer_->end())))
+    return std::nullopt;
   const Branch branch = replica_.follower().branch();
-  const WalLayout& layout = branch.layout;
+  const RunId run = read->legs.front().run;
+  const Lsn from = read->tip.point.lsn;
+  const bool ours = Follows(branch, run);
+  if (from <= after || (!ours && copy.facts.time > branch.tip.time)) return std::nullopt;
+  if (writer_) {
+    // An older history has had its period, which may have expired.
+    const bool older = !ours && copy.facts.time < TimeOfFirstFrame(writer_->period()).value_or(WallTime());
+    if (older || !TRY(FindPeriodsOf(*read, store_)).empty()) return std::nullopt;
+  } else if (read->layout != branch.layout ||
+             !LeadsOn(outlook, branch.layout.system_id, from, standby_start)) {
+    return std::nullopt;
+  }
+  const RunSummary* log = outlook.catalog.Find(run);
+  const Intervals held = log != nullptr ? log->held : Intervals();
+  if (ReachFrom(held, from) < read->pinned_until && !(ours && from >= standby_start)) return std::nullopt;
+
+  Lsn start = ours ? std::min(from, standby_start) : from;
+  // After a fork, the WAL before the copy can be replayed over the last period's snapshots.
+  if (const auto stretch = held.find(start); writer_ && run != writer_->run() && stretch != held.end()) {
+    const Lsn first = read->layout.SegmentStart(stretch->lower() + read->layout.segment_bytes - 1);
+    if (first < writer_->end() && first > after) start = first;
+  }
+  // The mirror's position says nothing of a history that it may have left.
+  const Lsn served_from = run == branch.legs.back().run ? branch.tip.point.lsn : read->pinned_until;
+  vault::WalContext context{read->layout, served_from, 0, read->histories, read->inventory};
+  if (ours) context.histories = branch.histories;
+  if (const Result<std::vector<Frame>> frames = held_.Fetch(run, start, start + 1))
+    return Beginning{context, start, frames->front()};
+  const std::optional<Frame> first = ours ? feed_.ReadFrame(start).value_or(std::nullopt) : std::nullopt;
+  return first ? std::optional(Beginning{context, start, *first, true}) : std::nullopt;
+}
+
+// It is at the oldest copy or patch that no period has, and otherwise where the standby's next snapshot can
+// start. The copy must start beyond `after`.
+Result<std::optional<VaultRecorder::Beginning>> VaultRecorder::FindBeginning(const Outlook& outlook,
+                                                                             Lsn after) {
+  const Branch branch = replica_.follower().branch();
   const Lsn restartpoint = RestartPoint(PgdataOf(replica_.directory()));
   if (restartpoint == 0) return Fail("cannot read the standby's pg_control");
-  vault::WalContext context{layout, branch.tip.point.lsn, 0, branch.histories, branch.inventory};
-  Lsn start = layout.SegmentStart(restartpoint);
-  if (const RunSummary* copy = ReceiversCopy::Newest(outlook, layout.system_id)) {
-    const Lsn from = layout.SegmentStart(copy->facts.log_start);
-    if (from > after && from < start &&
-        ReachFrom(HeldLog(outlook.catalog.runs, layout.system_id), from) >= start && feed_.ReadFrame(from)) {
-      context.inventory = TRY(ReceiversCopy(config_, inbox_, outlook, *copy, stop_).ReadFacts()).inventory;
-      start = from;
+  const Lsn start = branch.layout.SegmentStart(restartpoint);
+  if (!writer_) begun_with_.clear();
+  for (const HeldCopy& copy : HeldCopy::All(outlook)) {
+    if (begun_with_.contains(copy.run)) continue;
+    if (std::optional<Beginning> found = TRY(BeginningAt(copy, outlook, after, start))) {
+      begun_with_.insert(copy.run);
+      return found;
+    }
+  }
+  const vault::WalContext context{branch.layout, branch.tip.point.lsn, 0, branch.histories, branch.inventory};
+  // If the database left the last period at a fork, the WAL since can be replayed over that one's snapshots.
+  if (const auto left = std::ranges::find(branch.legs, writer_ ? writer_->run() : 0, &Branch::Leg::run);
+      branch.legs.end() - left > 1) {
+    const Lsn turn = branch.layout.SegmentStart(std::next(left)->from - 1);
+    for (const Lsn from : {turn - branch.layout.segment_bytes, turn}) {
+      if (from <= after || from >= start) continue;
+      if (const auto first = feed_.ReadFrame(from).value_or(std::nullopt))
+        return Beginning{context, from, *first, true};
     }
   }
   const std::optional<Frame> first = TRY(feed_.ReadFrame(start));
-  if (!first) return {};
+  return first ? std::optional(Beginning{context, start, *first, true}) : std::nullopt;
+}
+
+Result<> VaultRecorder::BeginPeriod(const Outlook& outlook, Lsn after, const vault::KeeperTime& now,
+                                    std::string_view why) {
+  attached_ = false;
+  const std::optional<Beginning> beginning = TRY(FindBeginning(outlook, after));
+  if (!beginning) return {};
+  const auto& [context, start, first, of_the_branch] = *beginning;
 
   TRY(Close(now));
   const Lsn last_end = writer_ ? writer_->end() : start;
   const vault::Period period = TRY(vault::Period::Create(store_));
   writer_ = std::make_unique<vault::WalWriter>(period, context, start, vault::WalWriter::Limits());
-  TRY(Written(writer_->Add(*first, now)));
+  TRY(Written(writer_->Add(first, now)));
   TRY(Written(writer_->Sync(now)));
-  attached_ = true;
+  attached_ = of_the_branch;
   missing_since_.reset();
   std::string text =
       fmt::format("period {} of the vault begins at {}, as {}", period.number(), FormatLsn(start), why);

@@ -3,13 +3,14 @@
 #include "mirror/lending/archive_feed.h"
 #include "mirror/replica.h"
 #include "mirror/sender_runs.h"
-#include "past/keeper/vault_inbox.h"
+#include "past/keeper/receivers_copy.h"
 #include "past/vault/wal_writer.h"
 
 namespace pgdiode {
 
 // Copies the WAL of one of a mirror's databases into its vault. It goes on in the vault's last period if the
-// database is proven to continue that, and otherwise begins another. For one thread.
+// database is proven to continue that. Otherwise it finishes that period from the receivers, and does the
+// same for each later history that they hold, until one is the database's. For one thread.
 class VaultRecorder {
  public:
   VaultRecorder(const MirrorConfig& config, vault::Store store, const VaultInbox& inbox, Replica& replica,
@@ -24,8 +25,22 @@ class VaultRecorder {
 
  private:
   // Nothing until that can be told.
-  Result<std::optional<bool>> ContinuesPeriod();
-  Result<> Attach(const Outlook& outlook, const vault::KeeperTime& now);
+  Result<std::optional<bool>> ContinuesPeriod(const Outlook& outlook);
+  // Returns whether there may be more to do at once.
+  Result<bool> Attach(const Outlook& outlook, const vault::KeeperTime& now);
+  // Adds what the receivers hold of a run that continues the period. False if that is nothing.
+  Result<bool> Extend(const Outlook& outlook, RunId run, const vault::KeeperTime& now);
+  Result<bool> ExtendByAnyRun(const Outlook& outlook, const vault::KeeperTime& now);
+
+  struct Beginning {
+    vault::WalContext context;
+    Lsn start = 0;
+    Frame first;
+    bool of_the_branch = false;  // The database gave that frame, and is to give the next ones.
+  };
+  Result<std::optional<Beginning>> FindBeginning(const Outlook& outlook, Lsn after);
+  Result<std::optional<Beginning>> BeginningAt(const HeldCopy& copy, const Outlook& outlook, Lsn after,
+                                               Lsn standby_start);
   Result<> BeginPeriod(const Outlook& outlook, Lsn after, const vault::KeeperTime& now, std::string_view why);
   Result<bool> Copy(const Outlook& outlook, const vault::KeeperTime& now);
   // Whether the sender may yet give the receivers more of the WAL that follows the period.
@@ -37,13 +52,14 @@ class VaultRecorder {
 
   const MirrorConfig& config_;
   const vault::Store store_;
-  const VaultInbox& inbox_;
   Replica& replica_;
   const std::stop_token stop_;
   ArchiveFeed feed_;
+  HeldFrames held_;
   std::unique_ptr<vault::WalWriter> writer_;
   bool attached_ = false;
   std::optional<Instant> missing_since_;
+  std::set<RunId> begun_with_;  // No copy begins two periods.
   SenderRuns sender_runs_;
   std::optional<Beacon> beacon_;  // Whose WAL has not all been copied yet.
 };

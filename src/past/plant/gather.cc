@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "link/wire/copy_basis.h"
+
 namespace pgdiode {
 namespace {
 
@@ -28,6 +30,7 @@ Result<> ForEachCopyFrame(const FrameHolders& holders, const std::vector<Earlier
 }
 
 struct Copy {
+  FrameHeader first;
   KnownWal start;      // Where the plant was when the copy began.
   uint64_t bytes = 0;  // Zero if unknown.
   std::function<Result<>(const OnFrame&)> for_each_frame;
@@ -41,7 +44,8 @@ Result<KnownWal> StartOfCopy(const Frame& first) {
 
 // What all the holders have between them.
 struct Stock {
-  std::vector<Copy> copies;
+  std::vector<Copy> copies;  // The newest first, like the next.
+  std::vector<Copy> patches;
   std::vector<RunId> wal_runs;  // Of the receivers.
   std::vector<KnownWal> known;
 };
@@ -60,7 +64,7 @@ Result<Stock> TakeStock(const FrameHolders& holders) {
 
   Stock stock{.known = holders.known};
   for (const FrameHolders::VaultCopy& copy : holders.vault_copies)
-    stock.copies.push_back({TRY(StartOfCopy(copy.first)), 0, copy.for_each_frame});
+    stock.copies.push_back({copy.first.header(), TRY(StartOfCopy(copy.first)), 0, copy.for_each_frame});
   for (const RunSummary& run : runs) {
     if (!roll.Vouched(run.run) || run.held.empty()) continue;
     if (!run.facts.is_copy) {
@@ -71,17 +75,20 @@ Result<Stock> TakeStock(const FrameHolders& holders) {
                              last.empty() ? LogPoint{.lsn = end} : last.front().header().point(),
                              run.facts.time,
                              run.held});
-    } else if (!run.facts.is_patch() && HasAllPasses(run, runs)) {
+    } else if (HasAllPasses(run, runs)) {
       const std::vector<Frame> first = TRY(FromReceivers(holders, {run.run, 0, 1}));
       if (first.empty()) continue;
       std::vector<EarlierPass> passes = EarlierPasses(run, runs);
       std::ranges::reverse(passes);
       passes.push_back({run.run, run.facts.copy_size});
-      stock.copies.push_back({TRY(StartOfCopy(first.front())), run.facts.copy_size,
+      stock.copies.push_back({first.front().header(), TRY(StartOfCopy(first.front())), run.facts.copy_size,
                               std::bind_front(ForEachCopyFrame, std::cref(holders), passes)});
     }
   }
   std::ranges::stable_sort(stock.copies, std::greater(), [](const Copy& copy) { return copy.start.time; });
+  const auto is_patch = [](const Copy& copy) { return CopyBasis::Of(copy.first).since != 0; };
+  if (holders.use_patches) std::ranges::copy_if(stock.copies, std::back_inserter(stock.patches), is_patch);
+  std::erase_if(stock.copies, is_patch);
   return stock;
 }
 
@@ -96,16 +103,20 @@ class Gatherer {
     for (const KnownWal& wal : stock.known) digests_[wal.end.lsn];
   }
 
-  Result<> Take(const Copy& copy, Turns turns) {
+  // Where the WAL ends, it goes on with the newest patch that fits and is not `useless`. One that fails is
+  // added to those.
+  Result<> Take(const Copy& copy, Turns turns, std::set<const Copy*>& useless) {
     turns_ = std::move(turns);
-    TRY(copy.for_each_frame([&](const Frame& frame) -> Result<> {
-      TRY(chain_.Add(frame));
-      return emit_(frame);
-    }));
-    if (!chain_.copy()) return Fail("the end of the base copy is missing");
-    for (bool advanced = true; advanced;) advanced = TRY(Advance());
-    if (chain_.consistent()) return {};
-    return Fail(fmt::format("no node has the WAL at {}, which the base copy needs", FormatLsn(chain_.end())));
+    TRY(TakeWithItsWal(copy));
+    for (;;) {
+      const auto patch = std::ranges::find_if(stock_.patches, [&](const Copy& each) {
+        return !useless.contains(&each) && chain_.TakesPatch(each.first) && Lacks(each.start);
+      });
+      if (patch == stock_.patches.end()) return {};
+      useless.insert(&*patch);
+      TRY(TakeWithItsWal(*patch));
+      useless.erase(&*patch);
+    }
   }
 
   bool Lacks(const KnownWal& wal) const {
@@ -152,6 +163,17 @@ class Gatherer {
   const SignedChain& chain() const { return chain_; }
 
  private:
+  Result<> TakeWithItsWal(const Copy& copy) {
+    TRY(copy.for_each_frame([&](const Frame& frame) -> Result<> {
+      TRY(chain_.Add(frame));
+      return emit_(frame);
+    }));
+    if (!chain_.copy()) return Fail("the end of the base copy is missing");
+    for (bool advanced = true; advanced;) advanced = TRY(Advance());
+    if (chain_.consistent()) return {};
+    return Fail(fmt::format("no node has the WAL at {}, which the base copy needs", FormatLsn(chain_.end())));
+  }
+
   bool AtTurn() const {
     return !turns_.empty() && chain_.consistent() && turns_.begin()->first <= chain_.end();
   }
@@ -262,16 +284,18 @@ class Search {
   }
 
   // Returns the turns that the attempt missed. Only a failure to write is an error.
+  // NOLINTNEXTLINE(misc-no-recursion): once for each patch that fails
   Result<Turns> Try(const Copy& copy, const Turns& turns) {
     if (failure_) spdlog::warn("{}", std::exchange(failure_, std::nullopt)->Text());
     TRY(begin_(copy.bytes));
     auto gatherer = std::make_unique<Gatherer>(holders_, stock_, verifier_, write_);
-    const Result<> taken = gatherer->Take(copy, turns);
+    const size_t known_useless = useless_.size();
+    const Result<> taken = gatherer->Take(copy, turns, useless_);
     if (!written_) return Fail(written_.error());
     best_is_written_ = taken && !(best_ && gatherer->EndsBefore(*best_->gatherer));
     if (!taken) {
       failure_ = taken.error();
-      return Turns();
+      return useless_.size() > known_useless ? Try(copy, turns) : Turns();
     }
     earliest_start_ = std::min(earliest_start_, copy.start.end.lsn);
     Turns missed = gatherer->MissedTurns();
@@ -287,6 +311,7 @@ class Search {
   Result<> written_;
   std::optional<Attempt> best_;
   bool best_is_written_ = false;
+  std::set<const Copy*> useless_;  // Patches.
   Lsn earliest_start_ = UINT64_MAX;
   std::optional<Error> failure_;  // Of the last attempt.
 };

@@ -1,4 +1,5 @@
-// Collects what a lost plant is rebuilt from: a whole base copy, and the WAL of the plant's last history.
+// Collects what a lost plant is rebuilt from: a whole base copy, and the WAL and patches of the plant's last
+// history.
 #pragma once
 
 #include "link/channel/messages.h"
@@ -27,6 +28,7 @@ struct FrameHolders {
   std::vector<VaultCopy> vault_copies;
   std::vector<KnownWal> known;  // To the mirrors and the vault.
   RunOrder order;
+  bool use_patches = true;
 };
 
 struct Gathered {

@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "link/wire/copy_basis.h"
 #include "pagestore/control_file.h"
 #include "pagestore/new_pgdata.h"
-#include "pagestore/piece_writer.h"
-#include "past/restore/stock_settings.h"
+#include "past/restore/unpacking.h"
 #include "sender/handover.h"
 #include "sender/wal_stream.h"
 #include "standby/process/conf_files.h"
@@ -16,9 +16,6 @@
 namespace pgdiode {
 namespace {
 
-// PostgreSQL does not start without this file, so it is written only once all the WAL is there.
-constexpr const char* kControlFile = "global/pg_control";
-
 class PrimaryBuilder {
  public:
   PrimaryBuilder(const NewPrimary& primary, const Verifier& verifier)
@@ -26,37 +23,42 @@ class PrimaryBuilder {
 
   Result<> Add(const Frame& frame) {
     const FrameHeader& header = frame.header();
+    if (chain_.TakesPatch(header)) {
+      TRY(CheckPrograms());
+      TRY(FinishFiles());
+      const Branch& branch = chain_.branch();
+      unpacker_ =
+          TRY(ReplayUpToPatch(pgdata_, TRY(RequiredSettings(pgdata_, branch.layout, inventory_, &*survey_)),
+                              {survey_->last_record(), branch.first_timeline, branch.tip.point.timeline},
+                              programs_ / "postgres", {}));
+    }
     const Bytes bytes = TRY(chain_.Add(frame));
     if (header.kind == FrameKind::kLog) {
       TRY(survey_->Feed(bytes));
       return wal_->Put(header.timeline, header.end - bytes.size(), bytes);
     }
-    if (header.start == 0) {
-      TRY(CheckPrograms());
-      parser_ = {};
-      listing_.reset();
+    const bool patch = CopyBasis::Of(header).since != 0;
+    if (header.start == 0) TRY(CheckPrograms());
+    if (header.start == 0 && !patch) unpacker_ = std::make_unique<PassUnpacker>(pgdata_);
+    const Result<> added = unpacker_->Add(bytes);
+    if (!added && patch && added.error().code == kMisfit) {
+      return Fail("the export's patch does not fit the history before it: " + added.error().message,
+                  "export again with --partial --without-patches");
     }
-    parser_.Add(bytes);
-    for (std::optional<CopyRecord> record; !listing_ && (record = TRY(parser_.Next()));) {
-      if (auto* listing = std::get_if<CopyListing>(&*record)) listing_ = std::move(*listing);
-      if (auto* piece = std::get_if<CopyPiece>(&*record)) TRY(Put(*piece));
-    }
+    TRY(added);
     if (!chain_.copy()) return {};
-    if (!listing_ || listing_->files.erase(kControlFile) == 0)
-      return Fail("the base copy lists no pg_control");
     wal_.emplace(pgdata_, chain_.branch().layout);
     survey_.emplace(chain_.branch().layout, inventory_.version / 10000, header.mark,
                     chain_.branch().pinned_until);
-    return pieces_.Finish(*listing_);
+    TRY(unpacker_->Finish());
+    return {};
   }
 
   Result<> Finish() {
     if (!chain_.consistent()) return Fail("the frames end before the base copy is consistent");
     TRY(CheckPrograms());
     TRY(CheckSystem());
-    TRY(PrepareTablespaces());
-    TRY(wal_->Finish(chain_.branch().histories));
-    TRY(RealDisk().ReplaceFile(pgdata_ / kControlFile, AsText(control_)));
+    TRY(FinishFiles());
     TRY(Recover());
     TRY(Promote());
     TRY(WriteArchiveStatus());
@@ -104,17 +106,10 @@ class PrimaryBuilder {
     return {};
   }
 
-  Result<> Put(CopyPiece& piece) {
-    if (piece.path == kControlFile) {
-      control_ = piece.bytes;
-      return {};
-    }
-    // No digest covers the hint bits of a page from an earlier pass.
-    const auto has_no_hints = [](ByteView page) {
-      return HintsHold(page, [](uint32_t, bool) { return false; });
-    };
-    piece.Retouch(TRY(SettlePiece(piece, pgdata_, has_no_hints)));
-    return pieces_.Put(piece);
+  Result<> FinishFiles() {
+    TRY(PrepareTablespaces());
+    TRY(wal_->Finish(chain_.branch().histories));
+    return RealDisk().ReplaceFile(pgdata_ / kControlFile, AsText(unpacker_->control()));
   }
 
   // In single-user mode nobody can connect, and no background job or subscription runs.
@@ -157,13 +152,13 @@ class PrimaryBuilder {
     TRY(PutFile(pgdata_ / "recovery.signal", ""));
     TRY(RunServer("", nullptr));
     const Branch& branch = chain_.branch();
-    const FrameHeader& copy = *chain_.copy();
+    const FrameHeader& copy = *chain_.whole_copy();
     const Handover handover{.log = {.system_id = branch.layout.system_id,
                                     .sent = chain_.end(),
                                     .furthest = chain_.hasher().point(branch.tip.point.timeline),
                                     .furthest_run = branch.legs.back().run,
                                     .proof_from = proof_start()},
-                            .copy = branch.copy,
+                            .copy = copy.place.segment.run,
                             .copy_time = copy.time,
                             .copy_start = copy.mark,
                             .copy_bytes = copy.end};
@@ -235,10 +230,7 @@ class PrimaryBuilder {
   SignedChain chain_;
   Inventory inventory_;
   Path programs_;
-  CopyParser parser_;
-  PieceWriter pieces_{pgdata_};
-  std::optional<CopyListing> listing_;
-  Bytes control_;
+  std::unique_ptr<PassUnpacker> unpacker_;
   std::optional<WalDirectory> wal_;
   std::optional<RecoverySurvey> survey_;
 };

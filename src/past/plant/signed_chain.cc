@@ -20,17 +20,30 @@ Result<Bytes> SignedChain::Add(const Frame& frame) {
       return Fail(fmt::format("a frame has a false signature of key {}", key));
   }
   Frame::Opened opened = TRY(frame.Open());
-  TRY(copy_ ? AddToWal(frame.header(), opened) : AddToCopy(frame.header(), opened.notes));
+  TRY(copy_ && !TakesPatch(frame.header()) ? AddToWal(frame.header(), opened)
+                                           : AddToCopy(frame.header(), opened.notes));
   return std::move(opened.content);
 }
 
-// The last pass has a digest of each page that it takes from an earlier one, so those need no other proof.
+bool SignedChain::TakesPatch(const FrameHeader& first) const {
+  const Lsn since = CopyBasis::Of(first).since;
+  return copy_ && consistent() && since != 0 && first.start == 0 && since <= end() && end() <= first.mark &&
+         first.system_id == branch_.layout.system_id;
+}
+
+// A patch or a last pass has a digest of each page that it leaves out, so those need no other proof.
 Result<> SignedChain::AddToCopy(const FrameHeader& header, const FrameNotes& notes) {
   const RunId run = header.place.segment.run;
   if (header.kind == FrameKind::kLog || (header.start != 0 && (run != pass_ || header.start != pass_bytes_)))
     return Fail("a part of the base copy is missing");
-  if (const CopyBasis basis = CopyBasis::Of(header); !basis.pieces || basis.since != 0)
+  if (const CopyBasis basis = CopyBasis::Of(header);
+      !basis.pieces || (basis.since != 0) != whole_copy_.has_value())
     return Fail("the base copy is a patch, or is from a sender older than 0.3.0");
+  copy_.reset();
+  hasher_.reset();
+  prover_ = {};
+  last_commit_.reset();
+  tablespaces_.clear();
   pass_ = run;
   pass_bytes_ = header.end;
   if (header.start == 0 || notes.log_run != 0) branch_ = Branch::OfCopy(header, notes);
@@ -40,6 +53,7 @@ Result<> SignedChain::AddToCopy(const FrameHeader& header, const FrameNotes& not
   branch_ = branch_.Offshoot(header.timeline, header.mark, notes.consistent_at);
   branch_.legs.front().from = end();
   copy_ = header;
+  if (!whole_copy_) whole_copy_ = header;
   records_.emplace(branch_.layout, end()).Gather(branch_.layout.page_bytes);
   commits_.emplace(branch_.layout, end());
   return {};

@@ -7,8 +7,9 @@
 
 namespace pgdiode {
 
-// Proves that a sequence of frames is one whole base copy and the unbroken WAL after it, by the plant's
-// signatures and digests alone. So whoever chose the frames could only end the history early. It does no I/O.
+// Proves that a sequence of frames is one whole base copy and the WAL after it, with a patch at each gap, by
+// the plant's signatures and digests alone. So whoever chose the frames could only end the history early. It
+// does no I/O.
 class SignedChain {
  public:
   explicit SignedChain(Verifier verifier) : verifier_(std::move(verifier)) {}
@@ -17,7 +18,12 @@ class SignedChain {
   // oldest first, each from its start. A frame that is refused changes nothing.
   Result<Bytes> Add(const Frame& frame);
 
-  // The header of the copy's last frame, once that has come. The methods below are only for then.
+  // Whether it would go on with a patch that begins with this frame.
+  bool TakesPatch(const FrameHeader& first) const;
+
+  // The header of the whole copy's last frame, once that has come.
+  const std::optional<FrameHeader>& whole_copy() const { return whole_copy_; }
+  // The same for the latest copy or patch. The methods below are only for then, and tell of what follows it.
   const std::optional<FrameHeader>& copy() const { return copy_; }
   const Branch& branch() const { return branch_; }
   Lsn end() const { return branch_.tip.point.lsn; }
@@ -47,6 +53,7 @@ class SignedChain {
   Verifier verifier_;
   RunId pass_ = 0;
   uint64_t pass_bytes_ = 0;
+  std::optional<FrameHeader> whole_copy_;
   std::optional<FrameHeader> copy_;
   Branch branch_;
   std::optional<LogHasher> hasher_;

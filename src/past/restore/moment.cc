@@ -3,12 +3,14 @@
 #include <random>
 
 #include "base/thread.h"
+#include "past/restore/patched_source.h"
 
 namespace pgdiode {
 namespace {
 
 constexpr int kMostDraws = 1000;
 constexpr Duration kLongestWait = 5s;  // A commit reaches a mirror within 3 s, and its vault 1 s later.
+constexpr Duration kLongestWaitForSettings = 10s;
 
 Result<RestorePlan> DrawMoment(Vault& vault) {
   const std::vector<VaultSpan> spans = TRY(vault.Spans());
@@ -25,7 +27,9 @@ Result<RestorePlan> DrawMoment(Vault& vault) {
     const RestoreAnswer answer = TRY(vault.Find({time, spans[at].period}));
     if (const auto* plan = std::get_if<RestorePlan>(&answer)) return *plan;
     const auto& refusal = std::get<RestoreRefusal>(answer);
-    if (refusal.reason != RestoreRefusal::kAmbiguous || draws == kMostDraws) return Fail(refusal.error);
+    const bool of_this_moment =
+        refusal.reason == RestoreRefusal::kAmbiguous || refusal.reason == RestoreRefusal::kSettingsDue;
+    if (!of_this_moment || draws == kMostDraws) return Fail(refusal.error);
   }
 }
 
@@ -38,15 +42,22 @@ bool MayBeOnItsWay(const RestoreTarget& target) {
 }  // namespace
 
 Result<PinnedMoment> PinMoment(const Path& directory, const VaultKeys& keys,
-                               const std::optional<RestoreTarget>& target, Trust trust) {
-  const Instant deadline = Now() + (target && MayBeOnItsWay(*target) ? kLongestWait : 0s);
+                               const std::optional<RestoreTarget>& target, Trust trust,
+                               const PastServer::Options& options, const OnRestoreProgress& progress,
+                               const std::stop_token& stop) {
+  const Instant began = Now();
+  const Duration wait = target && MayBeOnItsWay(*target) ? kLongestWait : 0s;
   for (;; Sleep(250ms, {})) {
     const auto vault = TRY(Vault::Open(RealDisk(), directory, keys, trust));
     const RestoreAnswer answer = target ? TRY(vault->Find(*target)) : TRY(DrawMoment(*vault));
     if (const auto* plan = std::get_if<RestorePlan>(&answer))
-      return PinnedMoment{*plan, TRY(vault->Pin(*plan))};
+      return PinnedMoment{*plan, TRY(PinWithFiles(*vault, *plan, options, progress, stop))};
     const auto& refusal = std::get<RestoreRefusal>(answer);
-    if (refusal.reason != RestoreRefusal::kTooLate || Now() >= deadline) return Fail(refusal.error);
+    const Duration waited = Now() - began;
+    if (refusal.reason == RestoreRefusal::kSettingsDue
+            ? waited >= kLongestWaitForSettings
+            : refusal.reason != RestoreRefusal::kTooLate || waited >= wait)
+      return Fail(refusal.error);
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "past/vault/vault.h"
+#include "past/restore/past_server.h"
 
 namespace pgdiode {
 
@@ -12,6 +12,8 @@ struct PinnedMoment {
 // Finds `target` in a vault. A refusal is a failure. It waits a few seconds for a moment that is still on its
 // way there. With no target, each moment that has one meaning is equally likely.
 Result<PinnedMoment> PinMoment(const Path& directory, const VaultKeys& keys,
-                               const std::optional<RestoreTarget>& target, Trust trust);
+                               const std::optional<RestoreTarget>& target, Trust trust,
+                               const PastServer::Options& options, const OnRestoreProgress& progress,
+                               const std::stop_token& stop);
 
 }  // namespace pgdiode

@@ -3,7 +3,9 @@
 #include <pwd.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/split.hpp>
+#include <regex>
 #include <sstream>
 
 #include "pagestore/control_file.h"
@@ -21,8 +23,9 @@
 namespace pgdiode {
 namespace {
 
-// PostgreSQL does not start without this file, so it is written last.
-constexpr const char* kControlFile = "global/pg_control";
+constexpr const char* kListSuperusers =
+    "SELECT pg_catalog.encode(pg_catalog.namesend(rolname), 'hex') AS superuser_in_hex "
+    "FROM pg_catalog.pg_authid WHERE rolsuper AND rolcanlogin";
 
 class PlainWriter {
  public:
@@ -37,6 +40,25 @@ class PlainWriter {
 
   Result<> Write(const Inventory& inventory, const Path& postgres) {
     const SettingValues for_sessions = TRY(ChooseSessionSettings(inventory, postgres));
+    const RecoverySurvey survey = TRY(WriteFiles(inventory.version / 10000));
+    TRY(TargetOf(survey).Write(out_));
+    TRY(WriteSettings(inventory, for_sessions, &survey));
+    std::set<std::string> superusers = TRY(Recover(postgres));
+    superusers.insert(inventory.superuser);
+    TRY(WriteLogins(superusers));
+    for (const std::string& lack : LackingSettings(inventory)) spdlog::warn("{}", lack);
+    return WriteSettings(inventory, for_sessions, nullptr);
+  }
+
+  Result<std::unique_ptr<PassUnpacker>> WriteForPatch(const Inventory& inventory, const Path& postgres) {
+    const RecoverySurvey survey = TRY(WriteFiles(inventory.version / 10000));
+    return ReplayUpToPatch(out_, TRY(RequiredSettings(out_, plan_.layout, inventory, &survey)),
+                           TargetOf(survey), postgres, root_);
+  }
+
+ private:
+  // No server starts on them until there is a postgresql.conf too.
+  Result<RecoverySurvey> WriteFiles(int major_version) {
     auto files = TRY(MakeSnapshotDirectories(source_, out_));
     const auto control = files.extract(kControlFile);
     if (!control) return Fail("the snapshot has no pg_control");
@@ -44,18 +66,16 @@ class PlainWriter {
     for (const auto& [name, size] : files) total_bytes_ += size;
     for (const auto& [name, size] : files)
       TRY(WriteSnapshotFile(source_, name, size, out_, std::bind_front(&PlainWriter::Count, this)));
-    const RecoverySurvey survey = TRY(WriteWal(inventory.version / 10000));
-    TRY(WriteLogins(inventory));
-    TRY(WriteTarget(survey.last_record()));
+    RecoverySurvey survey = TRY(WriteWal(major_version));
     TRY(wal_.Finish(plan_.histories));
     TRY(WriteSnapshotFile(source_, kControlFile, control.mapped(), out_));
-    TRY(WriteSettings(inventory, for_sessions, &survey));
-    TRY(Recover(postgres));
-    for (const std::string& lack : LackingSettings(inventory)) spdlog::warn("{}", lack);
-    return WriteSettings(inventory, for_sessions, nullptr);
+    return survey;
   }
 
- private:
+  RecoveryTarget TargetOf(const RecoverySurvey& survey) const {
+    return {survey.last_record(), plan_.first_timeline, plan_.timeline};
+  }
+
   // Those that a mirror gives its readers. Fails if this machine refuses one, as it would a missing locale.
   Result<SettingValues> ChooseSessionSettings(const Inventory& inventory, const Path& postgres) const {
     std::map<std::string, SettingKind> kinds;
@@ -110,37 +130,37 @@ class PlainWriter {
                     FormatSettings(TRY(RequiredSettings(out_, plan_.layout, inventory, to_replay)))));
   }
 
-  Result<> WriteLogins(const Inventory& inventory) const {
+  Result<> WriteLogins(const std::set<std::string>& superusers) const {
     const passwd* const user = getpwuid(geteuid());  // NOLINT(concurrency-mt-unsafe): no other thread asks
-    TRY(PutFile(out_ / "pg_ident.conf", user == nullptr
-                                            ? ""
-                                            : fmt::format("operator {} {}\n", QuoteForHba(user->pw_name),
-                                                          QuoteForHba(inventory.superuser))));
+    std::string map;
+    for (const std::string& name : user != nullptr ? superusers : std::set<std::string>()) {
+      if (name.find_first_of("\r\n") == std::string::npos)
+        map += fmt::format("operator {} {}\n", QuoteForHba(user->pw_name), QuoteForHba(name));
+    }
+    TRY(RealDisk().ReplaceFile(out_ / "pg_ident.conf", map));
     return PutFile(out_ / "pg_hba.conf",
                    "# The roles and passwords are those of the past, so only the operator is let in.\n"
                    "local all all peer map=operator\n");
   }
 
-  Result<> WriteTarget(Lsn last_record) const {
-    TRY(PutFile(out_ / "recovery.signal", ""));
-    // PostgreSQL fails if its WAL ends before the target.
-    return PutFile(
-        out_ / "postgresql.auto.conf",
-        fmt::format("restore_command = 'false'\nhot_standby = off\nrecovery_target_lsn = '{}'\n"
-                    "recovery_target_timeline = '{}'\nrecovery_target_action = promote\n",
-                    FormatLsn(last_record),
-                    plan_.timeline == plan_.first_timeline ? "current" : std::to_string(plan_.timeline)));
-  }
-
   // In single-user mode no background job can change a row. The server recovers before it opens a database,
   // and shuts down cleanly even if the plant has dropped the one that is named.
-  Result<> Recover(const Path& postgres) const {
-    const Result<std::string> ran = RunProgram({postgres, "--single", "-D", out_, "template1"}, root_, out_);
+  // Returns the superusers who may log in, as far as it can tell.
+  Result<std::set<std::string>> Recover(const Path& postgres) const {
+    const Result<std::string> ran = RunProgram({"/bin/sh", "-c", R"(echo "$0" | "$@")", kListSuperusers,
+                                                postgres, "--single", "-D", out_, "template1"},
+                                               root_, out_);
     const ControlFile control = TRY(ReadControlFile(out_));
     if (control.in_recovery || control.unstarted_copy || control.redo < plan_.stop)
       return Fail("PostgreSQL did not complete the recovery: " + (ran ? *ran : ran.error().message));
     TRY(RealDisk().Remove(out_ / "backup_label.old"));
-    return RealDisk().ReplaceFile(out_ / "postgresql.auto.conf", "");
+    TRY(RealDisk().ReplaceFile(out_ / "postgresql.auto.conf", ""));
+    static const std::regex line(R"re(superuser_in_hex = "((?:[0-9a-f]{2})+)")re");
+    const std::string said = ran.value_or("");
+    std::set<std::string> superusers;
+    for (std::sregex_iterator found(said.begin(), said.end(), line), end; found != end; ++found)
+      superusers.insert(boost::algorithm::unhex(found->str(1)));
+    return superusers;
   }
 
   const RestorePlan& plan_;
@@ -167,6 +187,17 @@ Result<> WritePlainDirectory(const RestorePlan& plan, RestoreSource& source, con
     return PlainWriter(plan, source, std::filesystem::absolute(out), standby.root, progress, stop)
         .Write(inventory, programs / "postgres");
   });
+}
+
+Result<std::unique_ptr<PassUnpacker>> WriteBasisOfPatch(const RestorePlan& plan, RestoreSource& source,
+                                                        const Path& out, const StandbyConfig& standby,
+                                                        const OnRestoreProgress& progress,
+                                                        const std::stop_token& stop) {
+  const Inventory inventory = TRY(ParseInventory(plan.inventory));
+  const Path programs = TRY(FindPrograms(standby.bin_dir, inventory.version / 10000, standby.root));
+  TRY(FillNewPgdata(out, [] { return Result<>(); }));
+  return PlainWriter(plan, source, std::filesystem::absolute(out), standby.root, progress, stop)
+      .WriteForPatch(inventory, programs / "postgres");
 }
 
 }  // namespace pgdiode

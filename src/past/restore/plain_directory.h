@@ -1,6 +1,7 @@
 #pragma once
 
 #include "past/restore/past_server.h"
+#include "past/restore/unpacking.h"
 
 namespace pgdiode {
 
@@ -10,5 +11,11 @@ namespace pgdiode {
 Result<> WritePlainDirectory(const RestorePlan& plan, RestoreSource& source, const Path& out,
                              const StandbyConfig& standby, const OnRestoreProgress& progress,
                              const std::stop_token& stop);
+
+// The same database, only for a patch to be laid over by the result.
+Result<std::unique_ptr<PassUnpacker>> WriteBasisOfPatch(const RestorePlan& plan, RestoreSource& source,
+                                                        const Path& out, const StandbyConfig& standby,
+                                                        const OnRestoreProgress& progress,
+                                                        const std::stop_token& stop);
 
 }  // namespace pgdiode

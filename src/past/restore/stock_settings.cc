@@ -66,6 +66,16 @@ std::vector<std::string> LackingSettings(const Inventory& inventory) {
   return lacking;
 }
 
+// PostgreSQL fails if its WAL ends before the target.
+Result<> RecoveryTarget::Write(const Path& pgdata) const {
+  TRY(RealDisk().ReplaceFile(pgdata / "recovery.signal", ""));
+  return RealDisk().ReplaceFile(
+      pgdata / "postgresql.auto.conf",
+      fmt::format("restore_command = 'false'\nhot_standby = off\nrecovery_target_lsn = '{}'\n"
+                  "recovery_target_timeline = '{}'\nrecovery_target_action = promote\n",
+                  FormatLsn(last_record), timeline == first_timeline ? "current" : std::to_string(timeline)));
+}
+
 std::string FormatSettings(const SettingValues& settings) {
   std::string lines;
   for (const auto& [name, value] : settings) lines += fmt::format("{} = {}\n", name, QuoteForConf(value));

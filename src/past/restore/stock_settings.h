@@ -18,6 +18,16 @@ SettingValues CrossedSettings(const Inventory& inventory);
 // For the operator: which of the plant's settings CrossedSettings() lacks, and why.
 std::vector<std::string> LackingSettings(const Inventory& inventory);
 
+// Where an archive recovery ends.
+struct RecoveryTarget {
+  Lsn last_record = 0;  // Where it starts.
+  Timeline first_timeline = 0;
+  Timeline timeline = 0;
+
+  // Writes recovery.signal and postgresql.auto.conf.
+  Result<> Write(const Path& pgdata) const;
+};
+
 // The lines of a configuration file.
 std::string FormatSettings(const SettingValues& settings);
 

@@ -2,24 +2,12 @@
 
 #include <boost/range/adaptor/reversed.hpp>
 
-#include "past/vault/snapshot_format.h"
+#include "link/wire/copy_basis.h"
+#include "past/vault/signed_copy.h"
 #include "pgformat/decoded_record.h"
 
 namespace pgdiode::vault {
 namespace {
-
-Intervals VouchedWal(const std::vector<ContextId>& contexts, uint64_t system_id, const Verifier& verifier) {
-  Intervals vouched;
-  for (size_t i = 0; i < contexts.size(); ++i) {
-    const std::optional<Verifier::Key> key = verifier.Find(contexts[i].key);
-    if (!key) continue;
-    Extent end{system_id, i + 1 < contexts.size() ? contexts[i + 1].from : UINT64_MAX};
-    end = std::min(end, key->revoked_at.value_or(end));
-    if (end.system_id == system_id && end.lsn > contexts[i].from)
-      vouched.add(Interval(contexts[i].from, end.lsn));
-  }
-  return vouched;
-}
 
 // Reads a block up to `limit`, or up to its first commit after `time`.
 Result<StopPoint> ScanBlock(const Cover& cover, const WalSummary& block, Lsn limit, WallTime time) {
@@ -80,15 +68,70 @@ Result<bool> BeginsWithinADrop(const Cover& cover) {
   return within;
 }
 
+// The first that ends after `from` and by `end`. `wal` must have the page that holds `floor`, and all after
+// it.
+Result<std::optional<CommitScanner::Record>> NextCommit(PeriodWal& wal, const WalLayout& layout, Lsn floor,
+                                                        Lsn from, Lsn end) {
+  std::optional<CommitScanner::Record> commit;
+  CommitScanner scanner(layout, std::max(TRY(wal.BlockHolding(from)).record_end_before, floor));
+  while (!commit && scanner.position() < end) {
+    TRY(wal.Scan(scanner, std::min(scanner.position() + CopyPiece::kBytes, end), [&](const auto& record) {
+      if (!commit && record.committed && record.end > from) commit = record;
+    }));
+  }
+  return commit;
+}
+
 // Of the first commit after the first snapshot. WallTime::max() if there is none yet.
 Result<WallTime> TimeOfNextCommit(const Cover& cover) {
-  std::optional<WallTime> time;
-  for (CommitScanner scanner(cover.layout, cover.consistent_at);
-       !time && scanner.position() < cover.span.to_lsn;) {
-    TRY(cover.wal->Scan(scanner, std::min(scanner.position() + CopyPiece::kBytes, cover.span.to_lsn),
-                        [&](const auto& record) { time = time ? time : record.committed; }));
+  if (cover.consistent_at >= cover.span.to_lsn) return WallTime::max();
+  const auto commit =
+      TRY(NextCommit(*cover.wal, cover.layout, cover.wal_from, cover.consistent_at, cover.span.to_lsn));
+  return commit ? *commit->committed : WallTime::max();
+}
+
+// Two periods that have one commit, to the microsecond, are one history up to there.
+Result<std::optional<Cover>> BeginAtSharedCommit(Cover cover, const Cover& earlier) {
+  const Lsn from = std::max(cover.wal_from, earlier.span.from_lsn);
+  const Lsn end = std::min(cover.consistent_at - 1, earlier.span.to_lsn);
+  if (from >= end) return std::nullopt;
+  const auto ours = TRY(NextCommit(*cover.wal, cover.layout, cover.wal_from, from, end));
+  if (!ours) return std::nullopt;
+  const auto theirs = TRY(NextCommit(*earlier.wal, cover.layout, earlier.wal_from, ours->end - 1, ours->end));
+  if (!theirs || theirs->committed != ours->committed) return std::nullopt;
+  cover.consistent_at = ours->end;
+  cover.stem = {std::make_shared<const Cover>(earlier), ours->end};
+  return cover;
+}
+
+// Should the earlier period be of another history, the patch's digests fail the restore.
+Result<std::optional<Cover>> BeginAtPatch(Cover cover, const Cover& earlier, const SnapshotId& patch) {
+  if (cover.layout.SegmentStart(patch.start) < cover.wal_from || patch.consistent_at >= cover.consistent_at ||
+      earlier.span.from_lsn > patch.start)
+    return std::nullopt;
+  const Lsn since = CopyBasis::Of(TRY(FirstCopyFrame(cover.wal->period(), patch)).header()).since;
+  const Lsn at =
+      earlier.span.to_lsn <= patch.start ? earlier.span.to_lsn : TRY(StopAt(earlier, patch.start)).lsn;
+  if (at < since) return std::nullopt;
+  cover.wal_from = cover.layout.SegmentStart(patch.start);
+  cover.consistent_at = patch.consistent_at;
+  cover.stem = {std::make_shared<const Cover>(earlier), at, patch};
+  return cover;
+}
+
+// `cover` has all its WAL from `wal_from` on, and no snapshot until `consistent_at`. Damage to an earlier
+// period must not take this one with it.
+std::optional<Cover> BeginEarlier(const Cover& cover, const std::vector<Cover>& earlier,
+                                  const std::vector<SnapshotId>& stored) {
+  for (const Cover& other : boost::adaptors::reverse(earlier)) {
+    if (other.layout != cover.layout) continue;
+    if (auto begun = BeginAtSharedCommit(cover, other).value_or(std::nullopt)) return begun;
+    for (const SnapshotId& id : stored) {
+      if (auto begun = id.patch ? BeginAtPatch(cover, other, id).value_or(std::nullopt) : std::nullopt)
+        return begun;
+    }
   }
-  return time.value_or(WallTime::max());
+  return std::nullopt;
 }
 
 // Narrows a cover, which has all but its times, to the stretch's times. False if none is left.
@@ -108,40 +151,49 @@ bool SetTimes(Cover& cover, Lsn served_from, bool cut_short) {
 
 }  // namespace
 
-Result<std::vector<Cover>> FindCovers(const std::shared_ptr<PeriodWal>& wal, const Verifier* verifier,
-                                      Trust trust) {
+Result<std::vector<Cover>> FindCovers(const std::shared_ptr<PeriodWal>& wal, bool vouched, Trust trust,
+                                      const std::vector<Cover>& earlier) {
   const Period& period = wal->period();
-  const std::vector<SnapshotId> snapshots = TRY(period.Snapshots());
+  const std::vector<SnapshotId> snapshots = TRY(period.SnapshotsAndPatches());
   std::vector<Cover> covers;
-  if (snapshots.empty()) return covers;
+  if (!wal->total() || (snapshots.empty() && earlier.empty())) return covers;
   const std::vector<ContextId> contexts = TRY(period.Contexts());
   const Result<WalContext> loaded = WalContext::LoadAny(period);
   if (!loaded && loaded.error().code == kVaultDamaged) return covers;  // Other periods still count.
   const WalContext context = TRY(loaded);
   const WalLayout& layout = context.layout;
   Intervals usable = wal->held();
-  if (verifier != nullptr) usable &= VouchedWal(contexts, layout.system_id, *verifier);
+  if (vouched) usable &= wal->keys().VouchedWal(contexts, layout.system_id);
 
   for (const Interval& range : usable) {
     const auto first = std::ranges::find_if(snapshots, [&](const SnapshotId& snapshot) {
       // A restore that needs one that cannot be read will name it.
-      return layout.SegmentStart(snapshot.start) >= range.lower() &&
+      return !snapshot.patch && layout.SegmentStart(snapshot.start) >= range.lower() &&
              (trust == Trust::kAny || IsProven(period, snapshot).value_or(true));
     });
-    if (first == snapshots.end()) break;
     const WalSummary known = wal->KnownAt(range.upper());
     const Lsn end = std::min(range.upper(), known.record_end);
+    const bool has_snapshot = first != snapshots.end();
+    // Before its own first snapshot, a period gives way to an earlier one.
+    const Lsn served_from = std::max(context.served_from, has_snapshot ? first->consistent_at : 0);
+    Cover whole{.wal = wal,
+                .layout = layout,
+                .wal_from = layout.SegmentStart(range.lower() + layout.segment_bytes - 1),
+                .consistent_at = has_snapshot ? std::min(first->consistent_at, end + 1) : end + 1};
+    if (std::optional<Cover> begun = BeginEarlier(whole, earlier, snapshots)) {
+      whole = std::move(*begun);
+    } else if (has_snapshot) {
+      whole.wal_from = layout.SegmentStart(first->start);
+    } else {
+      continue;
+    }
     for (size_t i = 0; i < known.clocks.size(); ++i) {
-      const ClockStretch& clock = known.clocks[i];
+      Cover cover = whole;
+      cover.clock = known.clocks[i];
       const Lsn next = i + 1 < known.clocks.size() ? known.clocks[i + 1].from : known.record_end;
-      Cover cover{{period.number(), {}, {}, std::max(clock.from, first->consistent_at), std::min(next, end)},
-                  clock,
-                  {},
-                  wal,
-                  layout,
-                  layout.SegmentStart(first->start),
-                  first->consistent_at};
-      if (SetTimes(cover, context.served_from, end < next)) covers.push_back(std::move(cover));
+      cover.span = {
+          period.number(), {}, {}, std::max(cover.clock.from, whole.consistent_at), std::min(next, end)};
+      if (SetTimes(cover, served_from, end < next)) covers.push_back(std::move(cover));
     }
   }
   return covers;

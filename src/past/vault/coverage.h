@@ -15,11 +15,20 @@ struct Cover {
   WalLayout layout;
   Lsn wal_from = 0;       // The first byte of the segment in which its first snapshot starts.
   Lsn consistent_at = 0;  // Of that snapshot.
+
+  // What stands in for a first snapshot, if the period's own comes later: the database of an earlier period.
+  struct Stem {
+    std::shared_ptr<const Cover> cover;
+    Lsn at = 0;
+    // It leads from there over a gap. Without one, the two periods are one history up to there.
+    std::optional<SnapshotId> patch;
+  };
+  std::optional<Stem> stem;
 };
 
-// With a verifier, only WAL that its keys vouch for counts.
-Result<std::vector<Cover>> FindCovers(const std::shared_ptr<PeriodWal>& wal, const Verifier* verifier,
-                                      Trust trust);
+// With `vouched`, only WAL that the keys vouch for counts. `earlier` are the covers of the periods before.
+Result<std::vector<Cover>> FindCovers(const std::shared_ptr<PeriodWal>& wal, bool vouched, Trust trust,
+                                      const std::vector<Cover>& earlier = {});
 
 // A time that the plant's clock leapt over means the moment of the leap, unless the clock has been set back
 // since, so that the time may yet come. This takes the latter out. `covers` are those of all periods.

@@ -10,7 +10,8 @@
 namespace pgdiode::vault {
 namespace {
 
-// `page` is its number and its file, or empty if no one page is known to be at fault.
+// `page` is its number, its file and perhaps the CRC of the mirror's other form of it, or empty if no one
+// page is known to be at fault.
 Result<> Mark(const Period& period, const SnapshotId& id, const std::string& page) {
   const Path path = period.PathOf(DoubtName(id));
   TRY(period.disk().MakeDirectories(path.parent_path()));
@@ -21,7 +22,8 @@ Result<> Mark(const Period& period, const SnapshotId& id, const std::string& pag
 }
 
 // A snapshot's page may have other hints than the mirror's.
-Bytes WithoutHints(const Bytes& page, uint32_t block) {
+Bytes WithoutHints(const Bytes& page, const std::string& path, uint64_t number) {
+  const uint32_t block = CopyPiece{.path = path}.first_block() + number;
   Bytes masked(kPageBytes);
   return page.size() == kPageBytes && MaskPage(page, block, masked) ? masked : page;
 }
@@ -39,7 +41,12 @@ class Review {
     for (const auto& [path, ranges] : mirror_.withheld) {
       for (const Interval& range : ranges) {
         for (uint64_t page = range.lower(); page < range.upper(); ++page) {
-          if (TRY(HoldsMirrorsPage(path, page))) return Mark(period_, id, fmt::format("{} {}\n", page, path));
+          const std::optional<Bytes> stored = TRY(Stored(path, page));
+          if (!stored) continue;
+          const Bytes mirrors = TRY(Mirrors(path, page));
+          if (stored == mirrors) return Mark(period_, id, fmt::format("{} {}\n", page, path));
+          if (mirror_.lacks_images)
+            return Mark(period_, id, fmt::format("{} {} {}\n", page, path, Crc32c(mirrors)));
         }
       }
     }
@@ -50,22 +57,29 @@ class Review {
   Result<bool> IsCleared(const std::string& mark) {
     uint32_t page = 0;
     std::string path;
-    std::istringstream(mark) >> page >> path;
+    std::istringstream words(mark);
+    words >> page >> path;
     if (mirror_.withheld.contains(path) && Holds(mirror_.withheld.at(path), page)) return false;
-    return HoldsMirrorsPage(path, page);
+    if (uint32_t crc = 0; words >> crc) return Crc32c(TRY(Mirrors(path, page))) == crc;
+    const std::optional<Bytes> stored = TRY(Stored(path, page));
+    return stored && stored == TRY(Mirrors(path, page));
   }
 
-  // A page that lies in a signed copy is the plant's own.
-  Result<bool> HoldsMirrorsPage(const std::string& path, uint64_t page) {
+  Result<Bytes> Mirrors(const std::string& path, uint64_t page) const {
+    return WithoutHints(TRY(mirror_.read(path, page)), path, page);
+  }
+
+  // Nothing for a page that lies in a signed copy, which is the plant's own.
+  Result<std::optional<Bytes>> Stored(const std::string& path, uint64_t page) {
     const auto file = index_.files.find(path);
-    if (file == index_.files.end() || (page + 1) * kPageBytes > file->second.stamp.bytes) return false;
+    if (file == index_.files.end() || (page + 1) * kPageBytes > file->second.stamp.bytes) return std::nullopt;
     const auto list = TRY(data_.Pages(file->second, page / kPagesPerPiece));
     const size_t place = page % kPagesPerPiece;
-    if (place >= list->pages.size() || list->pages[place].address.kind != PageAddress::kInGroup) return false;
+    if (place >= list->pages.size() || list->pages[place].address.kind != PageAddress::kInGroup)
+      return std::nullopt;
     Bytes stored(kPageBytes);
     TRY(data_.Read(path, file->second, page * kPageBytes, stored));
-    const uint32_t block = CopyPiece{.path = path}.first_block() + page;
-    return WithoutHints(stored, block) == WithoutHints(TRY(mirror_.read(path, page)), block);
+    return WithoutHints(stored, path, page);
   }
 
   const Period& period_;

@@ -21,7 +21,7 @@ std::vector<SnapshotId> OldSnapshots(const std::map<SnapshotId, Duration>& ages,
 }
 
 bool IsFit(const Period& period, const std::set<DataId>& damaged, const SnapshotId& id) {
-  if (!IsProven(period, id).value_or(false) || !CheckPresent(period, id)) return false;
+  if (id.patch || !IsProven(period, id).value_or(false) || !CheckPresent(period, id)) return false;
   const Result<SnapshotSummary> summary = SnapshotSummary::Load(period, id);
   return summary && std::ranges::none_of(damaged, [&](DataId data) { return summary->data.contains(data); });
 }
@@ -94,7 +94,7 @@ std::vector<SnapshotId> Expiry::Census::All() const {
 }
 
 Result<> Expiry::Count(const Period& period, Census& census) {
-  const std::vector<SnapshotId> present = TRY(period.Snapshots());
+  const std::vector<SnapshotId> present = TRY(period.SnapshotsAndPatches());
   const auto is_gone = [&](const auto& entry) { return !std::ranges::binary_search(present, entry.first); };
   if (std::ranges::any_of(census.ages, is_gone)) census = {};
   const std::vector<SnapshotId> missing = TRY(period.MissingSnapshots());
@@ -207,7 +207,7 @@ Result<> Expiry::Run(Duration since, const std::set<DataId>& damaged) {
 
 Result<Duration> PeriodAge(const Period& period) {
   Duration age = TRY(PeriodWal::Open(period))->total().value_or(WalSummary()).age;
-  for (const SnapshotId& id : TRY(period.Snapshots()))
+  for (const SnapshotId& id : TRY(period.SnapshotsAndPatches()))
     age = std::max(age, SnapshotSummary::Load(period, id).value_or(SnapshotSummary()).age);
   return age;
 }
@@ -221,7 +221,7 @@ Result<uint64_t> PeriodBytes(const Period& period) {
       bytes += (*file)->Size().value_or(0);
   };
   for (const ContextId& id : TRY(period.Contexts())) add(ContextName(id));
-  for (const SnapshotId& id : TRY(period.Snapshots())) add(SnapshotName(id));
+  for (const SnapshotId& id : TRY(period.SnapshotsAndPatches())) add(SnapshotName(id));
   for (const DataId id : TRY(period.DataFiles())) add(DataName(id));
   return bytes;
 }

@@ -6,7 +6,7 @@
 namespace pgdiode::vault {
 namespace {
 
-constexpr std::string_view kCopySuffix = ".copy";
+constexpr std::string_view kCopySuffix = ".copy", kPatchSuffix = ".patch";
 
 // Takes the number that `text` begins with, or 0, and the separator after it.
 uint64_t TakeNumber(std::string_view& text, int base = 16) {
@@ -40,8 +40,9 @@ Result<std::vector<Id>> ListIds(const Period& period, const Path& directory, Par
 template <typename NameOf>
 Result<std::vector<SnapshotId>> ListSnapshotIds(const Period& period, const Path& directory, NameOf name_of) {
   const auto parse = [&](std::string_view name) {
-    const bool signed_copy = name.ends_with(kCopySuffix);
-    return SnapshotId{period.number(), TakeNumber(name), TakeNumber(name), signed_copy};
+    const bool patch = name.ends_with(kPatchSuffix);
+    const bool signed_copy = patch || name.ends_with(kCopySuffix);
+    return SnapshotId{period.number(), TakeNumber(name), TakeNumber(name), signed_copy, patch};
   };
   std::vector<SnapshotId> ids = TRY(ListIds(period, directory, parse, name_of));
   std::ranges::sort(ids);  // By name, a signed copy precedes a snapshot of the same positions.
@@ -63,8 +64,9 @@ std::string ContextName(const ContextId& id) {
 }
 
 std::string SnapshotName(const SnapshotId& id) {
+  const std::string_view of_the_plant = id.patch ? kPatchSuffix : kCopySuffix;
   return fmt::format("snapshots/{:016x}-{:016x}{}", id.consistent_at, id.start,
-                     id.signed_copy ? kCopySuffix : kSnapshotSuffix);
+                     id.signed_copy ? of_the_plant : kSnapshotSuffix);
 }
 
 std::string ReceiptName(const SnapshotId& id) { return "receipts" / Path(SnapshotName(id)).filename(); }
@@ -74,6 +76,8 @@ std::string WalReceiptName(uint32_t number) { return fmt::format("receipts/{:010
 std::string DoubtName(const SnapshotId& id) { return "doubts" / Path(SnapshotName(id)).filename(); }
 
 std::string DataName(DataId id) { return fmt::format("data/{:016x}.data", id); }
+
+std::string KeyRecordName(Lsn end) { return fmt::format("keys/{:016x}.verified", end); }
 
 Result<std::vector<Period>> Period::List(const Store& store) {
   std::vector<Period> periods;
@@ -129,12 +133,18 @@ Result<std::vector<ContextId>> Period::Contexts() const {
 }
 
 Result<std::vector<SnapshotId>> Period::Snapshots() const {
+  std::vector<SnapshotId> ids = TRY(SnapshotsAndPatches());
+  std::erase_if(ids, std::mem_fn(&SnapshotId::patch));
+  return ids;
+}
+
+Result<std::vector<SnapshotId>> Period::SnapshotsAndPatches() const {
   return ListSnapshotIds(*this, "snapshots", SnapshotName);
 }
 
 Result<std::vector<SnapshotId>> Period::MissingSnapshots() const {
   std::vector<SnapshotId> ids = TRY(ListSnapshotIds(*this, "receipts", ReceiptName));
-  const std::vector<SnapshotId> present = TRY(Snapshots());
+  const std::vector<SnapshotId> present = TRY(SnapshotsAndPatches());
   // One may have expired between the two listings.
   std::erase_if(ids, [&](const SnapshotId& id) {
     return std::ranges::binary_search(present, id) || !disk().Exists(PathOf(ReceiptName(id)));
@@ -149,6 +159,11 @@ Result<std::vector<SnapshotId>> Period::DoubtedSnapshots() const {
 Result<std::vector<DataId>> Period::DataFiles() const {
   const auto parse = [](std::string_view name) { return TakeNumber(name); };
   return ListIds(*this, "data", parse, DataName);
+}
+
+Result<std::vector<Lsn>> Period::KeyRecords() const {
+  const auto parse = [](std::string_view name) { return TakeNumber(name); };
+  return ListIds(*this, "keys", parse, KeyRecordName);
 }
 
 Result<> Period::WriteReceipt(const std::string& name) const {
@@ -171,7 +186,7 @@ Result<bool> Period::RemoveIfEmpty() const {
   for (const uint32_t volume : TRY(Volumes())) {
     if (!TRY(WalFiles(volume)).empty()) return false;
   }
-  if (!TRY(Snapshots()).empty()) return false;
+  if (!TRY(SnapshotsAndPatches()).empty()) return false;
   TRY(disk().Remove(store_.directory / name_));
   return true;
 }
@@ -179,6 +194,19 @@ Result<bool> Period::RemoveIfEmpty() const {
 tl::unexpected<Error> Period::Damaged(const std::string& file, std::string_view how) const {
   return Fail(Error{fmt::format("the vault's file {} {}", PathOf(file).string(), how),
                     "put that file back from a copy of the vault", kVaultDamaged});
+}
+
+Result<> WriteMissingReceipts(const std::vector<Period>& periods) {
+  for (const Period& period : periods) {
+    std::vector<std::string> names;
+    if (&period != &periods.front()) names.emplace_back(kEarlierPeriodReceipt);
+    if (&period != &periods.back()) names.emplace_back(kLaterPeriodReceipt);
+    for (const SnapshotId& id : TRY(period.SnapshotsAndPatches())) names.push_back(ReceiptName(id));
+    for (const std::string& name : names) {
+      if (!period.disk().Exists(period.PathOf(name))) TRY(period.WriteReceipt(name));
+    }
+  }
+  return {};
 }
 
 }  // namespace pgdiode::vault

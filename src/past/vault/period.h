@@ -54,6 +54,10 @@ inline constexpr const char* kLaterPeriodReceipt = "receipts/later-period";
 // While this file exists, the snapshot may hold a wrong page. See doubts.h.
 std::string DoubtName(const SnapshotId& id);
 std::string DataName(DataId id);
+// See period_keys.h.
+std::string KeyRecordName(Lsn end);
+// An empty file that says that the plant has run with full_page_writes off. See doubts.h.
+inline constexpr const char* kNoImagesReceipt = "receipts/no-page-images";
 
 // The directory of one period. Its listings are in ascending order, and pass over names that are not ours.
 class Period {
@@ -72,10 +76,12 @@ class Period {
   Result<std::vector<uint32_t>> WalFiles(uint32_t volume) const;  // Finished or not.
   Result<std::vector<uint32_t>> WalReceipts() const;
   Result<std::vector<ContextId>> Contexts() const;
-  Result<std::vector<SnapshotId>> Snapshots() const;
+  Result<std::vector<SnapshotId>> Snapshots() const;  // Without patches.
+  Result<std::vector<SnapshotId>> SnapshotsAndPatches() const;
   Result<std::vector<SnapshotId>> MissingSnapshots() const;  // Only their receipts are left.
   Result<std::vector<SnapshotId>> DoubtedSnapshots() const;
   Result<std::vector<DataId>> DataFiles() const;
+  Result<std::vector<Lsn>> KeyRecords() const;
 
   // Makes that empty file durable.
   Result<> WriteReceipt(const std::string& name) const;
@@ -93,5 +99,8 @@ class Period {
   uint32_t number_;
   std::string name_;
 };
+
+// Writes those that an earlier release did not, or that a crash prevented. Only while nothing expires.
+Result<> WriteMissingReceipts(const std::vector<Period>& periods);
 
 }  // namespace pgdiode::vault

@@ -2,6 +2,7 @@
 
 #include <stop_token>
 
+#include "past/vault/period_keys.h"
 #include "past/vault/recent.h"
 #include "past/vault/wal_format.h"
 
@@ -17,6 +18,7 @@ class PeriodWal {
   static Result<std::shared_ptr<PeriodWal>> Open(const Period& period);
 
   const Period& period() const { return period_; }
+  const PeriodKeys& keys() const { return keys_; }
   // A file that is missing or damaged leaves a hole here only if no catalogue tells of it.
   const Intervals& held() const { return held_; }
   // Names a file whose loss has taken WAL out of held(), if it can tell of one.
@@ -67,6 +69,7 @@ class PeriodWal {
   Result<Located> Locate(uint32_t number, const Reached& reached);
 
   const Period period_;
+  const PeriodKeys keys_{period_};
   std::vector<Part> parts_;
   Intervals held_;
   std::optional<WalSummary> total_;

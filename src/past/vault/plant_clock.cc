@@ -30,6 +30,12 @@ std::optional<WallTime> EndTime(const RecordHeader& header, ByteView bytes) {
   return kPostgresEpoch + std::clamp(*micros, 1 - kEpochMicros, (int64_t{1} << 52) - kEpochMicros) * 1us;
 }
 
+bool ShowsLackOfImages(const RecordHeader& header, ByteView bytes) {
+  if (!header.IsCheckpoint()) return header.IsXlog(pg::kXlogFpwChange);
+  const std::optional<pg::CheckPoint> checkpoint = Leading<pg::CheckPoint>(MainData(bytes));
+  return checkpoint && checkpoint->full_page_writes == 0;
+}
+
 }  // namespace
 
 ClockStretch AfterCommit(const ClockStretch& last, Lsn at, WallTime time, WallTime now) {
@@ -58,7 +64,7 @@ Result<> CommitScanner::Feed(ByteView wal, const std::function<void(const Record
     const RecordHeader header{.info = record.info, .rmid = record.rmid};
     const std::optional<WallTime> ended = EndTime(header, scanner_.bytes());
     visit({std::exchange(record_end_, record.end), record.end, header.Commits() ? ended : std::nullopt, ended,
-           record.xid});
+           record.xid, ShowsLackOfImages(header, scanner_.bytes())});
   });
 }
 

@@ -6,9 +6,9 @@
 namespace pgdiode::vault {
 
 Result<std::optional<RestorePlan>> FindReference(const Period& period, RestorePlan plan) {
-  if (plan.snapshot.signed_copy) return std::nullopt;
+  if (plan.snapshot.signed_copy || plan.periods.size() > 1) return std::nullopt;
   const auto wal = TRY(PeriodWal::Open(period));
-  const std::vector<Cover> all = TRY(FindCovers(wal, &period.store().keys.verifier, Trust::kProven));
+  const std::vector<Cover> all = TRY(FindCovers(wal, /*vouched=*/true, Trust::kProven));
   const std::vector<const Cover*> covers = CoversOf(all, plan.stop);
   if (covers.empty()) return std::nullopt;
   std::optional<SnapshotId> best;

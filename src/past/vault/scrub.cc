@@ -13,10 +13,15 @@ class PeriodScrub {
 
   Result<> Run() {
     layout_ = WalContext::LoadAny(period_).value_or(WalContext()).layout;
-    const std::vector<SnapshotId> snapshots = TRY(period_.Snapshots());
+    const std::vector<SnapshotId> snapshots = TRY(period_.SnapshotsAndPatches());
     for (const SnapshotId& id : snapshots) TRY(Report(ReadSnapshot(id), [&] { return Exists(id); }));
     for (const SnapshotId& id : TRY(period_.MissingSnapshots()))
       options_.found(period_.Damaged(SnapshotName(id), "is missing").value(), 0);
+    for (const Lsn end : TRY(period_.KeyRecords())) {
+      const std::string name = KeyRecordName(end);
+      const auto read = [&]() -> Result<> { return ReadFile(TRY(SealedReader::Open(period_, name))); };
+      TRY(Report(read(), [&] { return period_.disk().Exists(period_.PathOf(name)); }));
+    }
     TRY(ReadAllWal(snapshots));
     for (const auto& [id, use] : data_)
       TRY(Report(
@@ -41,7 +46,8 @@ class PeriodScrub {
   bool Exists(const SnapshotId& id) const { return period_.disk().Exists(period_.PathOf(SnapshotName(id))); }
 
   bool NeedsWalBefore(Lsn end) const {
-    const std::vector<SnapshotId> snapshots = period_.Snapshots().value_or(std::vector<SnapshotId>());
+    const std::vector<SnapshotId> snapshots =
+        period_.SnapshotsAndPatches().value_or(std::vector<SnapshotId>());
     const auto needs = [&](const SnapshotId& id) { return layout_.SegmentStart(id.start) < end; };
     return std::ranges::any_of(snapshots, needs);
   }
@@ -65,7 +71,7 @@ class PeriodScrub {
   Result<> CheckSignature(const Frame& frame, const std::string& name) {
     if (!options_.signatures) return {};
     ++checked_[frame.key()];
-    const Verifier::Verdict verdict = frame.Judge(period_.store().keys.verifier);
+    const Verifier::Verdict verdict = keys_.Judge(frame);
     if (verdict == Verifier::Verdict::kGood) return {};
     if (verdict == Verifier::Verdict::kForged) return period_.Damaged(name, "has a forged frame");
     return Fail(fmt::format("{} has a frame that is signed by key {}, which is {}",
@@ -157,6 +163,7 @@ class PeriodScrub {
   }
 
   const Period& period_;
+  const PeriodKeys keys_{period_};
   const ScrubOptions& options_;
   FramesByKey& checked_;
   bool stopped_ = false;

@@ -14,8 +14,8 @@ SignedCopyWriter::SignedCopyWriter(Period period, std::vector<Pass> passes, Snap
 
 Result<> SignedCopyWriter::Add(const Frame& frame) {
   const FrameHeader& header = frame.header();
-  const CopyBasis basis =
-      pass_ == 0 ? CopyBasis{true} : CopyBasis{true, passes_[pass_ - 1].run, passes_[pass_ - 1].bytes};
+  const CopyBasis basis = pass_ == 0 ? CopyBasis{.pieces = true, .since = passes_[0].since}
+                                     : CopyBasis{true, passes_[pass_ - 1].run, passes_[pass_ - 1].bytes};
   if (stored_ || header.place.segment.run != run() || header.start != position_ ||
       CopyBasis::Of(header) != basis || !frame.SignedBy(period_.store().keys.verifier)) {
     return Fail(
@@ -31,7 +31,7 @@ Result<> SignedCopyWriter::Add(const Frame& frame) {
     std::optional<CopyRecord> record = TRY(parser_.Next());
     if (!record) break;
     if (auto* piece = std::get_if<CopyPiece>(&*record)) {
-      TRY(Put(*piece));
+      if (basis.since == 0) TRY(Put(*piece));
     } else {
       listing_ = std::get<CopyListing>(std::move(*record));
     }
@@ -49,10 +49,16 @@ Result<> SignedCopyWriter::Add(const Frame& frame) {
     listing_.reset();
   } else if (header.kind == FrameKind::kCopyEnd) {
     if (!listing_) return Fail(fmt::format("base copy {} ends before its listing", FormatRun(run())));
-    TRY(frames_.FinishFile());
-    stored_ = {{period_.number(), opened.notes.consistent_at, header.mark, true},
-               TRY(writer_->Finish(*listing_, &frames_))};
+    TRY(Finish(header, opened.notes.consistent_at, *listing_));
   }
+  return {};
+}
+
+Result<> SignedCopyWriter::Finish(const FrameHeader& last, Lsn consistent_at, const CopyListing& listing) {
+  const bool patch = CopyBasis::Of(last).since != 0;
+  TRY(frames_.FinishFile());
+  stored_ = {{period_.number(), consistent_at, last.mark, true, patch},
+             TRY(writer_->Finish(patch ? CopyListing() : listing, &frames_))};
   return {};
 }
 
@@ -89,6 +95,15 @@ Result<> SignedCopyWriter::Put(CopyPiece& piece) {
                   unsummed ? PageAddress::kInFrameUnsummed : PageAddress::kInFrame);
   };
   return writer_->Put(piece, {.bytes = piece.file_bytes}, locate);
+}
+
+Result<Frame> FirstCopyFrame(const Period& period, const SnapshotId& copy) {
+  const SnapshotSummary summary = TRY(SnapshotSummary::Load(period, copy));
+  if (summary.frames.empty()) return period.Damaged(SnapshotName(copy), "lists no frames");
+  const SealedReader file = TRY(SealedReader::Open(period, DataName(summary.frames.front())));
+  std::optional<Frame> frame = Frame::Parse(TRY(file.Read(kFirstBlock)).content);
+  if (!frame) return file.Malformed();
+  return std::move(*frame);
 }
 
 Result<> ForEachCopyFrame(const Period& period, const SnapshotId& copy,

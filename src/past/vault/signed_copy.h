@@ -13,8 +13,9 @@ class SignedCopyWriter {
   struct Pass {
     RunId run = 0;
     uint64_t bytes = UINT64_MAX;
+    Lsn since = 0;  // As in CopyBasis. A patch has one pass.
   };
-  // The passes come oldest first. The copy must be made of pieces, and be no patch.
+  // The passes come oldest first. The copy must be made of pieces. Of a patch, only the frames are kept.
   SignedCopyWriter(Period period, std::vector<Pass> passes, SnapshotWriter::Options options);
 
   // The run, and the position in it, that the next frame must hold.
@@ -28,6 +29,7 @@ class SignedCopyWriter {
 
  private:
   Result<> Put(CopyPiece& piece);
+  Result<> Finish(const FrameHeader& last, Lsn consistent_at, const CopyListing& listing);
   std::optional<PageAddress> Locate(uint64_t position, size_t size, PageAddress::Kind kind) const;
 
   const Period period_;
@@ -46,6 +48,8 @@ class SignedCopyWriter {
   std::optional<CopyListing> listing_;
 };
 
+// That of the first pass. Its signature has not been checked.
+Result<Frame> FirstCopyFrame(const Period& period, const SnapshotId& copy);
 // Gives the frames of all passes, in order. Their signatures have not been checked.
 Result<> ForEachCopyFrame(const Period& period, const SnapshotId& copy,
                           const std::function<Result<>(const Frame&)>& visit);

@@ -5,8 +5,8 @@
 namespace pgdiode::vault {
 namespace {
 
-Result<> CheckSignature(const Period& period, const Frame& frame) {
-  if (frame.SignedBy(period.store().keys.verifier)) return {};
+Result<> CheckSignature(const PeriodKeys& keys, const Frame& frame) {
+  if (keys.Vouch(frame)) return {};
   return Fail(fmt::format("key {} does not vouch for the vault's frames", FormatKeyId(frame.key())),
               "`pgdiode verify` says why");
 }
@@ -19,15 +19,16 @@ Result<PinnedCopy> PinnedCopy::Open(const Period& period, const SnapshotId& id) 
 }
 
 Result<> PinnedCopy::ForEachFrame(const std::function<Result<>(const Frame&)>& visit) const {
+  const PeriodKeys keys(period_);
   return ForEachCopyFrame(period_, id_, [&](const Frame& frame) -> Result<> {
-    TRY(CheckSignature(period_, frame));
+    TRY(CheckSignature(keys, frame));
     return visit(frame);
   });
 }
 
 Result<Frame> SignedFrameHolding(PeriodWal& wal, Lsn lsn) {
   const auto frame = TRY(wal.FrameHolding(lsn));
-  TRY(CheckSignature(wal.period(), *frame));
+  TRY(CheckSignature(wal.keys(), *frame));
   return *frame;
 }
 

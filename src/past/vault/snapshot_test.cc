@@ -101,6 +101,15 @@ TEST_F(SnapshotTest, OnlyThoseWithAWithheldPageAreInDoubtUntilItProvesRight) {
   EXPECT_EQ(doubted().size(), 2) << "the mirror was repaired";
   flip(2);
   EXPECT_THAT(doubted(), testing::IsEmpty());
+
+  mirror.lacks_images = true;
+  mirror.withheld = {{kTestTable, Intervals(Interval(7, 8))}};
+  EXPECT_THAT(doubted(), testing::ElementsAre(ids[2], ids[3], ids[4])) << "an earlier form may be wrong too";
+  mirror.withheld.clear();
+  flip(4);
+  EXPECT_EQ(doubted().size(), 3);
+  flip(4);
+  EXPECT_THAT(doubted(), testing::IsEmpty());
   ASSERT_TRUE(DoubtFrom(period_, ids[2]));
   EXPECT_EQ(doubted().size(), 3);
 }

@@ -7,6 +7,7 @@
 #include "past/vault/choice.h"
 #include "past/vault/data_files.h"
 #include "past/vault/settings_gap.h"
+#include "past/vault/signed_history.h"
 
 namespace pgdiode {
 namespace vault {
@@ -14,12 +15,14 @@ namespace {
 
 class PinnedSource final : public RestoreSource {
  public:
-  PinnedSource(std::shared_ptr<File> pin, SnapshotIndex index, std::shared_ptr<PeriodWal> wal, Lsn stop)
+  using Wals = std::map<Lsn, std::shared_ptr<PeriodWal>>;  // As RestorePlan::periods.
+
+  PinnedSource(const Period& period, std::shared_ptr<File> pin, SnapshotIndex index, Wals wals, Lsn stop)
       : pin_(std::move(pin)),
         index_(std::move(index)),
         listing_{.directories = index_.directories},
-        wal_(std::move(wal)),
-        data_(wal_->period()),
+        wals_(std::move(wals)),
+        data_(period),
         stop_(stop) {
     for (const auto& [path, file] : index_.files) listing_.files[path] = file.stamp.bytes;
   }
@@ -34,10 +37,11 @@ class PinnedSource final : public RestoreSource {
 
   Result<std::optional<WalFeed::Chunk>> ReadWal(Lsn from) override {
     if (from >= stop_) return std::nullopt;
-    const auto frame = TRY(wal_->FrameHolding(from));
-    if (!frame->SignedBy(wal_->period().store().keys.verifier)) {
-      return wal_->period().Damaged(WalName(TRY(wal_->FileHolding(from))),
-                                    fmt::format("has WAL at {} that no key vouches for", FormatLsn(from)));
+    PeriodWal& wal = *std::prev(wals_.upper_bound(from))->second;
+    const auto frame = TRY(wal.FrameHolding(from));
+    if (!wal.keys().Vouch(*frame)) {
+      return wal.period().Damaged(WalName(TRY(wal.FileHolding(from))),
+                                  fmt::format("has WAL at {} that no key vouches for", FormatLsn(from)));
     }
     const FrameHeader& header = frame->header();
     Bytes bytes = TRY(frame->Open()).content;
@@ -50,13 +54,14 @@ class PinnedSource final : public RestoreSource {
   const std::shared_ptr<File> pin_;
   const SnapshotIndex index_;
   CopyListing listing_;
-  const std::shared_ptr<PeriodWal> wal_;
+  const Wals wals_;
   DataReader data_;
   const Lsn stop_;
 };
 
-// The last one before `stop` that is whole and trusted. An earlier one only takes longer to replay.
-Result<SnapshotId> ChooseSnapshot(const Cover& cover, Lsn stop, Trust trust) {
+// The last one before `stop` that is whole and trusted. An earlier one only takes longer to replay. Nothing
+// if the cover's stem must serve.
+Result<std::optional<SnapshotId>> ChooseSnapshot(const Cover& cover, Lsn stop, Trust trust) {
   const Period& period = cover.wal->period();
   const std::vector<SnapshotId> snapshots = TRY(period.Snapshots());
   std::optional<Error> damage;
@@ -71,25 +76,44 @@ Result<SnapshotId> ChooseSnapshot(const Cover& cover, Lsn stop, Trust trust) {
     }
     if (!damage) damage = present.error();
   }
+  if (cover.stem) return std::nullopt;
   return Fail(damage.value_or(Error{"the snapshot before that moment has just expired"}));
 }
 
 // The plant's settings change without a commit, so they are taken from `settings_at`, which may be later.
+// NOLINTNEXTLINE(misc-no-recursion): once for each earlier period
 Result<RestorePlan> MakePlan(const Cover& cover, Lsn stop, Lsn settings_at, WallTime time, Trust trust) {
-  const SnapshotId snapshot = TRY(ChooseSnapshot(cover, stop, trust));
+  const Period& period = cover.wal->period();
+  std::optional<SnapshotId> snapshot = TRY(ChooseSnapshot(cover, stop, trust));
+  RestorePlan plan;
+  if (!snapshot) {
+    const auto& [earlier, at, patch] = *cover.stem;
+    plan = TRY(MakePlan(*earlier, at, at, time, trust));
+    if (patch) plan = {.proven = plan.proven, .basis = std::make_shared<const RestorePlan>(plan)};
+    snapshot = patch;
+  }
+  if (snapshot) {
+    plan.snapshot = *snapshot;
+    plan.first_timeline = TRY(cover.wal->ContextAt(snapshot->start)).timeline;
+    plan.proven &= TRY(IsProven(period, *snapshot));
+  }
+  // Periods take turns only where a WAL segment begins.
+  const Lsn from = snapshot ? 0 : cover.wal_from;
+  plan.periods.erase(plan.periods.lower_bound(from), plan.periods.end());
+  plan.periods[from] = period.number();
+
   WalContext context = TRY(cover.wal->ContextAt(stop - 1));
+  context.histories.merge(plan.histories);
   std::erase_if(context.histories, [&](const auto& history) {
     return history.first > context.timeline || history.second.empty();
   });
-  return RestorePlan{snapshot,
-                     cover.layout,
-                     stop,
-                     time,
-                     TRY(cover.wal->ContextAt(snapshot.start)).timeline,
-                     context.timeline,
-                     std::move(context.histories),
-                     TRY(cover.wal->ContextAt(settings_at - 1)).inventory,
-                     TRY(IsProven(cover.wal->period(), snapshot))};
+  plan.layout = cover.layout;
+  plan.stop = stop;
+  plan.time = time;
+  plan.timeline = context.timeline;
+  plan.histories = std::move(context.histories);
+  plan.inventory = TRY(cover.wal->ContextAt(settings_at - 1)).inventory;
+  return plan;
 }
 
 class OpenVault final : public Vault {
@@ -116,28 +140,38 @@ class OpenVault final : public Vault {
   }
 
   Result<RestoreAnswer> Find(const RestoreTarget& target) override {
-    const auto is_wanted = [&](const auto& wal) { return wal->period().number() == target.period; };
-    if (target.period != 0 && std::ranges::none_of(periods_, is_wanted))
-      return Fail(fmt::format("the vault has no period {}", target.period), "`pgdiode past` lists them");
+    if (target.period != 0) TRY(WalOf(target.period));
     return std::visit([&](auto at) { return Resolve(at, target.period); }, target.at);
   }
 
   Result<std::unique_ptr<RestoreSource>> Pin(const RestorePlan& plan) override {
-    for (const std::shared_ptr<PeriodWal>& wal : periods_) {
-      if (wal->period().number() != plan.snapshot.period) continue;
-      std::shared_ptr<File> pin = TRY(PinSnapshot(wal->period(), plan.snapshot));
-      SnapshotIndex index = TRY(Snapshot::Load(wal->period(), plan.snapshot)).index;
-      return std::make_unique<PinnedSource>(std::move(pin), std::move(index), wal, plan.stop);
-    }
-    return Fail("that plan is not of this vault");
+    const Period period = TRY(WalOf(plan.snapshot.period))->period();
+    std::shared_ptr<File> pin = TRY(PinSnapshot(period, plan.snapshot));
+    SnapshotIndex index = TRY(Snapshot::Load(period, plan.snapshot)).index;
+    PinnedSource::Wals wals;
+    for (const auto& [from, number] : plan.periods) wals[from] = TRY(WalOf(number));
+    return std::make_unique<PinnedSource>(period, std::move(pin), std::move(index), std::move(wals),
+                                          plan.stop);
+  }
+
+  Result<> ReadPatch(const SnapshotId& patch, const std::function<Result<>(ByteView)>& visit) override {
+    const PinnedCopy copy = TRY(PinnedCopy::Open(TRY(WalOf(patch.period))->period(), patch));
+    return copy.ForEachFrame(
+        [&](const Frame& frame) -> Result<> { return visit(TRY(frame.Open()).content); });
   }
 
  private:
+  Result<std::shared_ptr<PeriodWal>> WalOf(uint32_t period) const {
+    for (const std::shared_ptr<PeriodWal>& wal : periods_) {
+      if (wal->period().number() == period) return wal;
+    }
+    return Fail(fmt::format("the vault has no period {}", period), "`pgdiode past` lists them");
+  }
+
   Result<std::vector<Cover>> AllCovers(bool vouched, Trust trust) const {
     std::vector<Cover> covers;
     for (const std::shared_ptr<PeriodWal>& wal : periods_) {
-      const Verifier* verifier = vouched ? &wal->period().store().keys.verifier : nullptr;
-      std::ranges::move(TRY(FindCovers(wal, verifier, trust)), std::back_inserter(covers));
+      std::ranges::move(TRY(FindCovers(wal, vouched, trust, covers)), std::back_inserter(covers));
     }
     ForgetUndoneLeaps(covers);
     return covers;
@@ -201,11 +235,14 @@ class OpenVault final : public Vault {
     // A time can lie anywhere up to the next commit, which starts at `limit`.
     const Lsn reach = std::is_same_v<At, WallTime> ? limit + 1 : stop.lsn;
     // Damage to earlier WAL must not take this moment with it.
-    if (const auto gap = FindSettingsGap(*cover.wal, reach, time).value_or(std::nullopt)) {
-      if constexpr (std::is_same_v<At, WallTime>) return RefuseUnknownSettings(at, stop.lsn, *gap);
-      spdlog::warn("{}, so this restore may have the wrong values", gap->Text());
+    SettingsOfMoment settings = FindSettings(cover, reach, time).value_or(SettingsOfMoment{limit});
+    if constexpr (std::is_same_v<At, WallTime>) {
+      const bool is_last = cover.wal == periods_.back() && cover.clock.number == covers_.back().clock.number;
+      if (!settings.gap && is_last && AwaitsLook(cover, at, WallNow())) settings.gap.emplace();
+      if (settings.gap) return RefuseUnknownSettings(at, stop.lsn, *settings.gap);
     }
-    return TRY(MakePlan(cover, stop.lsn, limit, time, trust_));
+    if (settings.gap) spdlog::warn("{}, so this restore may have the wrong values", settings.gap->Text());
+    return TRY(MakePlan(cover, stop.lsn, std::min(settings.at, limit), time, trust_));
   }
 
   const Trust trust_;

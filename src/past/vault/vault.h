@@ -45,6 +45,8 @@ struct SnapshotId {
   // The plant's own copy, whose pg_control may say that there are no checksums. Any other snapshot was taken
   // from the mirror's standby.
   bool signed_copy = false;
+  // Such a copy that leaves out the pages which an earlier period can give. It is stored only as frames.
+  bool patch = false;
 
   auto operator<=>(const SnapshotId&) const = default;  // NOLINT(modernize-use-nullptr): a false alarm
 };
@@ -65,10 +67,15 @@ struct RestorePlan {
   std::map<Timeline, std::string> histories;  // The history files that are known, up to `timeline`.
   std::string inventory;                      // For ParseInventory(): the plant's, as of that moment.
   bool proven = true;                         // If not, the result may have wrong rows.
+
+  // The periods that give the WAL, by the position from which each does. After a fork, the first moments of a
+  // period start from a snapshot of the one before.
+  std::map<Lsn, uint32_t> periods;
+  std::shared_ptr<const RestorePlan> basis;  // If the snapshot is a patch: the database that it is laid over.
 };
 
 struct RestoreRefusal {
-  enum Reason { kEmpty, kTooEarly, kTooLate, kInGap, kAmbiguous, kRevokedKey, kUnproven };
+  enum Reason { kEmpty, kTooEarly, kTooLate, kInGap, kAmbiguous, kRevokedKey, kUnproven, kSettingsDue };
 
   Reason reason = kEmpty;
   Error error;  // In full sentences for the user, with the times below.
@@ -106,8 +113,10 @@ class Vault {
   // In the order in which they were recorded.
   virtual Result<std::vector<VaultSpan>> Spans() = 0;
   virtual Result<RestoreAnswer> Find(const RestoreTarget& target) = 0;
-  // Fails if the snapshot has expired since. The result may outlive this object.
+  // Fails if the snapshot has expired since. The result may outlive this object. For a patch it has no files.
   virtual Result<std::unique_ptr<RestoreSource>> Pin(const RestorePlan& plan) = 0;
+  // Gives the patch's content in order, with its signatures checked.
+  virtual Result<> ReadPatch(const SnapshotId& patch, const std::function<Result<>(ByteView)>& visit) = 0;
 };
 
 }  // namespace pgdiode

@@ -1,6 +1,8 @@
 // From a time or a position to a plan, or to a refusal.
 #include <gmock/gmock.h>
 
+#include "past/vault/settings_gap.h"
+#include "pgformat/inventory.h"
 #include "tests/fakes/memory_disk.h"
 #include "tests/fixtures/vault_fixture.h"
 
@@ -228,6 +230,84 @@ TEST_F(VaultTest, APlanHasTheInventoryOfItsTime) {
   EXPECT_THAT(Open()->Find({kNoon + 13s}).error().message, HasSubstr(lost + " is missing"));
 }
 
+class SettingsTest : public VaultTest {
+ protected:
+  SettingsTest() {
+    SendZone("UTC");
+    Tick(20);
+  }
+
+  // Each frame is cut `backlog` after its commit.
+  void Tick(int seconds, Duration backlog = {}) {
+    for (; seconds > 0; --seconds) {
+      plant_.run.time = plant_.clock + 1s + backlog;
+      Work(1);
+    }
+  }
+  void SendZone(const std::string& zone, WallTime after = {}, WallTime by = {}) {
+    Inventory inventory{.settings = {{"TimeZone", zone}}};
+    inventory.settings_changed_after = after.time_since_epoch() / 1us;
+    inventory.settings_changed_by = by.time_since_epoch() / 1us;
+    plant_.wal.Append(WalHistory::kHeap, Noise(10, 1));
+    TestRun run = plant_.run;
+    run.position = writer_->end();
+    const ByteView wal = plant_.wal.Read(writer_->end(), plant_.wal.end());
+    ASSERT_TRUE(writer_->Add(run.Next(wal, {.inventory = EncodeInventory(inventory)}, {1}), plant_.keeper));
+  }
+  std::string ZoneAt(Duration since_noon) {
+    const RestoreAnswer answer = Open()->Find({kNoon + since_noon}).value();
+    const auto* plan = std::get_if<RestorePlan>(&answer);
+    return plan != nullptr ? ParseInventory(plan->inventory)->settings.at("TimeZone") : "refused";
+  }
+};
+
+TEST_F(SettingsTest, OnlyTheMomentsBetweenTwoLooksAreRefused) {
+  SendZone("Japan", kNoon + 29s, kNoon + 30500ms);
+  Tick(5);
+  EXPECT_EQ(ZoneAt(28900ms), "UTC");
+  EXPECT_EQ(ZoneAt(29100ms), "refused");
+  EXPECT_EQ(ZoneAt(30400ms), "refused");
+  EXPECT_EQ(ZoneAt(30600ms), "Japan");
+}
+
+TEST_F(SettingsTest, WalThatWasCutLateKeepsTheSettingsOfItsOwnTime) {
+  SendZone("Japan", kNoon + 39s, kNoon + 40s);
+  Tick(20, 10s);
+  EXPECT_EQ(ZoneAt(35s), "UTC");
+  EXPECT_EQ(ZoneAt(39500ms), "refused");
+  EXPECT_EQ(ZoneAt(41s), "Japan");
+}
+
+TEST_F(SettingsTest, AnOlderSendersChangeCostsFiveSeconds) {
+  SendZone("Japan");
+  Tick(5);
+  EXPECT_EQ(ZoneAt(23500ms), "UTC");
+  EXPECT_EQ(ZoneAt(25500ms), "refused");
+  EXPECT_EQ(ZoneAt(30500ms), "Japan");
+}
+
+TEST_F(SettingsTest, MomentsOfASendersAbsenceWaitForItsFirstInventory) {
+  ++plant_.run.run;
+  Tick(5, 1min);
+  Refusal({kNoon + 33s}, RestoreRefusal::kSettingsDue);
+  SendZone("UTC");
+  Tick(1, 1min);
+  EXPECT_EQ(ZoneAt(33s), "UTC");
+}
+
+TEST_F(SettingsTest, TheLatestMomentsWaitForABeaconOnlyWhileFramesCome) {
+  const auto awaits = [&](Duration moment, Duration now) {
+    const auto wal = PeriodWal::Open(writer_->period()).value();
+    return AwaitsLook(FindCovers(wal, true, Trust::kProven)->back(), kNoon + moment, kNoon + now);
+  };
+  EXPECT_TRUE(awaits(28s, 31s));
+  EXPECT_FALSE(awaits(28s, 40s));
+  writer_->NoteQuiet(plant_.StopAfter(28), kNoon + 29s, plant_.keeper);
+  Tick(1);
+  EXPECT_FALSE(awaits(28s, 31s));
+  EXPECT_TRUE(awaits(30s, 31s));
+}
+
 TEST_F(VaultTest, ARevokedKeyVouchesOnlyUpToItsPosition) {
   const Signer next("h1", TestKey(4));
   Work(20);
@@ -249,6 +329,38 @@ TEST_F(VaultTest, ARevokedKeyVouchesOnlyUpToItsPosition) {
   revoke({});
   EXPECT_EQ(Refusal({kNoon + 15s}, RestoreRefusal::kRevokedKey).after, kNoon + 130s);
   EXPECT_TRUE(plant_.Check(*Open(), Plan({kNoon + 135s})));
+}
+
+TEST_F(VaultTest, APeriodRecordsHowFarAKeyVouchedWhileItWasInForce) {
+  const auto revoke = [&](Extent at) {
+    store_.keys.verifier = Verifier("h1", {{PlantSigner().public_key(), at}});
+  };
+  const auto record = [&] { ASSERT_TRUE(PeriodKeys::Record(Period::List(store_)->front(), writer_->end())); };
+  Work(10);
+  record();
+  revoke({kSystem, plant_.StopAfter(12)});
+  Work(10);
+  record();
+  EXPECT_TRUE(plant_.Check(*Open(), Plan({kNoon + 19s})));
+  EXPECT_EQ(Refusal({kNoon + 25s}, RestoreRefusal::kRevokedKey).before, kNoon + 20s);
+  revoke({});
+  Refusal({kNoon + 15s}, RestoreRefusal::kRevokedKey);
+}
+
+TEST_F(VaultTest, APeriodNotesThatFullPageWritesWasOff) {
+  const Path receipt = writer_->period().PathOf(kNoImagesReceipt);
+  const auto checkpoint = [&](bool full_page_writes) {
+    Bytes data(2 + sizeof(pg::CheckPoint));
+    data[0] = 255;  // XLR_BLOCK_ID_DATA_SHORT, and its length.
+    data[1] = sizeof(pg::CheckPoint);
+    data[2 + offsetof(pg::CheckPoint, full_page_writes)] = full_page_writes;
+    plant_.wal.Append(pg::kRmXlogId, data, pg::kXlogCheckpointOnline);
+    Work(1);
+  };
+  checkpoint(true);
+  EXPECT_FALSE(disk_.Exists(receipt));
+  checkpoint(false);
+  EXPECT_TRUE(disk_.Exists(receipt));
 }
 
 TEST_F(VaultTest, AnotherHistoriansKeyOpensNothing) {

@@ -94,7 +94,7 @@ Result<std::unique_ptr<WalWriter>> WalWriter::Reopen(const Period& period, const
   const WalContext context = TRY(WalContext::Load(period, total.context));
   TRY(period.disk().SyncDirectory(period.PathOf(ContextName(total.context)).parent_path()));
   // A snapshot is written after its WAL. Without that WAL, another history could grow up to it.
-  const std::vector<SnapshotId> snapshots = TRY(period.Snapshots());
+  const std::vector<SnapshotId> snapshots = TRY(period.SnapshotsAndPatches());
   if (!snapshots.empty() && snapshots.back().consistent_at > total.end) return nullptr;
 
   auto writer = std::make_unique<WalWriter>(period, context, total.record_end, limits);
@@ -136,12 +136,15 @@ Result<> WalWriter::Add(const Frame& frame, const KeeperTime& now) {
   const Frame::Opened opened = TRY(frame.Open());
   TRY(UpdateContext(frame, opened.notes, now));
   WalSummary& summary = block_.summary;
+  bool lacks_images = false;
   const auto note = [&](const CommitScanner::Record& record) {
+    lacks_images |= record.lacks_images;
     if (!record.committed) return;
     summary.Note(AfterCommit(summary.clocks.back(), record.after, *record.committed, now.wall));
     last_commit_end_ = record.end;
   };
   TRY(scanner_.Feed(ByteView(opened.content).subspan(end() - header.start), note));
+  if (lacks_images) TRY(period_.WriteReceipt(kNoImagesReceipt));
   summary.end = header.end;
   summary.record_end = scanner_.record_end();
   block_.frames.push_back(frame);
@@ -155,9 +158,12 @@ Result<> WalWriter::Add(const Frame& frame, const KeeperTime& now) {
 }
 
 void WalWriter::NoteQuiet(Lsn committed, WallTime time, const KeeperTime& now) {
-  if (committed < last_commit_end_ || committed > end()) return;
+  if (committed > end()) return;
   const ClockStretch& last = block_.summary.clocks.back();
   const ClockStretch next = AfterQuiet(last, record_end(), time, now.wall);
+  // This adds no moment, so it waits for the next block.
+  if (next.number == last.number && next.latest() <= last.latest()) return block_.summary.Note(next);
+  if (committed < last_commit_end_) return;
   const Duration step = now.age - last_frame_age_ > kLongIdle ? kIdleStep : 0s;
   if (next.number == last.number && next.latest() <= last.latest() + step) return;
   block_.summary.Note(next);

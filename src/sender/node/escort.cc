@@ -84,6 +84,21 @@ WalSigns Escort::ReadSigns() {
   });
 }
 
+Inventory Escort::Dated(Inventory inventory) {
+  const WallTime origin = sender_.yard().board.With([](const Board& board) { return board.plant_origin; });
+  const auto by_primary = [&](Instant at) {
+    return (origin + at.time_since_epoch()).time_since_epoch() / 1us;
+  };
+  if (dated_ && dated_->settings == inventory.settings) {
+    inventory.settings_changed_after = dated_->settings_changed_after;
+    inventory.settings_changed_by = dated_->settings_changed_by;
+  } else if (dated_ && origin != WallTime()) {
+    inventory.settings_changed_after = by_primary(looked_);
+    inventory.settings_changed_by = by_primary(Now());
+  }
+  return *(dated_ = std::move(inventory));
+}
+
 // Returns when to poll again.
 Result<Instant> Escort::Poll(const std::stop_token& stop) {
   if (shutting_down_.exchange(false)) return Fail("the primary is shutting down");
@@ -100,9 +115,10 @@ Result<Instant> Escort::Poll(const std::stop_token& stop) {
     ChangeLease(sender_, [&](InventoryLease& lease) { lease.Renew(began, Now()); });
   } else {
     NoteReload(sender_);
-    inventory_ = EncodeInventory(health.inventory);
+    inventory_ = EncodeInventory(Dated(health.inventory));
     sender_.troubles().Set("settings", SettingsTrouble(health.inventory).value_or(Error{}).Text());
   }
+  looked_ = began;
   sender_.NotePlant(inventory_, health.slot_held_bytes, health.slot_limit_bytes);
   sender_.troubles().Set("monitor", "");
   sender_.troubles().Set("slot", health.warning);

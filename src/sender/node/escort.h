@@ -29,6 +29,8 @@ class Escort {
   Instant Monitor(const std::stop_token& stop);
   Result<Instant> Poll(const std::stop_token& stop);
   WalSigns ReadSigns();
+  // Adds when its settings last changed.
+  Inventory Dated(Inventory inventory);
 
   Sender& sender_;
   Duty* const duty_;
@@ -40,7 +42,9 @@ class Escort {
   std::optional<PlantMonitor> monitor_;
   uint64_t noted_ = 0;     // Which of the monitor's inventories the sender has.
   std::string inventory_;  // That one, encoded.
-  bool renewed_ = false;   // The lease is for that one.
+  std::optional<Inventory> dated_;
+  Instant looked_;        // When the last poll began that succeeded.
+  bool renewed_ = false;  // The lease is for that one.
   RunId run_ = 0;
   const std::shared_ptr<SlotGuard> guard_ = std::make_shared<SlotGuard>();
   StandbySlots standby_slots_;  // For its own task.

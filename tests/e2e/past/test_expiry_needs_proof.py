@@ -74,7 +74,7 @@ def test_a_young_period_stays_while_its_wal_is_damaged(start_lab):
     for file, content in sound.items():
         file.write_bytes(content)
     assert abandoned in spans(mirror)[0]
-    assert verify(lab, mirror.home / "data/vault", gaps_before=[2]) == []
+    assert verify(lab, mirror.home / "data/vault") == []
 
 
 def test_a_vault_whose_disk_is_mounted_late_keeps_its_age(start_lab):

@@ -10,16 +10,14 @@ from restore_tools import KEEPS_PAST, past_answer, wait_until_kept
 from small_labs import FOR_READERS, bring_up
 from steps import lsn_number, missed
 from story import commit
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab.plant import PATIENCE
 
 COUNT = "SELECT count(*) FROM public.notes"
 
 
-@pytest.mark.parametrize(
-    "held", [True, pytest.param(False, marks=open_bug("only a receiver is asked how far the key had signed"))]
-)
+@pytest.mark.parametrize("held", [True, False])
 def test_a_period_before_a_fork_outlasts_a_rotation_of_the_key(new_lab, held):
     lab = new_lab(FOR_READERS)
     h = lab.historian

@@ -2,7 +2,7 @@
 
 import pytest
 from restore_tools import KEEPS_PAST, restore, wait_until_kept
-from verdict import open_bug, promise
+from verdict import promise
 
 
 @pytest.mark.parametrize("setting", ["session_preload_libraries", "local_preload_libraries"])
@@ -17,7 +17,6 @@ def test_a_database_that_preloaded_a_library_which_this_machine_lacks(start_lab,
         assert session.execute("SELECT current_database()").fetchone() == ("old",)
 
 
-@open_bug("--out lets in only the superuser whom the sender last saw")
 def test_a_directory_admits_a_superuser_who_could_log_in_then(start_lab):
     h = start_lab(config=KEEPS_PAST, receivers=1).historian
     wait_until_kept(h)

@@ -159,6 +159,8 @@ def test_a_vault_alone_rebuilds_what_precedes_its_gap_and_only_on_request(start_
     receiver.wipe()
     receiver.start()
     receiver.wait_until(lambda status: "spool" in status, "answer")
+    for patch in keeper.data_dir.glob("vault/*/snapshots/*.patch"):
+        patch.unlink()
     assert "does not lead on to the newer WAL" in refusal(fire.export(check=False))
     fire.export("--partial")
     fire.restore()

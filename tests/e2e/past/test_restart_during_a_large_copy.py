@@ -14,7 +14,11 @@ from lab.plant import PATIENCE
 @pytest.mark.long
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_vault_has_the_signed_copy(new_lab, restarts):
-    config = {**KEEPS_PAST, "sender": {"copy.max_mb_per_s": 8}, "receiver": {"spool.quota_mb": 64}}
+    config = {
+        **KEEPS_PAST,
+        "sender": {"copy.max_mb_per_s": 8},
+        "receiver": {"spool.quota_mb": 64, "spool.borrow_percent": 0},
+    }
     # A receiver needs half its sender's quota. A vacuum of the table would write more WAL than either holds.
     quiet = {"autovacuum": "off"}
     lab = new_lab(FOR_COPIES, spool_mb=128, config=config, diode_args=LOSSLESS, primary_settings=quiet)

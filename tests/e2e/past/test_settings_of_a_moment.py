@@ -69,3 +69,21 @@ def test_a_moment_at_which_the_sender_was_stopped_has_the_time_zone_of_then(new_
     wait_until_kept(h)
     got = [past_answer(h, moment, day) for moment in (before, after, unchanged)]
     assert got == ["2027-01-05", "2027-01-06", "2027-01-06"]
+
+
+def test_a_moment_just_after_a_reload_has_the_new_settings(new_lab):
+    lab = new_lab(FOR_READERS, config=KEEPS_PAST, primary_settings={"timezone": "UTC"})
+    h, day = lab.historian, "SELECT (timestamptz '2027-01-05 20:00+00')::date::text"
+    bring_up(lab)
+    before = wait_until_kept(h)
+    for _ in range(2):  # Each waits for one of the sender's looks.
+        wait_until_kept(h)
+    plant.reload(h.primary, timezone="Asia/Tokyo")
+    wait_for(lambda: h.primary.value(day) == "2027-01-06", "the plant to reload", plant.PATIENCE)
+    moment = now(h)
+    commit(h)
+    wait_for(lambda: ask(h.mirrors[0], day)[0] == "2027-01-06", "the new settings to cross", plant.PATIENCE)
+    after = wait_until_kept(h)
+    got = past_answer(h, moment, day)
+    promise(got in ("2027-01-06", "refused"), f"{got}, where the plant gave 2027-01-06")
+    assert [past_answer(h, at, day) for at in (before, after)] == ["2027-01-05", "2027-01-06"]

@@ -107,6 +107,8 @@ def test_a_copy_that_was_resumed_and_a_database_that_was_patched_are_restored(cr
     mirror.run("reseed")
     mirror.wait_until(lambda status: status["past"]["signed_copy_lsn"] is None, "begin a period", 120)
     moments.append((wait_until_kept(h), h.primary.value(query)))
+    mirror.wait_until(lambda status: status["past"]["snapshot_lsn"], "take a snapshot", 120)
+    moments.append((wait_until_kept(h), h.primary.value(query)))
     assert [(period["signed_copies"], period["snapshots"]) for period in periods(mirror)] == [(1, 0), (0, 1)]
     for moment, rows in moments:
         with restore(h, moment) as past:

@@ -91,7 +91,7 @@ def test_a_fork_begins_a_period_and_the_abandoned_history_stays(start_lab):
     last = wait_until_stored(h)
     old, new = spans(mirror)
     assert abandoned in old and last in new
-    assert [period["signed_copies"] for period in periods(mirror)] == [1, 1]
+    wait_for(lambda: all(period["signed_copies"] for period in periods(mirror)), "the copy", interval=0.5)
     assert "period 2 of the vault begins" in (mirror.data_dir / "logbook").read_text()
 
 
@@ -160,7 +160,7 @@ def test_a_mirror_changes_its_database_and_stops_while_the_vaults_disk_hangs(sta
         mirror.stop()
     old, new = spans(mirror)
     assert abandoned in old and last in new
-    assert verify(lab, mirror.home / "data/vault", gaps_before=[2]) == []
+    assert verify(lab, mirror.home / "data/vault") == []
 
 
 def test_a_vault_that_is_removed_under_the_mirror_is_made_again(start_lab):

@@ -1,0 +1,48 @@
+# A vault of every history
+
+## The problem
+
+Trials with forks, a full vault and a silent receiver lost moments that a mirror had served as `live`, while a receiver still held all their WAL. There were four causes:
+
+- The vault read WAL only through the branch of the database in service. After a reseed, that branch could not reach the old run.
+- A new period began at the newest copy, and copies went only into the last period.
+- Patches were not stored. A plant could not be rebuilt past a patched gap for up to 30 days, and a period's first moment came only with a whole snapshot, 17 s after `live` in one trial.
+- The inbox took one pass of one copy, so a resumed copy that was larger than the receivers never reached the vault.
+
+## The rule
+
+The vault stores what the plant has signed and any receiver holds, and finishes one period before it begins the next. [The format](../docs/internals/vault-format.md#periods) has the steps.
+The mirror's own database now decides only when the vault has caught up.
+
+## A period's first moments
+
+None of the rejected options was built. The reasons come from reading.
+
+| Option | Verdict |
+|---|---|
+| Keep the mirror closed until the vault has a snapshot | An outage as long as a whole snapshot |
+| Fill a patch's left-out pages from the patched standby | Replay changes them at once. A page image in the WAL has the page after its change, and not before |
+| Fill them from the last snapshot and the standby, whichever matches | A page that changed both before and after the gap is in neither |
+| Hold the patch until the vault has a snapshot at the gap | It couples the mirror's recovery to the vault's disk, and fails for a full vault |
+| After a fork, copy an old snapshot and its WAL into the new period | One more whole database for each fork |
+| **Start such a restore in the earlier period** | Chosen. It stores nothing but the patch. After a patch, the restore writes the whole database, but only for the minutes before the first snapshot |
+
+The last option is also what a rebuild must do, since only signed frames may enter the plant. Both use `PassUnpacker` and `ReplayUpToPatch()`.
+Sending the left-out pages from the corporate side would have spared that replay, and the patch's digests would cover them. But digests leave out free space, which could then carry anything into the plant.
+
+## Wrong guesses
+
+- It seemed enough to finish the old run only if the new database had never followed it. But after a restore from a backup, the sender's new run begins before the fork, so `reseed` takes the *old* copy and turns to the new run.
+  The branch then continues the period by the other history, and the first test lost the abandoned commits. Now the run is finished unless it is the branch's last.
+- A copy seemed to belong to one period. Two periods overlap at a fork, and the copy went into the later one, which left the earlier with none.
+- The proof of a shared history was first to be by digests at a segment's start. A new run does not know its first anchor. One commit with the same position and microsecond is simpler, and restores already went by it.
+- Once a period reached back to the fork, a time just before the plant's loss had two meanings. The period that the mirror was serving then must win.
+
+## Settings, keys and pages that a vault cannot be sure of
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| A reload counted from when the sender noticed it | `pg_conf_load_time()` as the time of the change. A backend sets it when it next runs a query, so it is only the time of the look | The inventory has the times of both looks. Going by time also mends the opposite error, in which a sender with a backlog gave new settings to older WAL |
+| The last moments have no later look | Refusing them for good. That would take the last second of a lost plant, which matters most | The restore waits for the next beacon, but only while frames still come |
+| Revoking a key closed the end of an abandoned history | Trusting all that the vault has ever taken. That includes what a thief sent between `keys revoke` and `site apply` | A sealed record, written when the period ends, of how far the key vouched then |
+| With `full_page_writes` off, a snapshot may hold an earlier form of a wrong page | Asking the standby's `pg_control`. The setting may be on again by the time that the page is found | The vault notes it as the WAL passes |
