@@ -39,11 +39,14 @@ The first version chose a cast's fallback while planning, by whether the query n
 PostgreSQL would not inline that strict function around a stub that was not strict, and planned its body as a query of no plant. So the hub gave `12:00:00` for the plant's `12:00`.
 Now such stubs are strict, and the fallback is chosen when the cast runs, by whether any open query reads a plant.
 
+The extra argument was at first the column `historian`, which kept the call before a sort. But the planner does not say where a call stands, and `LIMIT factor()` crashed on a column that had no row.
+It is now a volatile value, which is taken out of the select list again.
+
 ## What a tie is
 
 Pushdown needs proof that all of a join's rows come from one historian. A refusal needs the opposite: good reason to think that the author forgot.
 So `ties.cc` takes any condition that names both historians as a tie, even `<>`, and any equality with a constant or a local column as a choice.
-It lets rows meet totals of the whole fleet that are not grouped, or grouped by time alone, since time means the same everywhere. Totals by tag number are no such thing.
+It lets rows meet a subquery's one time, and totals of the whole fleet that are not grouped or are grouped by time alone, since time means the same everywhere. Totals by tag number are no such thing.
 
 ## What stayed, against the plan
 

@@ -67,10 +67,13 @@ constexpr const char* kSearchesSql = R"(
        JOIN pg_ts_template t ON t.oid = dicttemplate
   WHERE c.oid < '16384' AND %s GROUP BY cfgname)";
 
+// Quotes do not count, since they depend on quote_all_identifiers.
 const char* DigestsSql(const char* definitions) {
-  return psprintf(R"(SELECT name, hashtextextended(definition COLLATE "C", 0) AS digest, definition
+  return psprintf(
+      R"(SELECT name, hashtextextended(translate(definition, '"' || chr(92), '') COLLATE "C", 0) AS digest,
+                            definition
                      FROM (%s) d (name, definition))",
-                  definitions);
+      definitions);
 }
 
 // All but text search, in which the hub never follows a plant.

@@ -152,7 +152,7 @@ bool IsPortableCall(const FuncExpr& call) {
 
 bool IsScanConstant(Node* node) {
   return !DependsOnRow(node, nullptr) && !contain_subplans(node) && !contain_volatile_functions(node) &&
-         !expression_returns_set(node);
+         !expression_returns_set(node) && !ContainsStub(node);
 }
 
 bool IsHistorianColumn(Node* node) {

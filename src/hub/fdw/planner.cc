@@ -82,7 +82,7 @@ void RequireSendableCall(const FleetRelation& relation) {
 // at all.
 void FindStubCalls(Node* node, const FleetRelation& relation, List*& calls) {
   if (!ContainsStub(node) || IsA(node, Aggref) || IsA(node, WindowFunc)) return;
-  if (!IsA(node, List) && !IsA(node, TargetEntry) && !IsA(node, CaseWhen) &&
+  if (!IsA(node, List) && !IsA(node, CaseWhen) &&
       Deparser(relation.table, relation.varno).Sql(node) != nullptr) {
     calls = list_append_unique(calls, node);
   } else {
@@ -96,7 +96,12 @@ List* StubCallsOfScan(const PlannerInfo& root, const RelOptInfo& rel) {
   List* calls = NIL;
   for (const RestrictInfo* condition : Each<RestrictInfo>(relation.on_hub))
     FindStubCalls(As(condition->clause), relation, calls);
-  if (bms_equal(root.all_baserels, rel.relids)) FindStubCalls(As(root.processed_tlist), relation, calls);
+  if (!bms_equal(root.all_baserels, rel.relids)) return calls;
+  for (TargetEntry* output : Each<TargetEntry>(root.processed_tlist)) {
+    if (output->ressortgroupref == 0)
+      RemoveAnchors(As(output->expr));  // Or it would be put off until after a sort.
+    FindStubCalls(As(output->expr), relation, calls);
+  }
   return calls;
 }
 

@@ -2,8 +2,6 @@
 
 #include <optional>
 
-#include "hub/fdw/deparser.h"
-#include "hub/fdw/fleet_table.h"
 #include "hub/fdw/options.h"
 #include "hub/fdw/own_tables.h"
 #include "hub/fdw/plant_rules.h"
@@ -22,7 +20,6 @@ extern "C" {
 #include <optimizer/planmain.h>
 #include <parser/parse_coerce.h>
 #include <parser/parse_type.h>
-#include <parser/parsetree.h>
 }
 
 namespace pgdiode::hub {
@@ -85,23 +82,9 @@ bool UsesPlainColumn(Node* node, void* /*context*/) {
   return IsA(node, Var) ? As<Var>(node)->varlevelsup == 0 : AnyChild(node, UsesPlainColumn);
 }
 
-// The column `historian` if the query reads one plant's table and nothing else, or else null.
-Node* HistorianOfSoleTable(const Query& query) {
-  Node* item = As(query.jointree);
-  while (item != nullptr && IsA(item, FromExpr) && list_length(As<FromExpr>(item)->fromlist) == 1)
-    item = As(linitial(As<FromExpr>(item)->fromlist));
-  if (item == nullptr || !IsA(item, RangeTblRef)) return nullptr;
-  const int place = As<RangeTblRef>(item)->rtindex;
-  const RangeTblEntry& entry = *rt_fetch(place, query.rtable);
-  return IsPlantTable(entry) ? As(ColumnOfTable(entry.relid, place, kHistorianColumn)) : nullptr;
-}
-
-// The planner works a call out by itself if it uses no column. So it gets one more argument, which is never
-// sent.
-Node* AnchorOfCall(const PlannerInfo* root) {
-  Node* const historian =
-      root == nullptr || root->parse == nullptr ? nullptr : HistorianOfSoleTable(*root->parse);
-  if (historian != nullptr) return historian;
+// The planner works a call out by itself if it uses no column. So it gets a volatile last argument, which is
+// never sent.
+Node* NewAnchor() {
   return As(
       makeFuncExpr(F_CLOCK_TIMESTAMP, TIMESTAMPTZOID, NIL, InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL));
 }
@@ -141,7 +124,7 @@ Node* PlanCall(const SupportRequestSimplify& request) {
   // The statement then has a transaction on each mirror, whose end undoes what the function sets.
   if (request.root != nullptr) record_plan_function_dependency(request.root, call->funcid);
   if (list_length(call->args) <= list_length(stub->types_sql) && !UsesPlainColumn(As(call->args), nullptr))
-    call->args = lappend(call->args, AnchorOfCall(request.root));
+    call->args = lappend(call->args, NewAnchor());
   return As(call);
 }
 
@@ -242,6 +225,13 @@ bool ContainsStub(Node* node, void* /*context*/) {
   if (node == nullptr) return false;
   return (IsA(node, FuncExpr) && FindStub(As<FuncExpr>(node)->funcid) != nullptr) ||
          AnyChild(node, ContainsStub);
+}
+
+void RemoveAnchors(Node* node) {
+  VisitChildren(node, [](Node* child) { RemoveAnchors(child); });
+  auto* const call = As<FuncExpr>(node);
+  if (const Stub* stub = IsA(node, FuncExpr) ? FindStub(call->funcid) : nullptr)
+    call->args = list_truncate(call->args, list_length(stub->types_sql));
 }
 
 bool IsOmittedArgument(const Node* argument) { return exprTypmod(argument) == kOmittedTypmod; }

@@ -28,6 +28,10 @@ const Stub* FindStub(Oid function);
 
 bool ContainsStub(Node* node, void* context = nullptr);
 
+// A planned call that uses no column has an anchor, which makes it volatile so that the planner does not run
+// it. This removes those within `node`, in place.
+void RemoveAnchors(Node* node);
+
 // Whether the argument of a planned call stands for the plant's own default.
 bool IsOmittedArgument(const Node* argument);
 

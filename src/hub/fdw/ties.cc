@@ -69,6 +69,11 @@ int HistoriansWith(Oid table) {
   return count;
 }
 
+// Unlike a key, a time means the same at every historian.
+bool IsTime(const void* value) {
+  return TypeCategory(exprType(static_cast<const Node*>(value))) == TYPCATEGORY_DATETIME;
+}
+
 class TieFinder {
  public:
   explicit TieFinder(Query* query) {
@@ -143,7 +148,7 @@ class TieFinder {
 
   Provenance OfSubLink(const SubLink& link, TieLevel& level) {
     const OriginRows rows = RowsOf({As<Query>(link.subselect), &level.scope}, &level);
-    if (link.subLinkType == EXISTS_SUBLINK) return {};
+    if (link.subLinkType == EXISTS_SUBLINK || IsTime(&link)) return {};
     if (link.testexpr == nullptr) return rows.Column(0);
     const OriginRows* const outer = std::exchange(level.tested, &rows);
     ReadCondition(link.testexpr, level);
@@ -293,7 +298,7 @@ class TieFinder {
     for (SortGroupClause* key : Each<SortGroupClause>(groups ? query.groupClause : query.distinctClause)) {
       const TargetEntry& target = *get_sortgroupclause_tle(key, query.targetList);
       if (rows.Column(target.resno).historians != nullptr) return rows;
-      by_time &= TypeCategory(exprType(As(target.expr))) == TYPCATEGORY_DATETIME;
+      by_time &= IsTime(target.expr);
     }
     if (by_time) return {};
     ForEachMember(rows.origins, [&](int origin) { At(origin).merged = groups; });

@@ -56,6 +56,7 @@ _HARMLESS = [
     "readings WHERE (historian, tag_id) IN (SELECT historian, id FROM tags)",
     "readings WHERE historian IN (SELECT historian FROM tags WHERE id = 1 AND name = 'MW')",
     "readings WHERE value > (SELECT avg(value) FROM readings)",
+    "readings WHERE day = (SELECT day FROM readings ORDER BY 1 DESC LIMIT 1)",
     "readings WHERE EXISTS (SELECT FROM tags)",
     "readings, (SELECT max(value) FROM readings) m",
     "readings JOIN (SELECT day, avg(value) FROM readings GROUP BY 1) a USING (day)",

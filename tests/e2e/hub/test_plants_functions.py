@@ -130,6 +130,8 @@ def test_a_condition_chooses_whom_to_call(alice):
         ("SELECT unlike(id) FROM readings", "declare it in more than one way"),
         ("SELECT worst() FROM readings", "lacks the type of its result"),
         ("SELECT to_kv(max(value)) FROM readings", "public.to_kv runs only on a plant"),
+        ("SELECT id FROM readings ORDER BY 1 LIMIT factor()", "runs only on a plant"),
+        ("SELECT factor(), count(*) FROM readings WHERE id < 0", "runs only on a plant"),
         ("SELECT factor()", "FROM pgdiode.plants"),
         ("""SELECT label(tag COLLATE "POSIX", q) FROM readings""", "runs only on a plant"),
         ("SELECT * FROM generate_series(1, 2) i, steps(i)", "cannot send these arguments"),
@@ -139,6 +141,12 @@ def test_a_condition_chooses_whom_to_call(alice):
 def test_what_cannot_run_on_a_plant_fails(alice, query, reason):
     with fails("0A000", reason):
         alice.execute(query)
+
+
+def test_the_quoting_of_names_changes_no_definition(alice):
+    alice.execute("SET quote_all_identifiers = on")
+    query = "SELECT (SELECT max(id) FROM readings), (SELECT count(label(tag, q)) FROM readings)"
+    assert rows(alice, query) == [(6, 12)]
 
 
 def test_no_setting_outlasts_its_statement(alice):
