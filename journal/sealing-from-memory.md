@@ -48,3 +48,11 @@ for the flag of a 0.1.0 database without checksums. Rebuilding every database fr
 - That a GiST page with a true LSN is compared. Replay gives a built page its record's LSN, where the plant keeps 1. So all GiST pages get seals.
 - That replay's copy of a database could be sealed like its other writes. It reads those bytes from the disk, so the source's seal has to prevail.
 - That `pg_filenode.map.tmp` can always stand for the map. A crash can leave one behind, and `CREATE DATABASE` copies it.
+
+## What the trial found
+
+A lab upgraded two mirrors from 0.5.1, and then stopped and killed them ten times under GiST, bloom and BRIN indexes, rewritten catalogs and new databases. No run raised an alarm or rebuilt a database.
+But 2 runs of 27 left a standby that did not come back. The one whose log was kept panicked at each start with `could not open critical system index 2662`.
+
+PostgreSQL's replay writes `pg_filenode.map` without advancing `minRecoveryPoint`. After a crash between that record and its commit, the standby is consistent too early, and the first login reads a catalog that has no pages yet.
+0.5.1 has the same gap. The shim now advances that point before it writes a map.

@@ -41,7 +41,8 @@ void RefuseNamedWrite() {
 void AdvanceMinRecoveryPoint(const char* removed_path) {
   const std::string_view path = removed_path;
   // Until it is consistent, pg_control is past the record already. A cache of the catalogs is made anew.
-  if (InRecovery && reachedConsistency && (path.starts_with("base/") || path.starts_with("pg_tblspc/")) &&
+  if (InRecovery && reachedConsistency &&
+      (path.starts_with("base/") || path.starts_with("global/") || path.starts_with("pg_tblspc/")) &&
       path.find("/pg_internal.init") == std::string_view::npos)
     XLogFlush(GetXLogReplayRecPtr(nullptr) + 1);
 }

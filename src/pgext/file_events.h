@@ -21,7 +21,9 @@ void RefuseNamedWrite();
 
 // Replay removes a dropped table's files only once pg_control says that it must get past that record. For a
 // dropped database it does not, so after a kill it would be consistent before the record that explains the
-// missing files, and panic at every start. This does the same for every file of a database.
+// missing files, and panic at every start. This does the same for every file of a database, and before a
+// pg_filenode.map is overwritten: a login would panic at the new catalog, whose pages replay has yet to
+// write.
 void AdvanceMinRecoveryPoint(const char* removed_path);
 
 // See shared/every_version.h.

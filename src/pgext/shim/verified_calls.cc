@@ -188,6 +188,7 @@ ssize_t ReadFilenodeMap(int fd, void* data, size_t size) {
 }
 
 ssize_t WriteFilenodeMap(int fd, const void* data, size_t size) {
+  server_calls.before_unlink(shared->PathOf(FileOf(fd)).data());  // The old version is gone for good.
   shared->NoteFilenodeMap(FileOf(fd), {static_cast<const char*>(data), size});
   return syscall(SYS_write, fd, data, size);
 }

@@ -1,12 +1,14 @@
 """A rebuilt catalog's new file counts from a record before the commit, but sessions hear of it only then."""
 
+import re
 from contextlib import closing
 
 import psutil
 import psycopg
 import pytest
+from files_tools import kill, pgdata
 from small_labs import FOR_READERS, bring_up
-from steps import ask, serving, within
+from steps import ask, lsn_number, serving, within
 from verdict import promise
 
 from lab import plant, wait_for
@@ -74,3 +76,31 @@ def test_roles_are_still_watched_after_such_a_crash(new_lab):
 
     within(20, lambda: logins() == right)
     promise(logins() == right, f"asked whether they are superusers, they answer {logins()}")
+
+
+@pytest.mark.parametrize("catalog", ["pg_class", "pg_authid"])
+def test_a_crashed_mirror_is_not_consistent_before_the_map_that_it_has_written(new_lab, catalog):
+    """The first login would panic at a catalog with no pages, and so again at each start."""
+    lab = new_lab(FOR_READERS, primary_settings={"autovacuum": "off"})
+    h, (mirror,) = lab.historian, lab.historian.mirrors
+    bring_up(lab)
+    directory = h.primary.value("SELECT pg_relation_filepath(%s)", catalog).rpartition("/")[0]
+    relation_map = pgdata(mirror) / directory / "pg_filenode.map"
+    before, began = relation_map.read_bytes(), h.primary.lsn()
+    with closing(h.primary.connect()) as admin:
+        admin.execute("SET commit_delay = 100000; SET commit_siblings = 0")
+        backend = psutil.Process(admin.info.backend_pid)
+        plants_map = h.primary.data_dir / directory / "pg_filenode.map"
+        admin.pgconn.send_query(f"VACUUM FULL {catalog}".encode())
+        wait_for(lambda: plants_map.read_bytes() != before, "the new map", PATIENCE, interval=0.001)
+        backend.suspend()
+        try:
+            wait_for(lambda: relation_map.read_bytes() != before, "the mirror's new map", PATIENCE)
+            kill(mirror)
+        finally:
+            backend.resume()
+    control = lab.site.run([h.primary.bin_dir / "pg_controldata", pgdata(mirror).resolve()]).stdout
+    assert lsn_number(re.search(r"Minimum recovery ending location: +(\S+)", control)[1]) > lsn_number(began)
+    mirror.start()
+    wait_for(lambda: serving(mirror), "the mirror to be live", PATIENCE)
+    assert "PANIC" not in mirror.log()
