@@ -198,7 +198,7 @@ Result<> OfSiteAndHub(const Path& directory, const Path& key_dir) {
   return RealDisk().ReplaceFile(
       directory / "hub.login",
       fmt::format("{}\n{}", kHubUser,
-                  fmt::sprintf(kHubOptionsToPrint, 0x141, "61", "62", "63", "-c jit=off")));
+                  fmt::sprintf(kHubOptionsToPrint, kScanSession, 0x141, "61", "62", "63", "-c jit=off")));
 }
 
 }  // namespace

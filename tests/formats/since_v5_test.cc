@@ -157,12 +157,13 @@ TEST_P(SinceV5, AHubsLogin) {
   const std::string login = Read("hub.login");
   EXPECT_EQ(login.substr(0, login.find('\n')), kHubUser);
   const std::string options = login.substr(login.find('\n') + 1);
-  std::array<std::array<char, 128>, 4> words{};
+  std::array<std::array<char, 128>, 5> words{};
   int length = 0;
   ASSERT_EQ(sscanf(options.c_str(), kHubOptionsToScan, words[0].data(), words[1].data(), words[2].data(),
-                   words[3].data(), &length),
-            4);
-  EXPECT_EQ(fmt::format("{}/{}/{}/{}/{}", words[0].data(), words[1].data(), words[2].data(), words[3].data(),
+                   words[3].data(), words[4].data(), &length),
+            5);
+  EXPECT_STREQ(words[0].data(), kScanSession);
+  EXPECT_EQ(fmt::format("{}/{}/{}/{}/{}", words[1].data(), words[2].data(), words[3].data(), words[4].data(),
                         options.substr(length)),
             "00000141/61/62/63/-c jit=off");
 }
