@@ -1,5 +1,6 @@
 #include "hub/fdw/attempt.h"
 
+#include "hub/fdw/assumptions.h"
 #include "hub/fdw/redefinitions.h"
 #include "pgext/shared/hub_login.h"
 
@@ -358,6 +359,7 @@ void Attempt::TakeState(const PGresult* result) {
 void Attempt::TakeSettings(const PGresult* result) {
   const char* const difference = question_->settings.Difference(result);
   if (difference == nullptr) return;
+  if (IsOneOf(difference, {CureForHiddenCatalogs()})) return Fail(Outcome::kRefused, difference);
   // An older session on the mirror has the settings of its login, so the next attempt opens a new one.
   if (keys_tried_ == 0) return Fail(Outcome::kInterrupted, difference);
   answer_.sqlstate = ERRCODE_FDW_ERROR;

@@ -105,6 +105,7 @@ def test_a_plant_that_hides_a_catalog_is_refused_until_it_is_cured(lab, hub, cat
     try:
         with hub.session() as alice:
             refusal = str(outcome(alice, "SELECT count(*) FROM notes"))
+            assert last_query(alice, "outcome") == {"north": "refused"}
         cure = re.search("On the plant, run: (GRANT .* TO pgdiode_readers)", refusal)
         assert cure, refusal
         change(lab, cure[1])

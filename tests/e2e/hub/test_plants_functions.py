@@ -1,7 +1,7 @@
 """The plants' own functions and operators work by their names, and run on the plant of each row."""
 
 import pytest
-from hub_tools import BY_AGE, HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows
+from hub_tools import BY_AGE, HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows, waiting_query
 
 from lab.hub import major_of
 
@@ -194,3 +194,16 @@ def test_the_hub_follows_a_function(labs, hub):
             change(lab, "ALTER FUNCTION scaled STABLE")
     hub.reload()
     assert hub.value("SELECT max(scaled) FROM shared") == 18
+
+
+def test_a_file_that_uses_them_passes_its_trial_beside_a_reader(hub):
+    file = hub.sql_dir / "a.sql"
+    file.write_text("CREATE TABLE pay AS SELECT 9 AS n;")
+    hub.reload()
+    with waiting_query(hub, "SELECT pg_sleep(600) FROM pay"):
+        file.write_text(
+            """CREATE TABLE pay AS SELECT 9 AS n; REVOKE ALL ON pay FROM PUBLIC;
+            CREATE VIEW odd AS SELECT to_kv(kv) FROM "Reports".trend('tag1')"""
+        )
+        hub.reload()
+    assert hub.value("SELECT max(to_kv) FROM odd") == 45
