@@ -42,6 +42,19 @@ Now such stubs are strict, and the fallback is chosen when the cast runs, by whe
 The extra argument was at first the column `historian`, which kept the call before a sort. But the planner does not say where a call stands, and `LIMIT factor()` crashed on a column that had no row.
 It is now a volatile value, which is taken out of the select list again.
 
+## What it costs
+
+I expected a point look-up to get faster without the searches. It got slower, since each statement now has a mirror plan queries of four catalogs.
+These are the best times of 1,000 look-ups in a table of nine rows, in ms, for three runs each. The machine was overloaded, and the runs were not alternated.
+
+| Build | Best | Median |
+|---|---|---|
+| 0.5.1 | 0.68, 0.69, 0.74 | 1.0, 1.2, 1.2 |
+| Digests in each statement | 1.68, 2.13, 1.85 | 3.3, 3.6, 3.1 |
+| Digests only if a plain query finds a candidate | 1.12, 1.21, 1.21 | 1.8, 2.0, 2.0 |
+
+The rest would go if the mirror's extension kept the digests until a catalog changes. That was not built.
+
 ## What a tie is
 
 Pushdown needs proof that all of a join's rows come from one historian. A refusal needs the opposite: good reason to think that the author forgot.

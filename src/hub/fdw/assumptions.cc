@@ -172,31 +172,38 @@ void Assumptions::AddSearch(Node* node) {
 
 const char* Assumptions::ObjectionsSql(Oid table, const List* columns) const {
   SqlList definitions(" UNION ALL ");
-  List* names = lappend(NIL, pstrdup("::"));
-  definitions.Add(psprintf(kCastsSql, "true"));
-  const auto add = [&](const char* query, const char* column, const List* used) {
-    if (used != NIL) definitions.Add(psprintf(query, AmongSql(column, used)));
-    names = list_concat(names, used);
+  // Those queries take long to plan, so these plain ones first ask whether any of them can give a row.
+  SqlList candidates(" UNION ALL ");
+  List* names = NIL;
+  const auto add = [&](const char* query, const char* catalog, const char* condition, const List* keys) {
+    if (keys == NIL) return;
+    definitions.Add(psprintf(query, condition));
+    candidates.Add(psprintf("SELECT FROM %s WHERE oid >= '16384' AND %s", catalog, condition));
+    names = list_concat(names, keys);
   };
-  add(kFunctionsSql, "proname", functions_);
-  add(kOperatorsSql, "oprname", operators_);
-  add(kTypesSql, "typname", types_);
-  if (lists_labels_) {
-    definitions.Add(psprintf(kLabelsSql, "true"));
-    AddName(names, "enum labels");
-  }
-  if (const Stub* stub = StubBehind(table)) add(kResultsSql, "proname", lappend(NIL, pstrdup(stub->name)));
+  const auto only = [](const char* name) { return lappend(NIL, pstrdup(name)); };
+  add(kCastsSql, "pg_cast", "true", only("::"));
+  add(kFunctionsSql, "pg_proc", AmongSql("proname", functions_), functions_);
+  add(kOperatorsSql, "pg_operator", AmongSql("oprname", operators_), operators_);
+  add(kTypesSql, "pg_type", AmongSql("typname", types_), types_);
+  if (lists_labels_) add(kLabelsSql, "pg_enum", "true", only("enum labels"));
+  if (const Stub* stub = StubBehind(table))
+    add(kResultsSql, "pg_proc", AmongSql("proname", only(stub->name)), only(stub->name));
   if (columns != NIL && !IsCalledTable(table)) {
     const List* const options = GetForeignTable(table)->options;
     const char* const name = TextOption(options, "table_name");
+    const char* const oid = TableOidSql(TextOption(options, "schema_name"), name);
     List* used = NIL;
     for (int i = 0; i < list_length(columns); ++i) {
       const auto number = static_cast<AttrNumber>(list_nth_int(columns, i));
       AddName(used, TextOption(GetForeignColumnOptions(table, number), "column_name"));
     }
-    definitions.Add(psprintf(kColumnsSql, psprintf("c.oid = %s AND NOT relispartition AND %s",
-                                                   TableOidSql(TextOption(options, "schema_name"), name),
-                                                   AmongSql("a.attname", used))));
+    const char* const among = AmongSql("a.attname", used);
+    definitions.Add(psprintf(kColumnsSql, psprintf("c.oid = %s AND NOT relispartition AND %s", oid, among)));
+    candidates.Add(
+        psprintf("SELECT FROM pg_attribute a WHERE attrelid = %s AND %s AND (atttypid >= '16384' OR "
+                 "attcollation > '100')",
+                 oid, among));
     AddName(names, name);
   }
 
@@ -205,9 +212,12 @@ const char* Assumptions::ObjectionsSql(Oid table, const List* columns) const {
       psprintf("(SELECT %s FROM pg_catalog.unnest('{%s}'::pg_catalog.text[]) c "
                "WHERE NOT pg_catalog.has_table_privilege(c, 'SELECT') LIMIT 1)",
                quote_literal_cstr(CureForHiddenCatalogs()), kNeededCatalogs));
-  objections.Add(UnassumedSql(
-      R"(format('the plant has a new definition for "%s", and the hub has yet to follow', replace(name, '::', 'a cast')))",
-      definitions.sql(), names));
+  constexpr const char* kNotFollowed =
+      R"(format('the plant has a new definition for "%s", and the hub has yet to follow', replace(name, '::', 'a cast')))";
+  objections.Add(
+      psprintf("CASE WHEN EXISTS (SELECT pg_catalog.ts_stat(%s)) THEN %s END",
+               quote_literal_cstr(psprintf("SELECT tsvector 'found' FROM (%s) c LIMIT 1", candidates.sql())),
+               UnassumedSql(kNotFollowed, definitions.sql(), names)));
   if (searches_ != NIL || may_use_any_search_) {
     objections.Add(UnassumedSql(
         R"(format('the plant has changed the text search configuration "%s". Name one that an SQL file of the hub defines',
