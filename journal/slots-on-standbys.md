@@ -40,6 +40,19 @@ The position is read from the primary, and not from the sender's memory. So the 
 
 With Patroni 3.0.2 on three nodes, the sender was stopped for 160 MB of WAL and a switchover, and again for a crash of the leader. Neither left a gap.
 
+## A slot that has let go of the last commit
+
+WAL with no commit may not fill the slot, so the slot lets go of the last commit at three quarters of its limit. Its position then stood in for that commit, but only until the primary restarted.
+To trust any slot with the sender's mark would be wrong: the sender may have moved it on a restored plant, and then have got an old disk back.
+The position has too few spare bits for a digest. So the sender names a second, empty slot after the run that moves the first. That record is not copied to standbys, since nothing shows that they have that run's WAL.
+
+## A sender that has lost both its disk and its slot
+
+It backfilled only on a plant that had failed over, and took any other for a first installation. Now it backfills there too, if the plant has WAL from before the new slot's segment.
+At first it also backfilled that segment alone. That gave nearly every first installation a backfill, and the export for a rebuild then failed in one test.
+A sender that finds a gap on a plant that has never failed over does not, since its mirrors wait before that WAL unless its own disk is an old one.
+We tried that too. It sent WAL for nothing after every such gap, and changed the course of two pinned seeds of the simulator.
+
 ## What it costs
 
 - Two logins on each standby, and one on the primary, every 3 s.

@@ -6,6 +6,7 @@
 #include "primary/find_primary.h"
 #include "primary/plant_checks.h"
 #include "primary/plant_session.h"
+#include "primary/slot_mover.h"
 
 namespace pgdiode {
 namespace {
@@ -86,8 +87,10 @@ Result<Slot> Primary::EnsureSlot() {
   const std::optional<SlotState> slot = TRY(ReadSlot(sql, config_.slot));
   if (slot && slot->temporary)
     return Fail(fmt::format("replication slot \"{}\" belongs to another connection", config_.slot));
-  if (slot && slot->restart_lsn) return Slot{TRY(Unmarked(*slot->restart_lsn)), false};
+  if (slot && slot->restart_lsn)
+    return Slot{TRY(Unmarked(*slot->restart_lsn)), false, TRY(ReadMover(sql, config_.slot))};
 
+  TRY(WriteMover(sql, config_.slot, 0));
   if (slot) TRY(sql.Query("SELECT pg_drop_replication_slot($1)", {config_.slot}));
   // A spare must have all that its partner has yet to send, so its slot begins where the partner's is.
   const std::optional<SlotState> partner =
@@ -108,6 +111,11 @@ Result<Slot> Primary::EnsureSlot() {
   spdlog::info("{} replication slot \"{}\" at {}", slot ? "replaced the lost" : "created", config_.slot,
                FormatLsn(start));
   return Slot{TRY(Unmarked(start)), true};
+}
+
+Result<> Primary::NoteMover(uint64_t run) {
+  Connection sql = TRY(OpenSql());
+  return WriteMover(sql, config_.slot, run);
 }
 
 Result<std::string> Primary::History(Timeline timeline) {

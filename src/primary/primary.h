@@ -24,8 +24,9 @@ inline constexpr const char* kWalRemoved = "58P01";
 inline constexpr const char* kWalDamaged = "XX001";
 
 struct Slot {
-  Lsn restart_lsn = 0;   // The slot keeps the WAL from the start of this position's segment.
-  bool created = false;  // It was missing or lost, so earlier WAL may be gone.
+  Lsn restart_lsn = 0;    // The slot keeps the WAL from the start of this position's segment.
+  bool created = false;   // It was missing or lost, so earlier WAL may be gone.
+  uint64_t moved_by = 0;  // See NoteMover().
 };
 
 struct StreamEvent {
@@ -90,6 +91,9 @@ class Primary {
   Result<StreamEvent> Pause(Instant deadline);
   // Lets the server recycle the WAL before `lsn`. It never moves the slot back, nor past what was read.
   void Keep(Lsn lsn) { keep_ = std::max(keep_, lsn); }
+  // Records on the server that only this run of the log moves the slot from now on, or with 0 that any may. A
+  // restore takes the record back with the slot. None is made if it would take the last free slot.
+  Result<> NoteMover(uint64_t run);
 
  private:
   Primary(PrimaryConfig config, std::stop_token stop, Connection replication, const ServerIdentity& identity);

@@ -6,11 +6,13 @@
 
 #include "base/thread.h"
 #include "primary/server_probe.h"
+#include "primary/slot_mover.h"
 
 namespace pgdiode {
 namespace {
 
 constexpr Duration kInterval = 3s;
+constexpr Duration kIntervalUntilSlot = 500ms;  // The stream is about to make it.
 constexpr Duration kLonePrimaryInterval = 1min;
 
 // A standby may be promoted at any moment, and its slots are then the stream's.
@@ -60,7 +62,8 @@ Result<> StandbySlots::Follow(Connection& sql) const {
       TRY(Drop(sql, name, "a standby that has no max_slot_wal_keep_size"));
     return {};
   }
-  if (!has_slot_) return {};  // The sender may never come to use this plant.
+  if (!has_slot_) return {};              // The sender may never come to use this plant.
+  TRY(WriteMover(sql, config_.slot, 0));  // An old primary may have a record that would no longer be true.
   if (!has_partner_slot_) TRY(Drop(sql, config_.partner_slot, "a standby, since the primary has none"));
   if (!slot || !slot->restart_lsn) {
     if (slot) TRY(Drop(sql, config_.slot, "a standby where it was lost"));
@@ -97,6 +100,7 @@ Instant StandbySlots::Tend(Instant now, const std::stop_token& stop) {
   layout_.system_id = survey->system_id;
   Judge(*survey, now);
   if (!std::exchange(left_unlisted_, true)) LeaveUnlisted(standbys.Get(), stop);
+  if (!has_slot_ && !survey->others.empty()) return now + kIntervalUntilSlot;
   return now + (survey->others.empty() && faulty_since_.empty() ? kLonePrimaryInterval : kInterval);
 }
 

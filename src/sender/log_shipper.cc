@@ -102,16 +102,18 @@ Result<LogShipper::Plan> LogShipper::FirstPlan(LogSource& source, const Slot& sl
                             readable_from_ <= source.flushed() ? readable_from_ : 0);
   const Ledger ledger = yard_.board.Get().ledger;
   const bool broken = !ledger.last_break.empty();
-  // A slot that a sender has placed trails what mirrors have. One that is new on a promoted standby does not,
-  // so the mirrors may wait anywhere in the WAL that the primary has. After a fork they can use none of it.
-  if ((IsPlaced(layout_, slot) && !ledger.backfill) || source.timeline() == 1 ||
-      (broken && ledger.last_fork_time == ledger.last_break_time))
+  // A slot that a sender has placed trails what mirrors have. A new one does not, so the mirrors may wait
+  // anywhere in the WAL that the primary has. After a fork they can use none of it, and after a gap with no
+  // failover they wait before it.
+  if ((IsPlaced(layout_, slot) && !ledger.backfill) ||
+      (broken && (source.timeline() == 1 || ledger.last_fork_time == ledger.last_break_time)))
     return reading(kept);
   const Lsn oldest = std::min(kept, TRY(OldestWal(source, 0, kept)));
+  if (source.timeline() == 1 && oldest == kept) return reading(kept);  // As at most first installations.
   const Lsn promoted_in = std::clamp(layout_.SegmentStart(timelines_.spans.back().begin), oldest, kept);
   // What broke the log would break it again.
   const bool goes_back =
-      !broken &&
+      !broken && source.timeline() > 1 &&
       kept - promoted_in <= std::min(kRecentPromotionBytes, kRecentPromotionSegments * layout_.segment_bytes);
   Plan plan = reading(goes_back ? std::max(oldest, promoted_in - layout_.segment_bytes) : kept);
   // No mirror has any of a cluster's first segment.
@@ -121,17 +123,17 @@ Result<LogShipper::Plan> LogShipper::FirstPlan(LogSource& source, const Slot& sl
 }
 
 // For a log whose last commit a crowded slot has let go. A restore would have taken the slot back too, so a
-// primary that has run on since the slot was placed has the same WAL before it. The spool has that WAL's
-// anchor.
-std::optional<LogShipper::Plan> LogShipper::PlanFromSlot(const Ledger::Log& log, const Slot& slot) const {
+// primary whose slot `run` has placed has the WAL of that run before it. The spool has that WAL's anchor.
+std::optional<LogShipper::Plan> LogShipper::PlanFromSlot(const Ledger::Log& log, const Slot& slot,
+                                                         RunId run) const {
   if (!IsPlaced(layout_, slot)) return std::nullopt;
   const Lsn ship_from = last_cut_ ? last_cut_->lsn : log.sent;
   // The slot is placed a segment before the one that has been reached.
-  const Intervals held = yard_.spool.Held(log.furthest_run) &
-                         Interval(slot.restart_lsn, slot.restart_lsn + 2 * Lsn{layout_.segment_bytes});
+  const Intervals held =
+      yard_.spool.Held(run) & Interval(slot.restart_lsn, slot.restart_lsn + 2 * Lsn{layout_.segment_bytes});
   if (held.empty() || layout_.SegmentStart(held.begin()->lower()) >= ship_from) return std::nullopt;
   Spool::Cursor cursor;
-  const auto frame = yard_.spool.Read(log.furthest_run, held.begin()->lower(), cursor).value_or(std::nullopt);
+  const auto frame = yard_.spool.Read(run, held.begin()->lower(), cursor).value_or(std::nullopt);
   if (!frame) return std::nullopt;
   return Plan{.from = layout_.SegmentStart(frame->header().start),
               .previous = frame->header().digest.previous,
@@ -160,7 +162,10 @@ Result<LogShipper::Plan> LogShipper::MakePlan(LogSource& source, const std::opti
     if (leftovers_) return Plan{DigestStart(layout_, furthest.lsn), {}, furthest.lsn};
   }
   if (last_cut_ && last_cut_->lsn < furthest.lsn) checks_.push_front(*last_cut_);
-  if (const auto plan = proves_by_slot_ ? PlanFromSlot(*log, slot) : std::nullopt) return *plan;
+  // No restore has come between, if the primary has run on.
+  for (const RunId run : {slot.moved_by, yard_.board.Get().ledger.life == life_ ? log->furthest_run : 0}) {
+    if (const auto plan = proves_by_slot_ ? PlanFromSlot(*log, slot, run) : std::nullopt) return *plan;
+  }
   const Lsn ship_from = last_cut_ ? last_cut_->lsn : log->sent;
   Lsn from = std::min(layout_.SegmentStart(ship_from) - layout_.segment_bytes,
                       DigestStart(layout_, checks_.front().lsn));
@@ -223,6 +228,7 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
     return Break("the log has a gap: the size of the primary's WAL segments has changed", wall);
 
   const Slot slot = TRY(source.EnsureSlot());
+  slot_moved_by_ = slot.moved_by;
   // The restore made this slot before it promoted the primary, and no sender has moved it since.
   const bool rebuilt = !IsPlaced(layout_, slot) && slot.restart_lsn < timelines_.spans.back().begin;
   if (const auto handover = Handover::In(history);
@@ -333,8 +339,7 @@ Result<> LogShipper::Check(ByteView wal, WallTime wall) {
       reissue_failed_ = true;
       return Fail(Error{"more WAL must be read again to prove the log", {}, kRetry});
     }
-    if (kinship == Kinship::kUnproven && life_ != 0 && yard_.board.Get().ledger.life == life_ &&
-        !std::exchange(proves_by_slot_, true))
+    if (kinship == Kinship::kUnproven && life_ != 0 && !std::exchange(proves_by_slot_, true))
       return Fail(Error{"the WAL must be read again from the slot to prove the log", {}, kRetry});
     if (kinship == Kinship::kUnproven) {
       return Break(fmt::format("the log has a gap: no commit is left before {} to prove it the same WAL",
@@ -368,7 +373,7 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
   if (checks_.empty()) {
     reach_ = Reach::kAnchor;
     proves_by_slot_ = false;
-    MoveSlot(source, event.server_end, now);
+    TRY(MoveSlot(source, event.server_end, now));
   }
   return {};
 }
@@ -486,6 +491,7 @@ void LogShipper::NoteCut(Instant now, WallTime wall) {
   cut_at_ = now;
   cuts_.Spend(now, yard_.transmitter.frame_interval());
   last_cut_ = hasher.point(timeline_);
+  if (!hasher.anchor_segment()) anchorless_until_ = last_cut_->lsn;
   const Lsn proof_from = ProofStart(layout_, hasher);
   if (proofs_.empty() || proofs_.back().second != proof_from)
     proofs_.emplace_back(last_cut_->lsn, proof_from);
@@ -518,7 +524,7 @@ void LogShipper::Publish(const LogSource& source, Lsn server_end) {
   });
 }
 
-void LogShipper::MoveSlot(LogSource& source, Lsn server_end, Instant now) {
+Result<> LogShipper::MoveSlot(LogSource& source, Lsn server_end, Instant now) {
   const uint64_t limit = yard_.board.With([&](Board& board) {
     if (board.log_durable == 0) return board.slot_limit_bytes;
     Lsn& proof_from = board.ledger.log->proof_from;
@@ -532,8 +538,13 @@ void LogShipper::MoveSlot(LogSource& source, Lsn server_end, Instant now) {
     const Sent& sent = sent_.front();
     // One huge transaction must not cost the slot. PlanFromSlot() then stands in for the anchor.
     const bool crowded = limit > 0 && server_end > sent.proof_from + limit / 4 * 3;
+    const RunId mover =
+        crowded || (slot_moved_by_ != 0 && sent.lsn <= anchorless_until_) ? writer_->run() : 0;
+    if (mover != slot_moved_by_) TRY(source.NoteMover(mover));
+    slot_moved_by_ = mover;
     source.Keep(crowded ? DigestStart(layout_, sent.lsn) : sent.proof_from);
   }
+  return {};
 }
 
 Error LogShipper::Detach(Error error, Instant now, WallTime wall) {

@@ -58,7 +58,7 @@ class LogShipper {
 
   Result<Plan> MakePlan(LogSource& source, const std::optional<Ledger::Log>& log, const Slot& slot);
   Result<Plan> FirstPlan(LogSource& source, const Slot& slot) const;
-  std::optional<Plan> PlanFromSlot(const Ledger::Log& log, const Slot& slot) const;
+  std::optional<Plan> PlanFromSlot(const Ledger::Log& log, const Slot& slot, RunId run) const;
   Result<Lsn> OldestWal(LogSource& source, Lsn from, Lsn until) const;
   Result<> Stream(LogSource& source);
   Result<> TakeWal(LogSource& source, const StreamEvent& event, Instant now, WallTime wall);
@@ -71,7 +71,7 @@ class LogShipper {
   Result<> CutFrames(bool everything, size_t waits, Instant now, WallTime wall);
   void NoteCut(Instant now, WallTime wall);
   void Publish(const LogSource& source, Lsn server_end);
-  void MoveSlot(LogSource& source, Lsn server_end, Instant now);
+  Result<> MoveSlot(LogSource& source, Lsn server_end, Instant now);
   void EndRun();
   void DropCutter();
   void TakeOver();
@@ -96,7 +96,8 @@ class LogShipper {
   Allowance cuts_{10ms};
   Instant gather_until_;  // While the primary has more WAL for us than has come.
   std::deque<std::pair<Lsn, Lsn>>
-      proofs_;  // Ends of frames at which Ledger::Log::proof_from changes, and to what.
+      proofs_;                // Ends of frames at which Ledger::Log::proof_from changes, and to what.
+  Lsn anchorless_until_ = 0;  // No commit was read before this end of a frame.
   struct Sent {
     Instant at;
     Lsn lsn = 0;
@@ -116,8 +117,9 @@ class LogShipper {
   WalLayout layout_;
   Timelines timelines_;
   Plan plan_;
-  Timeline timeline_ = 0;  // Of the WAL that is being read.
-  Lsn stream_end_ = 0;     // As WalRequest::end.
+  RunId slot_moved_by_ = 0;  // As Slot::moved_by.
+  Timeline timeline_ = 0;    // Of the WAL that is being read.
+  Lsn stream_end_ = 0;       // As WalRequest::end.
   std::optional<LogCutter> cutter_;
   std::optional<LogHasher> checker_;
   std::deque<LogPoint> checks_;  // Shipped points that the stream has yet to pass.

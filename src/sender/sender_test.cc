@@ -402,7 +402,7 @@ TEST_F(SenderTest, TheSlotKeepsTheLastCommitSoThatARestartInAnImportIsNoBreak) {
   EXPECT_EQ(plant.slot(), plant.layout().SegmentStart(plant.flushed()) - kWalSegment);
 }
 
-TEST_F(SenderTest, AnImportThatWouldCostTheSlotCostsTheProofOnlyIfThePrimaryRestarts) {
+TEST_F(SenderTest, AnImportThatWouldCostTheSlotIsProvenByTheSlotThroughAnyRestart) {
   constexpr uint64_t kLimit = 6 * kWalSegment;
   sender->NotePlant("{}", 0, kLimit);
   for (int step = 0; step < 10; ++step) {
@@ -412,18 +412,44 @@ TEST_F(SenderTest, AnImportThatWouldCostTheSlotCostsTheProofOnlyIfThePrimaryRest
   }
   Run(1s);
   EXPECT_EQ(ledger().last_break, "");
-  for (const bool restart : {false, true, true}) {
-    restart ? Restart() : plant.DropConnections();
+  for (const int restart : {0, 1, 1, 2, 3, 2}) {
+    if (restart & 1) Restart();
+    restart & 2 ? plant.Start() : plant.DropConnections();
     plant.Import(kWalSegment);
     Run(7s);
     ASSERT_EQ(ledger().last_break, "");
     EXPECT_EQ(Compare(Describe().plant->cut, plant.wal().PointAt(plant.flushed())), Kinship::kSame);
     plant.Checkpoint(kLimit);
   }
-  plant.Start();
+  plant.Fill(2 * kWalSegment);
+  Run(7s);
+  EXPECT_EQ(plant.Snapshot().movers[0], 0);
+}
+
+// The sender has followed the restored plant just as far, and then gets back its disk of the first history.
+TEST_F(SenderTest, ASlotThatAnotherHistoryHasMovedProvesNothing) {
+  constexpr uint64_t kLimit = 6 * kWalSegment;
+  const auto import = [&] {
+    plant.Commit();
+    for (int step = 0; step < 10; ++step) {
+      sender->NotePlant("{}", 0, kLimit);
+      plant.Import(kWalSegment);
+      Run(7s);
+      plant.Checkpoint(kLimit);
+    }
+    Run(1s);
+  };
   Run(1s);
-  EXPECT_THAT(ledger().last_break, HasSubstr("the log has a gap: no commit is left"));
-  EXPECT_EQ(Describe().left, Departure{});
+  const FakePlant::Image image = plant.Snapshot();
+  import();
+  const auto old_disk = disk.Snapshot();
+  plant.Restore(image);
+  import();
+  sender.reset();
+  disk.Restore(old_disk);
+  Restart();
+  Run(1s);
+  EXPECT_NE(ledger().last_break, "");
 }
 
 TEST_F(SenderTest, AStandbyWithOnlyTheLastSegmentIsBelievedOnlyIfThatHoldsACommit) {

@@ -47,7 +47,14 @@ class FakePlant::Stream final : public LogSource {
     TRY(Alive());
     const bool created = !slot();
     if (created) slot() = plant().slots_.at(1 - which_).value_or(plant().redo_);
-    return Slot{*slot(), created};
+    if (created) plant().movers_.at(which_) = 0;
+    return Slot{*slot(), created, plant().movers_.at(which_)};
+  }
+
+  Result<> NoteMover(uint64_t run) override {
+    TRY(Alive());
+    plant().movers_.at(which_) = run;
+    return {};
   }
 
   Result<std::string> History(Timeline timeline) override {
@@ -244,6 +251,7 @@ void FakePlant::Resume(const Image& image, WalHistory history) {
   oldest_ = image.oldest;
   redo_ = image.redo;
   slots_ = image.slots;
+  movers_ = image.movers;
   Start();
 }
 

@@ -64,8 +64,11 @@ class FakePlant {
     Lsn oldest = 0;
     Lsn redo = 0;
     std::array<std::optional<Lsn>, 2> slots;
+    std::array<uint64_t, 2> movers{};
   };
-  Image Snapshot() const { return {histories_.size() - 1, wal().RecordEnd(), oldest_, redo_, slots_}; }
+  Image Snapshot() const {
+    return {histories_.size() - 1, wal().RecordEnd(), oldest_, redo_, slots_, movers_};
+  }
   // Goes back to a snapshot, and writes a second history from there on the same timeline.
   void Restore(const Image& image);
 
@@ -93,6 +96,7 @@ class FakePlant {
   bool keeps_all_wal_ = false;
   Lsn redo_;  // Of the last checkpoint. A new slot begins here.
   std::array<std::optional<Lsn>, 2> slots_;
+  std::array<uint64_t, 2> movers_{};  // As Slot::moved_by.
   uint64_t life_ = 1;
   bool running_ = true;
   bool crashing_ = false;

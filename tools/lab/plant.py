@@ -79,7 +79,7 @@ class Spare(_Relative):
         aware = sum(sender.pid not in (None, *self._unaware) for sender in self._historian.senders)
         slots = "SELECT count(*) FROM pg_replication_slots"
         with contextlib.suppress(LabError):
-            wait_for(lambda: self.value(slots) >= aware, f"the senders' slots on {self.name}", 15)
+            wait_for(lambda: int(self.value(slots)) >= aware, f"the senders' slots on {self.name}", 15)
 
     def catch_up(self) -> None:
         lsn = self._historian.primary.lsn()

@@ -41,6 +41,7 @@ class PrimarySource final : public LogSource {
   Result<StreamEvent> Read(Instant deadline) override { return primary_.Read(deadline); }
   Result<StreamEvent> Pause(Instant deadline) override { return primary_.Pause(deadline); }
   void Keep(Lsn lsn) override { primary_.Keep(lsn); }
+  Result<> NoteMover(uint64_t run) override { return primary_.NoteMover(run); }
   Instant heard() const override { return primary_.heard(); }
 
  private:

@@ -162,10 +162,11 @@ def test_a_backfill_does_not_vouch_for_the_segment_before_it(new_lab, cleanup):
     for _ in range(3):
         plant.recycle_wal(h.primary)
     h.sender.wipe()
+    before = len(h.sender.log())
     h.sender.start()
-    wait_for(lambda: "earlier WAL has been shipped" in h.sender.log(), "the backfill", 120)
+    wait_for(lambda: "earlier WAL has been shipped" in h.sender.log()[before:], "the backfill", 120)
     commit(h)
     archived(h.primary)
-    backfill = re.search(r"shipping earlier WAL from (\S+)", h.sender.log())[1]
+    backfill = re.search(r"shipping earlier WAL from (\S+)", h.sender.log()[before:])[1]
     export = ["export", "--from", end, "--to", backfill, "--wal-dir", archive, "--out", "gap.pgdiode"]
     assert "--trust-archive" in h.sender.run(*export, check=False).stderr

@@ -1,4 +1,4 @@
-"""The sender restarts once WAL with no commit has passed three quarters of the slot's limit."""
+"""The sender or the plant restarts once WAL with no commit has filled three quarters of the slot."""
 
 import pytest
 from small_labs import FOR_PLANT, bring_up
@@ -14,7 +14,8 @@ SLOT = "SELECT min(restart_lsn)::text FROM pg_replication_slots"
 
 
 @pytest.mark.long
-def test_wal_that_the_slot_still_holds_is_no_gap(new_lab):
+@pytest.mark.parametrize("crash", [False, True], ids=["sender", "both"])
+def test_wal_that_the_slot_still_holds_is_no_gap(new_lab, crash):
     settings = {"max_slot_wal_keep_size": "128MB", "max_wal_size": "1GB", "autovacuum": "off"}
     lab = new_lab(FOR_PLANT, primary_settings=settings)
     h, mirror = lab.historian, lab.historian.mirrors[0]
@@ -31,6 +32,10 @@ def test_wal_that_the_slot_still_holds_is_no_gap(new_lab):
     h.primary.sql(";".join(f"GRANT {right} TO PUBLIC" for right in RIGHTS))
     row = commit(h)
     h.primary.sql("CHECKPOINT")
+    if crash:
+        h.primary.restart(crash=True)
     h.sender.start()
     within(30, lambda: shows(mirror, row) or state(mirror) == "halted/gap")
     promise(shows(mirror, row), brief(mirror))
+    h.primary.sql("SELECT pg_switch_wal()")
+    assert within(PATIENCE, lambda: h.primary.value("SELECT count(*) FROM pg_replication_slots") == 1)

@@ -5,7 +5,7 @@ from kits.failovers import start_for_a_failover
 from small_labs import FOR_PLANT, bring_up
 from steps import brief, lsn_number, pgdiode, restart_cleanly, shows, state, within
 from story import commit, wait_for_cause, wait_for_copy, wait_for_row
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import plant
 from lab.disk import Snapshot
@@ -109,7 +109,6 @@ def test_an_empty_sender_ships_what_was_unsent_before_the_promotion(new_lab):
     promise_arrival(h, row)
 
 
-@open_bug("on timeline 1, a sender with neither its disk nor its slot is taken for a first installation")
 def test_an_empty_sender_without_its_slot_ships_what_the_plant_has_kept(new_lab):
     lab = new_lab(FOR_PLANT, primary_settings={"wal_keep_size": "256MB"})
     h = lab.historian

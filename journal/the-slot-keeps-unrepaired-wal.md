@@ -1,0 +1,49 @@
+# The slot keeps WAL that has had no repair
+
+This design was built and works, but is not in the product yet. The last section says why.
+
+## The problem
+
+The link cannot send a flood twice, so a spool that the flood turns over evicts WAL that was sent only once. A cut of 1 s then left a gap, though the plant's slot had room for all of it.
+
+The sender makes new WAL [wait for the last repair](bugs/a-backlog-evicted-wal-that-had-no-repair.md) of what it pushed out. That [halved the link](bugs/a-full-spool-halved-the-link.md) under a steady load, so it applies only while `PlantLoad` judges the plant calm.
+That judge has five constants, and still leaves two faults: the gap in a flood that goes on, and a growing lag with a spool that holds under 4 s of the log.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Always wait for repair | Lag grew by 0.4 s each second on a link of 1.8 times the log |
+| Wait while the plant is calm | The two faults above |
+| Keep that, and send again only what a busy plant evicts | Not built. It would have left two mechanisms, and the lag |
+| **Never wait. Hold the slot at the oldest WAL that has had no repair, and backfill what is evicted** | Built |
+
+## What it took
+
+The simulator's cases have a sender and a receiver of the same small quota, no packing, and a cut of 1 s.
+
+| Step | 250 MB through 64 MB, at 100 Mbit/s | 40 MB through 16 MB, at 800 Mbit/s |
+|---|---|---|
+| The backfill as it was: an eighth of the quota at a time, each segment until a visit at 2 s | Not healed in 150 s | Not healed in 30 s |
+| One visit at once, and three eighths of a small quota | Healed, but the mirror halted and resumed at each segment | Healed |
+| A mirror counts a backfill's WAL as repairable, whatever receivers have evicted of the live run | Healed with no halt | Healed |
+
+We had expected the corporate side to need no change. But a full receiver evicts live WAL from beyond the hole, and a mirror took that to mean that nothing before it could come back.
+A mirror also kept the least that it had heard of each run, and this backfill grows. So the live run's beacons claim that WAL too, and a mirror takes a backfill's latest claim.
+
+While a backfill is under way, every evicted segment joins it, repaired or not, since a receiver at a hole may have dropped it. That stops once the backfill has caught up, or a busy plant's would never end.
+
+With no waiting, a log of 28 MB/s through spools of 64 MB stays within 1 s, which it did not before.
+
+## What it costs
+
+- A flood that turns the spool over is sent twice even if nothing was lost. So it was before, on a calm plant.
+- A plant that always writes over about two fifths of the link keeps its slot at 7/16 of the limit (computed). That much less is left for an outage of the sender.
+- While old WAL is being read, the live log can wait 0.5 s, and blends wait for the backfill's visits.
+- With `prepare`'s defaults and a packing of 7, the spool holds 70 GB of WAL and the slot 22 GB. So the gain is for small spools, and for WAL that does not pack.
+
+## Why it is not in the product yet
+
+On real processes it healed the cut in a flood that goes on, and a spool of 16 MB kept up with 8 MB/s. The simulator's 900 seeds passed.
+But many tests make a gap on purpose, by writing more than a small spool holds during a cut. The sender now sends that WAL again, so whether a gap is left depends on timing.
+Five of about 410 end-to-end tests failed, and one hung. Those tests first need a step that makes a gap for certain, such as one that waits for the backfill to end before the fibre is mended.
