@@ -133,8 +133,8 @@ class PlainWriter {
   Result<> WriteLogins(const std::set<std::string>& superusers) const {
     const passwd* const user = getpwuid(geteuid());  // NOLINT(concurrency-mt-unsafe): no other thread asks
     std::string map;
-    for (const std::string& name : user != nullptr ? superusers : std::set<std::string>()) {
-      if (name.find_first_of("\r\n") == std::string::npos)
+    for (const std::string& name : superusers) {
+      if (user != nullptr && name.find_first_of("\r\n") == std::string::npos)
         map += fmt::format("operator {} {}\n", QuoteForHba(user->pw_name), QuoteForHba(name));
     }
     TRY(RealDisk().ReplaceFile(out_ / "pg_ident.conf", map));

@@ -188,6 +188,37 @@ TEST(ExpiryTest, AnOldPeriodStaysUntilALaterOneHasASignedCopy) {
   EXPECT_EQ(Period::List(vault.store)->size(), 1);
 }
 
+TEST(ExpiryTest, ACopyAndThePatchesSinceStayUntilThereIsALaterCopy) {
+  KeptVault vault;
+  for (int gap = 0; gap < 2; ++gap) {
+    vault.Days(1);
+    const Lsn since = vault.plant.wal.RecordEnd();
+    vault.plant.Work(200);
+    vault.writer = vault.plant.Begin(vault.store, vault.plant.commits.back().after);
+    ASSERT_TRUE(vault.plant.Record(*vault.writer));
+    SignedCopyWriter writer(vault.period(), {{.run = 77, .since = since}}, {vault.plant.keeper.age});
+    const Bytes bytes = CopyBytes({}, ListingOf(vault.plant.files));
+    for (const Frame& frame :
+         CopyFrames(77, {.pieces = true, .since = since}, bytes, vault.plant.NextId(vault.period(), true)))
+      ASSERT_TRUE(writer.Add(frame));
+    ASSERT_TRUE(vault.plant.Publish(vault.period(), *writer.stored()));
+    vault.plant.Work(1);
+  }
+  const RestoreTarget after_patch{vault.plant.clock};
+  vault.Days(4);
+  ASSERT_TRUE(vault.Expire(24h));
+  const RestorePlan plan = std::get<RestorePlan>(vault.Open()->Find(after_patch).value());
+  ASSERT_TRUE(plan.snapshot.patch && plan.basis);
+  EXPECT_EQ(plan.basis->snapshot.period, 2);
+  EXPECT_EQ(Period::List(vault.store)->size(), 3);
+  EXPECT_THAT(vault.Damage(), IsEmpty());
+
+  vault.plant.SendCopy(vault.period()).value();
+  ASSERT_TRUE(vault.Expire(0s));
+  EXPECT_EQ(Period::List(vault.store)->size(), 1);
+  EXPECT_EQ(vault.period().SnapshotsAndPatches().value(), vault.period().Snapshots().value());
+}
+
 TEST(ExpiryTest, TheOnlySignedCopyStaysWhileItIsDamagedOrMissingAndHoldsNothingElseBack) {
   for (const bool missing : {false, true}) {
     KeptVault vault;

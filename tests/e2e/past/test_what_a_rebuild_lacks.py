@@ -6,12 +6,12 @@ from datetime import datetime
 import pytest
 from burnt_plant import Fire
 from restore_tools import wait_until_kept
-from steps import noise, restart_cleanly
+from steps import add_readings, noise, restart_cleanly
 from story import LOSSLESS, assert_mirrored, commit, position, wait_for_cause, wait_until_sent
 from verdict import promise
 
-from lab import plant, wait_for
-from lab.disk import used_bytes
+from lab import copies, plant, wait_for
+from lab.disk import Snapshot, used_bytes
 
 
 def holds_the_end(h):
@@ -114,3 +114,31 @@ def test_commits_that_only_a_sibling_knows_of_are_left_out_only_on_the_operators
     done = fire.export(check=False)
     promise(done.returncode == 1 and "does not lead on to the newer WAL" in done.stderr, done.stderr)
     fire.export("--partial")
+
+
+def test_a_patch_that_does_not_fit_fails_the_restore_and_can_be_left_out(start_lab):
+    """A transaction that the mirror has seen is lost in a fork, which the gap hides."""
+    lab = start_lab(add_readings, receivers=1, config={"sender": {"copy.patch_from_mb": 0}})
+    h = lab.historian
+    copies.wait_until_sent(h)
+    h.primary.stop()
+    backup = Snapshot(h.primary)
+    plant.start(h.primary)
+    h.primary.sql("DELETE FROM readings WHERE id > 7")
+    copies.stop_shipping(h)
+    h.primary.stop()
+    backup.restore()
+    plant.start(h.primary)
+    plant.drop_slot(h.primary)
+    plant.recycle_wal(h.primary)
+    copies.open_gap(h)
+    holds_the_end(h)
+    fire = Fire(lab)
+    fire.export()
+    refused = fire.restore(check=False)
+    assert refused.returncode == 1 and "--without-patches" in refused.stderr
+    assert list(fire.pgdata.iterdir()) == []
+    fire.export("--partial", "--without-patches")
+    fire.restore()
+    fire.start_primary()
+    assert h.primary.value("SELECT count(*) FROM readings") == 7
