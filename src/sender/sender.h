@@ -8,6 +8,7 @@
 #include "sender/copy_pass.h"
 #include "sender/copy_schedule.h"
 #include "sender/log_shipper.h"
+#include "sender/plant_load.h"
 #include "sender/quota_gauge.h"
 
 namespace pgdiode {
@@ -81,11 +82,11 @@ class Sender {
   Result<> DropOldCopies();
   uint64_t FrameLimit() const;
   bool FrameFits();
-  Lsn OldestUnrepaired(Instant now) const;
+  bool MayAwaitRepair();
   void HastenLastRepairs(Instant now);
   void JudgeQuota(Instant now);
-  // Returns false if the disk fails.
-  bool Trim(uint64_t limit);
+  // If `patient`, it stops at log that still awaits repair. Returns false if the disk fails.
+  bool Trim(uint64_t limit, bool patient);
   std::optional<SegmentId> NextToEvict() const;
 
   Disk& disk_;
@@ -103,7 +104,9 @@ class Sender {
   std::mutex save_mutex_;
   std::mutex trim_mutex_;
   std::atomic<uint64_t> beacons_ = 0;
+  PlantLoad link_load_;  // Against the rate that the link can send twice.
   QuotaGauge quota_gauge_;
+  std::atomic<bool> link_busy_ = false;
   std::atomic<Instant> maintained_at_;
   DiskWatch disk_watch_;
   Instant scrub_at_;
