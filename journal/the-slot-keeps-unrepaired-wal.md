@@ -47,3 +47,4 @@ With no waiting, a log of 28 MB/s through spools of 64 MB stays within 1 s, whic
 On real processes it healed the cut in a flood that goes on, and a spool of 16 MB kept up with 8 MB/s. The simulator's 900 seeds passed.
 But many tests make a gap on purpose, by writing more than a small spool holds during a cut. The sender now sends that WAL again, so whether a gap is left depends on timing.
 Five of about 410 end-to-end tests failed, and one hung. Those tests first need a step that makes a gap for certain, such as one that waits for the backfill to end before the fibre is mended.
+Commit bd7498a1 has the code, and the next one takes it back.
