@@ -21,6 +21,7 @@ struct PrimaryConfig {
   std::string slot;  // Lower-case letters, digits and underscores.
   // The named database keeps old versions of rows this long, so that replay need not cancel shorter queries.
   Duration keep_old_rows{};
+  bool ignore_subscriptions = false;
   Path setting_names;  // A file in which to remember the names of the server's custom settings. May be empty.
   std::string partner_slot;  // That of the historian's other sender, if it has two.
   Path data_dir;             // The sender's.

@@ -97,6 +97,9 @@ Result<const PlantHealth*> PlantMonitor::Poll(const WalSigns& signs,
   };
   if (outdated_ || Now() < std::max(catalogs_quiet_from_, slot_quiet_from_) || Now() >= slot_due_)
     TRY(unless_locked(CheckSlot()));
+  if (!config_.ignore_subscriptions && (outdated_ || Now() < catalogs_quiet_from_ || !subscriptions_.empty()))
+    TRY(unless_locked(subscriptions_.Look(sql_)));
+  health_.stopped_subscription = subscriptions_.stopped();
   // The cause may be a shutdown that lets in no more sessions.
   if (const Result<> done = unless_locked(Survey(unchanged)); !done) return sql_.Abandon(done.error());
 

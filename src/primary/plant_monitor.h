@@ -11,6 +11,7 @@
 #include "primary/plant_config.h"
 #include "primary/plant_survey.h"
 #include "primary/slot_guard.h"
+#include "primary/subscriptions.h"
 
 namespace pgdiode {
 
@@ -20,6 +21,7 @@ struct PlantHealth {
   uint64_t slot_held_bytes = 0;   // WAL written since the slot's position. 0 if there is no slot.
   uint64_t slot_limit_bytes = 0;  // max_slot_wal_keep_size.
   std::string warning;            // As from half the limit on, and once the slot is lost.
+  std::optional<StoppedSubscription> stopped_subscription;
 };
 
 // What the sender has seen in the plant's WAL. The monitor asks the plant only about what may have changed.
@@ -65,6 +67,7 @@ class PlantMonitor {
   Connection sql_;
   std::shared_ptr<SlotGuard> guard_;
   PlantSurvey survey_;
+  Subscriptions subscriptions_;
   PlantHealth health_;
   std::string slot_warning_;
   std::string load_time_;     // When the server had last read its configuration files, at the last heartbeat.

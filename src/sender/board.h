@@ -28,6 +28,7 @@ struct Board {
   Instant plant_heard;
   // Another server may have been the plant since then, so beacons vouch for nothing later.
   std::optional<Instant> doubted_since;
+  std::optional<Instant> subscription_stopped_since;
   WallTime plant_origin;  // As LogSource::clock_origin().
   Timeline timeline = 0;  // The primary's, with its history file.
   std::string history;

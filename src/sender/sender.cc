@@ -231,8 +231,8 @@ Beacon Sender::Describe(Instant now, WallTime wall) {
     if (board.plant_origin != WallTime()) beacon.plant->clock = board.plant_origin + now.time_since_epoch();
     beacon.plant->silence =
         now - (board.inventory_lease ? board.inventory_lease->Limit(board.plant_heard) : board.plant_heard);
-    if (board.doubted_since)
-      beacon.plant->silence = std::max(beacon.plant->silence, now - *board.doubted_since);
+    for (const std::optional<Instant>& since : {board.doubted_since, board.subscription_stopped_since})
+      beacon.plant->silence = std::max(beacon.plant->silence, now - since.value_or(now));
     beacon.plant->run_start = board.log_start;
     // What is not yet both sent and durable would be read from the slot again, if the spool lost it.
     const Lsn unsent = board.ledger.log ? std::max(board.ledger.log->sent, board.log_start) : board.log_start;

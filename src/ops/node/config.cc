@@ -67,7 +67,8 @@ std::optional<ArchiveConfig> Archive(TomlFile& file, const ConfigValues& values)
 
 PrimaryConfig PrimaryOf(TomlFile& file, const ConfigValues& values) {
   PrimaryConfig primary{values.Text("primary.conninfo"), values.Text("primary.slot"),
-                        FromSeconds(values.Number("primary.keep_old_rows_s"))};
+                        FromSeconds(values.Number("primary.keep_old_rows_s")),
+                        values.Flag("primary.ignore_subscriptions")};
   if (const auto valid = CheckSlotName(primary.slot); !valid)
     file.Complain("primary.slot", "is wrong: " + valid.error().message, valid.error().hint);
   if (const auto valid = CheckConninfo(primary.conninfo); !valid)

@@ -50,6 +50,9 @@ const SettingList& SenderSettingList() {
       {"primary.keep_old_rows_s", Number{0, 60}, 0.0,
        "How long the plant keeps old versions of rows, [to spare queries on live "
        "mirrors](readers.md#live-and-audit-mirrors)"},
+      {"primary.ignore_subscriptions", setting::Flag{}, Unset{"`false`"},
+       "Mirrors stay `live` though one of the server's "
+       "[subscriptions](plant.md#sending-only-some-tables) has stopped"},
       {"spool.quota_mb", Number{16, 1e8}, Required{}, "Disk for frames"},
       // Regular copies let fewer than three mirrors prove their pages, and keep receivers' spools small. They
       // are off because each reads the whole plant. Turn them on in either case. See

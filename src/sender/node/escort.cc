@@ -15,6 +15,15 @@ void ChangeLease(Sender& sender, const std::function<void(InventoryLease&)>& cha
   });
 }
 
+void NoteSubscription(Sender& sender, const std::optional<StoppedSubscription>& stopped) {
+  sender.yard().board.With([&](Board& board) {
+    board.subscription_stopped_since = stopped ? std::optional(stopped->since) : std::nullopt;
+  });
+  sender.troubles().Set(
+      "subscription",
+      stopped ? fmt::format("\"{}\" has stopped. The server's log says why", stopped->name) : "");
+}
+
 }  // namespace
 
 void NoteReload(Sender& sender) {
@@ -122,6 +131,7 @@ Result<Instant> Escort::Poll(const std::stop_token& stop) {
   sender_.NotePlant(inventory_, health.slot_held_bytes, health.slot_limit_bytes);
   sender_.troubles().Set("monitor", "");
   sender_.troubles().Set("slot", health.warning);
+  NoteSubscription(sender_, health.stopped_subscription);
   // Only WAL carries an inventory across, so a new one is followed by a heartbeat at once.
   if (!renewed_) return Now();
   return std::min(Task::NextPeriod(InventoryLease::kInterval), began + InventoryLease::kInterval);
