@@ -33,7 +33,7 @@ std::optional<Path> FindPostmaster(int session, const std::string& client) {
 Result<LocalServer> FindLocalServer(Connection& sql) {
   const Row row = TRY(OnlyRow(TRY(sql.Query(R"(
       SELECT inet_server_addr() IS NOT DISTINCT FROM inet_client_addr() OR inet_client_addr() << '127.0.0.0/8',
-             coalesce('(' || inet_client_port() || ')', '[local]'))")),
+             coalesce('(' || inet_client_port()::text || ')', '[local]'))")),
                               2));
   LocalServer server;
   if (row[0] != "t") return server;

@@ -45,8 +45,8 @@ constexpr const char* kPeriods = R"(
 
 // As MeaningAsFound(). The arguments are a ZoneGrid.
 constexpr const char* kAbbreviations = R"(
-    SELECT abbrev, CASE WHEN min(east) < max(east) THEN '#' || sum(east * i * i)
-                        ELSE min(east) || CASE WHEN is_dst THEN ' D' ELSE '' END END
+    SELECT abbrev, CASE WHEN min(east) < max(east) THEN '#' || sum(east * i * i)::text
+                        ELSE min(east)::text || CASE WHEN is_dst THEN ' D' ELSE '' END END
     FROM pg_timezone_abbrevs, generate_series($1::int8, $2::int8, $3::int8) WITH ORDINALITY grid (s, i),
         LATERAL (SELECT date_part('epoch', timezone(abbrev, to_timestamp(s)))::int8 - s east OFFSET 0) offsets
     GROUP BY abbrev, is_dst)";

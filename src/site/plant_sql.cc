@@ -44,7 +44,7 @@ END $$;
 // The plant may have revoked something since, so each step of grants runs once. The comment on the sender's
 // role lists those that have run. The arguments are an expression that names the step, and its statements.
 constexpr const char* kOnce = R"(DO $$ DECLARE
-  step text := '[' || {} || ']';
+  step text := concat('[', {}, ']');
   done text := coalesce(shobj_description('pgdiode'::regrole, 'pg_authid'), 'pgdiode prepare has granted:');
 BEGIN
   IF strpos(done, step) > 0 THEN RETURN; END IF;
@@ -92,7 +92,7 @@ constexpr const char* kSchemaGrants = R"(  DECLARE
     maker regrole;
     kind text;
   BEGIN
-    IF strpos(done, '[' || {} || '/*]') > 0 THEN RETURN; END IF;
+    IF strpos(done, concat('[', {}, '/*]')) > 0 THEN RETURN; END IF;
     -- Where readers have a grant already, the plant has chosen what they may read.
     IF EXISTS (SELECT FROM (SELECT nspacl FROM pg_namespace WHERE oid = target
         UNION ALL SELECT relacl FROM pg_class WHERE relnamespace = target
@@ -123,7 +123,7 @@ constexpr const char* kClosedDatabase =
 constexpr const char* kClosedSchema = R"(SET setup.schema_name = {};
 SELECT format('Readers may not use %s %I in the database %I, where the plant''s own grants stay. '
     'Grant pgdiode_readers what they should have',
-    CASE WHEN usable THEN tables || ' of the tables in the schema' ELSE 'the schema' END, nspname,
+    CASE WHEN usable THEN concat(tables, ' of the tables in the schema') ELSE 'the schema' END, nspname,
     current_database()) AS closed
   FROM pg_namespace n, has_schema_privilege('pgdiode_readers', n.oid, 'USAGE') usable,
     LATERAL (SELECT count(*) FROM pg_class c WHERE relnamespace = n.oid AND relkind IN ('r', 'p', 'v', 'm')
@@ -192,7 +192,7 @@ Result<std::vector<DatabaseSql>> PlantSql(const PlantGrants& grants) {
     for (const std::string& schema : grants.schemas) {
       TRY(CheckSqlName(schema));
       sql += fmt::format("SET setup.schema_name = {};\n", Identifier(schema));
-      sql += fmt::format(kOnce, fmt::format("{} || '/' || {}", kDatabaseOid, kSchemaOid),
+      sql += fmt::format(kOnce, fmt::format("concat({}, '/', {})", kDatabaseOid, kSchemaOid),
                          fmt::format(kSchemaGrants, kSchemaOid, kDatabaseOid));
       reports.push_back(fmt::format(kClosedSchema, Identifier(schema)));
     }

@@ -29,7 +29,7 @@ constexpr const char* kObjects = R"(
       coalesce(relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner)),
       regexp_replace(CASE WHEN c.oid < 16384 THEN NULL
         WHEN relkind IN ('v', 'm') THEN (
-          SELECT concat(replace(ev_action::text, ':relid ' || c.oid || ' ', ''),
+          SELECT concat(replace(ev_action::text, ':relid ' || c.oid::text || ' ', ''),
             CASE relkind WHEN 'v' THEN reloptions END)
           FROM pg_rewrite WHERE ev_class = c.oid AND ev_type = '1')
         WHEN relrowsecurity THEN concat(relforcerowsecurity, array_to_string(ARRAY(

@@ -29,14 +29,14 @@ constexpr const char* kTrials = R"(
     WITH sessions AS MATERIALIZED (SELECT datid, usesysid FROM pg_stat_get_activity(NULL) WHERE datid IS NOT NULL),
     readers AS MATERIALIZED (
         SELECT oid, rolname, coalesce(rolpassword LIKE 'SCRAM%', false) AND coalesce(rolvaliduntil > now(), true) ok,
-            rolconnlimit || ARRAY(SELECT setdatabase::text || setconfig::text FROM pg_db_role_setting
-                                  WHERE setrole = r.oid ORDER BY 1)::text AS kind,
+            rolconnlimit::text || ARRAY(SELECT setdatabase::text || setconfig::text FROM pg_db_role_setting
+                                        WHERE setrole = r.oid ORDER BY 1)::text AS kind,
             rolconnlimit > 0 AND rolconnlimit <= 1 + (SELECT count(*) FROM sessions WHERE usesysid = r.oid) crowded
         FROM pg_authid r WHERE oid = ANY ($1::oid[])),
     databases AS MATERIALIZED (
         SELECT oid, datname,
-            oid || ARRAY(SELECT setconfig::text FROM pg_db_role_setting
-                         WHERE setrole = 0 AND setdatabase IN (0, d.oid) ORDER BY 1)::text AS kind,
+            oid::text || ARRAY(SELECT setconfig::text FROM pg_db_role_setting
+                               WHERE setrole = 0 AND setdatabase IN (0, d.oid) ORDER BY 1)::text AS kind,
             datconnlimit > 0 AND datconnlimit <= 1 + (SELECT count(*) FROM sessions WHERE datid = d.oid) crowded
         FROM pg_database d WHERE datallowconn AND datconnlimit NOT IN (0, -2) AND datname <> 'template1')
     SELECT datname, rolname, md5(d.kind || r.kind), d.crowded OR r.crowded, ok
