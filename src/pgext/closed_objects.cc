@@ -9,8 +9,10 @@
 #include "pgext/shared/shim.h"
 
 extern "C" {
+#include <catalog/pg_inherits.h>
 #include <catalog/pg_init_privs.h>
 #include <executor/spi.h>
+#include <utils/rls.h>
 }
 
 namespace pgdiode {
@@ -56,8 +58,7 @@ void AssignClosedObjects(const char* text, void* /*extra*/) {
 }
 
 // `columns` are as in a range table entry.
-void RefuseIfDropped(char kind, Oid oid, const Bitmapset* columns = nullptr) {
-  if (closed_objects.empty() || !IsReader()) return;
+bool IsDropped(char kind, Oid oid, const Bitmapset* columns) {
   const auto reads = [&](Oid column) {
     return column == 0 || bms_is_member(-FirstLowInvalidHeapAttributeNumber, columns) ||
            bms_is_member(static_cast<AttrNumber>(column) - FirstLowInvalidHeapAttributeNumber, columns);
@@ -70,16 +71,58 @@ void RefuseIfDropped(char kind, Oid oid, const Bitmapset* columns = nullptr) {
   const auto start = std::tuple(MyDatabaseId, letter, kind == 'L' ? oid & ~Oid{4095} : oid);
   for (auto object = std::ranges::lower_bound(closed_objects, start, {}, begin);
        object != closed_objects.end() && begin(*object) <= std::tuple(MyDatabaseId, letter, oid); ++object) {
-    if (oid > object->last || object->kept || !reads(object->column) ||
-        (object->role != InvalidOid && object->role != GetSessionUserId()))
-      continue;
-    const char* const name = kind == 'L'   ? psprintf("large object %u", oid)
-                             : kind == 'r' ? get_rel_name(oid)
-                                           : get_func_name(oid);
-    ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE), errmsg_internal("permission denied for %s", name),
-            errdetail_internal("The plant has dropped or replaced it, or a part of it, and this mirror has "
-                               "yet to replay that."));
+    if (oid <= object->last && !object->kept && reads(object->column) &&
+        (object->role == InvalidOid || object->role == GetSessionUserId()))
+      return true;
   }
+  return false;
+}
+
+bool MayUseSchema(Oid schema, Oid role) {
+  return DatumGetBool(DirectFunctionCall3(has_schema_privilege_id_id, ObjectIdGetDatum(role),
+                                          ObjectIdGetDatum(schema), CStringGetTextDatum("USAGE")));
+}
+
+// The table's first parent, if that shows all of its rows and columns.
+Oid ParentThatShows(Oid table) {
+  Relation catalog = table_open(InheritsRelationId, AccessShareLock);
+  ScanKeyData key{};
+  ScanKeyInit(&key, Anum_pg_inherits_inhrelid, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(table));
+  SysScanDesc scan = systable_beginscan(catalog, InheritsRelidSeqnoIndexId, true, nullptr, 1, &key);
+  HeapTuple row = systable_getnext(scan);
+  const auto* const link = row == nullptr ? nullptr : reinterpret_cast<Form_pg_inherits>(GETSTRUCT(row));
+  const Oid parent = link == nullptr || link->inhdetachpending ? InvalidOid : link->inhparent;
+  systable_endscan(scan);
+  table_close(catalog, AccessShareLock);
+  if (parent == InvalidOid) return InvalidOid;
+  for (AttrNumber column = 1; const char* const name = get_attname(table, column, true); ++column) {
+    if (get_attnum(table, name) == column && get_attnum(parent, name) == InvalidAttrNumber) return InvalidOid;
+  }
+  return parent;
+}
+
+// Closing such a partition would hide nothing, and would fail pg_dump after each night's retention.
+bool IsReadThroughParent(Oid table) {
+  const Oid reader = GetOuterUserId();
+  const Bitmapset* const whole_row = bms_make_singleton(-FirstLowInvalidHeapAttributeNumber);
+  while ((table = ParentThatShows(table)) != InvalidOid) {
+    if (pg_class_aclcheck(table, reader, ACL_SELECT) == ACLCHECK_OK &&
+        MayUseSchema(get_rel_namespace(table), reader) &&
+        check_enable_rls(table, reader, true) != RLS_ENABLED && !IsDropped('r', table, whole_row))
+      return true;
+  }
+  return false;
+}
+
+void RefuseIfDropped(char kind, Oid oid, const Bitmapset* columns = nullptr) {
+  if (closed_objects.empty() || !IsReader() || !IsDropped(kind, oid, columns)) return;
+  if (kind == 'r' && IsReadThroughParent(oid)) return;
+  const char* const name = kind == 'L'   ? psprintf("large object %u", oid)
+                           : kind == 'r' ? get_rel_name(oid)
+                                         : get_func_name(oid);
+  ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE), errmsg_internal("permission denied for %s", name),
+          errdetail_internal("The plant has dropped or replaced it, or a part of it, and this mirror has "
+                             "yet to replay that."));
 }
 
 bool IsClosedToUser(char kind, Oid object) {

@@ -17,12 +17,12 @@ constexpr const char* kShared = R"(
   WITH named AS (
     SELECT CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END AS db, objid, deptype, refobjid
     FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass AND deptype IN ('a', 'o'))
-  SELECT oid, 'c', oid, (SELECT string_agg(' r 0 ' || grantee, '')
+  SELECT oid, 'c', oid, (SELECT string_agg(' r 0 ' || grantee::text, '')
     FROM aclexplode(coalesce(datacl, acldefault('d', datdba)))
     WHERE privilege_type = 'CONNECT' AND datallowconn AND datconnlimit NOT IN (0, -2)) FROM pg_database
   UNION ALL SELECT oid, 'i', oid, ' r 0 0' FROM pg_database
-  UNION ALL SELECT oid, 'd', oid, ' r 0 ' || datdba FROM pg_database
-  UNION ALL SELECT oid, 'e', oid, string_agg(' r 0 ' || refobjid, '')
+  UNION ALL SELECT oid, 'd', oid, ' r 0 ' || datdba::text FROM pg_database
+  UNION ALL SELECT oid, 'e', oid, string_agg(' r 0 ' || refobjid::text, '')
     FROM pg_database LEFT JOIN (SELECT DISTINCT db, refobjid FROM named) n ON db = oid GROUP BY oid
   UNION ALL SELECT oid, 'u', oid, (
     SELECT string_agg(concat(CASE deptype WHEN 'o' THEN ' o ' ELSE ' r ' END, objid, ' ', refobjid), '')
@@ -55,14 +55,14 @@ constexpr const char* kHashOfName =
 
 // The plant reports a dropped column as open to all, so that nobody loses it: version 18 clears its grants.
 constexpr const char* kObjects = R"(
-  SELECT {database}, kind, oid, concat(more, users, (SELECT string_agg(' r 0 ' || grantee, '')
+  SELECT {database}, kind, oid, concat(more, users, (SELECT string_agg(' r 0 ' || grantee::text, '')
     FROM aclexplode(coalesce(acl, acldefault(kind::"char", owner))) WHERE privilege_type = privilege))
   FROM (
     SELECT 'r', oid, relnamespace, relacl, relowner, 'SELECT', concat(columns, parents, ' q ', CASE WHEN relkind = 'v' AND oid >= 16384 THEN (
         SELECT hashtext(concat({view}, ' ', relowner, ARRAY(SELECT o FROM unnest(reloptions) o WHERE o ^@ 'security_' ORDER BY 1)))
         FROM pg_rewrite WHERE ev_class = pg_class.oid AND ev_type = '1') & 4294967295 ELSE 0 END, ' 0',
       CASE WHEN oid >= 16384 THEN concat(CASE relkind WHEN 'v' THEN ' v ' ELSE ' N ' END, {name}, ' 0') END,
-      CASE WHEN relrowsecurity THEN concat(' x 0 0', CASE WHEN NOT relforcerowsecurity THEN ' p 0 ' || relowner END, policies) END)
+      CASE WHEN relrowsecurity THEN concat(' x 0 0', CASE WHEN NOT relforcerowsecurity THEN ' p 0 ' || relowner::text END, policies) END)
     FROM pg_class LEFT JOIN (
       SELECT attrelid, string_agg(concat(kind, attnum & 65535, ' ', grantee), '') FROM (
         SELECT attrelid, ' r ' kind, attnum, grantee FROM pg_attribute, aclexplode(attacl)
@@ -84,20 +84,27 @@ constexpr const char* kObjects = R"(
       & 4294967295, ' ', prosecdef::int) END FROM pg_proc
     UNION ALL SELECT 'L', oid, 0, lomacl, lomowner, 'SELECT', '' FROM pg_largeobject_metadata
   ) objects (kind, oid, schema, acl, owner, privilege, more) LEFT JOIN (
-    SELECT oid, string_agg(' n 0 ' || grantee, '') FROM pg_namespace, aclexplode(coalesce(nspacl, acldefault('n', nspowner)))
+    SELECT oid, string_agg(' n 0 ' || grantee::text, '') FROM pg_namespace, aclexplode(coalesce(nspacl, acldefault('n', nspowner)))
     WHERE privilege_type = 'USAGE' GROUP BY 1) s (schema, users) USING (schema)
   WHERE {which})";
 
 constexpr const char* kWorthReporting = "acl IS NOT NULL OR kind <> 'L' AND oid >= 16384";
 
-// Large objects can be millions, but have few owners.
+// Large objects can be millions, but have few owners. Where a reader is a member of the owner, a range also
+// ends at each OID that no object has, so that a mirror sees which are gone.
 constexpr const char* kLargeObjectOwners = R"(
-  SELECT {}, 'O', block, string_agg(concat(' o ', oid, ' ', lomowner), '') FROM (
-    SELECT oid, lomowner, oid::int8 & -4096 block, oid::int8 & 4095 < oid::int8 - coalesce(lag(oid) OVER w, 0)::int8
-      OR oid::int8 | 4095 < coalesce(lead(oid) OVER w, 0)::int8
-      OR (lomowner = lag(lomowner) OVER w AND lomowner = lead(lomowner) OVER w) IS NOT TRUE is_end
-    FROM pg_largeobject_metadata WHERE oid BETWEEN '{}' AND '{}' WINDOW w AS (ORDER BY oid)) objects
-  WHERE is_end GROUP BY block)";
+  SELECT {}, 'O', block, string_agg(concat(' o ', oid, ' ', lomowner,
+    CASE WHEN gap_after AND NOT ends_block THEN concat(' o ', oid + 1, ' 0') END), '') FROM (
+    SELECT oid, lomowner, oid & -4096 block, oid & 4095 < oid - coalesce(lag(oid) OVER w, 0) begins_block,
+      oid | 4095 < coalesce(lead(oid) OVER w, 4294967296) ends_block,
+      (lomowner = lag(lomowner) OVER w AND lomowner = lead(lomowner) OVER w) IS NOT TRUE by_other_owner,
+      is_readers AND lag(oid) OVER w < oid - 1 gap_before, is_readers AND lead(oid) OVER w > oid + 1 gap_after
+    FROM (SELECT oid id, oid::int8, lomowner, lomowner = ANY (ARRAY(
+        SELECT owner FROM (SELECT DISTINCT lomowner FROM pg_largeobject_metadata OFFSET 0) owners (owner) WHERE EXISTS (
+          SELECT FROM pg_roles r WHERE rolcanlogin AND NOT rolsuper AND pg_has_role(r.oid, owner, 'MEMBER')
+            AND pg_has_role(r.oid, to_regrole('pgdiode_readers')::oid, 'MEMBER') IS NOT FALSE))) is_readers
+      FROM pg_largeobject_metadata WHERE oid BETWEEN '{}' AND '{}') numbered WINDOW w AS (ORDER BY id)) objects
+  WHERE begins_block OR ends_block OR by_other_owner OR gap_before OR gap_after GROUP BY block)";
 
 // As IsListed() and Listing() say.
 constexpr const char* kListed = R"(

@@ -23,7 +23,7 @@ std::map<Oid, std::set<Oid>> Reaches(const Roles& roles) {
   return reaches;
 }
 
-// A range of large objects with one owner.
+// A range of large objects with one owner, which is kPublic where there are none.
 struct Owned {
   Oid first = 0;
   Oid last = 0;
@@ -114,6 +114,7 @@ Withdrawals CloseParts(const Roles& roles, const RightsReport& standby, const Ri
     if (securable.kind == Securable::kLargeObjectOwners && before.rights != after.rights) {
       const std::vector<Owned> now = Ranges(after);
       for (const Owned& range : Ranges(before)) {
+        if (range.owner == kPublic) continue;
         for (const Owned& lost : Lost(range, now)) {
           close({{securable.database, Securable::kLargeObject, lost.first}, lost.last}, range.owner,
                 lost.owner == kPublic ? std::set<Oid>() : std::set{lost.owner});

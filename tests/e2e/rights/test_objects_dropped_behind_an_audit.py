@@ -18,6 +18,14 @@ SWAP = "GRANT SELECT ON narrow TO @; DROP VIEW memos; ALTER VIEW narrow RENAME T
 FUNCTION = "CREATE FUNCTION note() RETURNS text SECURITY DEFINER LANGUAGE sql AS $$SELECT '{}'$$"
 NOTE = "SELECT max(note) FROM memos"
 CALL = "SELECT note()"
+PARTITION = "SELECT max(note) FROM secret_memos"
+BOTH = "GRANT SELECT ON memos, secret_memos TO @"
+RETAIN = "DROP TABLE secret_memos"
+CHILD = """CREATE TABLE parent (level int); CREATE TABLE child (note text) INHERITS (parent);
+INSERT INTO child VALUES (3, 'secret'); GRANT SELECT ON parent, child TO @"""
+OWNED = """SELECT lo_from_bytea(n, 'secret') FROM generate_series({0}) n;
+DO $$ DECLARE n int; BEGIN FOR n IN SELECT generate_series({0}) LOOP
+EXECUTE format('ALTER LARGE OBJECT %s OWNER TO @', n); END LOOP; END $$"""
 
 
 def large_object(oid):
@@ -38,12 +46,27 @@ LOST = {
         large_object(77),
     ),
     "given_away": (
-        """SELECT lo_from_bytea(n, 'secret') FROM generate_series(4090, 4100) n;
-        DO $$ BEGIN FOR n IN 4090..4100 LOOP EXECUTE format('ALTER LARGE OBJECT %s OWNER TO @', n); END LOOP;
-        END $$""",
+        OWNED.format("4090, 4100"),
         "ALTER LARGE OBJECT 4098 OWNER TO postgres; SELECT lo_create(0) FROM generate_series(1, 1500)",
         large_object(4098),
     ),
+    "given_and_unlinked": (
+        OWNED.format("9000, 9012, 3"),
+        "ALTER LARGE OBJECT 9006 OWNER TO postgres; SELECT lo_unlink(9006)",
+        large_object(9006),
+    ),
+    "partition_alone": (
+        f"{BOTH}; REVOKE ALL ON memos FROM @; GRANT SELECT (note) ON memos TO @",
+        RETAIN,
+        PARTITION,
+    ),
+    "partition_beside_a_policy": (
+        f"{BOTH}; ALTER TABLE memos ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON memos USING (level <> 1)",
+        RETAIN,
+        PARTITION,
+    ),
+    "partition_with_parent": (BOTH, "DROP TABLE memos", PARTITION),
+    "wider_child": (CHILD, "DROP TABLE child", "SELECT max(note) FROM child"),
 }
 KEPT = {
     "retention": ("", "DROP TABLE old_memos, open_memos", NOTE),
@@ -65,6 +88,7 @@ def sees(server, name, query):
 def test_what_the_plant_has_dropped_cannot_be_opened_and_no_session_ends(held, cleanup, major):
     cases = KEPT | LOST
     setups = {name: setup for name, (setup, _, _) in cases.items()} | {"auditor": "", "unseen_drop": ""}
+    setups["dumper"] = BOTH
     h, mirror, audit = held(setups, **({"pg_bin": postgres_from(major)} if major else {}))
     sessions = {
         name: cleanup.enter_context(contextlib.closing(mirror.connect(user=name, password=name)))
@@ -72,6 +96,7 @@ def test_what_the_plant_has_dropped_cannot_be_opened_and_no_session_ends(held, c
     }
     sessions["auditor"].execute(f"BEGIN; {NOTE}")
     run(h, "auditor", "DROP TABLE memos")
+    run(h, "dumper", RETAIN)
     for name, (_, change, query) in cases.items():
         assert sees(mirror, name, query), name
         run(h, name, change)
@@ -82,6 +107,8 @@ def test_what_the_plant_has_dropped_cannot_be_opened_and_no_session_ends(held, c
 
     wait_for(lambda: seeing() == set(KEPT), "only those who have lost nothing to read", PATIENCE)
     assert all(sees(mirror, "given_away", large_object(oid)) for oid in (4090, 4095, 4096, 4097, 4099, 4100))
+    assert all(sees(mirror, "given_and_unlinked", large_object(oid)) for oid in (9000, 9003, 9009, 9012))
+    assert sees(mirror, "dumper", PARTITION), "pg_dump reads each partition by its own name"
 
     # The plant's DROP would have waited for this transaction.
     assert not reads(mirror, "auditor")
