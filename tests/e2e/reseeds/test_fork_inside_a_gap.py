@@ -38,6 +38,7 @@ def test_a_failover_to_a_standby_that_was_behind_with_an_empty_sender(new_lab):
     h.primary.kill()
     h.sender.wipe()
     standby.promote()
+    standby.sql("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")  # It has the WAL.
     plant.recycle_wal(standby)
     h.sender.start()
     assert_kept_until_an_order(h, mirror, row, "gap")
