@@ -68,3 +68,9 @@ It lets rows meet a subquery's one time, and totals of the whole fleet that are 
 - **Text search.** Under the definition it is the hub's. But a plant that has added `unaccent` to `french` finds rows that the hub would miss, so a changed configuration still fails. Stems of another version do not.
 - **An enum's labels.** `enum_range()` would lack a new label for as long as the hub waits to follow, so labels have digests too.
 - **Parameters without a type.** After analysis, nothing tells `value > $1` of a driver that gave `float8` from that of one that gave no type. Only the Parse message does, so the code that reads it stays.
+
+## What a trial found
+
+`STABLE` does not make a function harmless. Through `crosstab2`, a person without a route ran `set_config` and read another tenant's rows. Telling plants to revoke it would have left the leak open by default.
+The survey now follows the names in functions' texts, and the hub refuses one that may change a setting, or that takes text and may run SQL. That also refuses a report that quotes its argument soundly, which the survey cannot tell.
+A guard on the mirrors would be exact about settings, but would protect no mirror of 0.5.1. A function that returns rows also mixed historians from a select list, which now counts as a join.

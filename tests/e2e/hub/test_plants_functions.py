@@ -35,8 +35,15 @@ CREATE FUNCTION noisy(float8) RETURNS float8 RETURN random();
 CREATE FUNCTION noises() RETURNS SETOF float8 LANGUAGE sql AS 'SELECT random()';
 CREATE FUNCTION unlike(int) RETURNS {result} STABLE RETURN 1;
 CREATE FUNCTION worst() RETURNS quality STABLE RETURN 'bad'::quality;
+CREATE VIEW switch AS SELECT set_config('app.tenant', 'theirs', false) AS chosen;
 CREATE FUNCTION become(tenant text) RETURNS text STABLE LANGUAGE plpgsql
-  AS $$ BEGIN RETURN set_config('app.tenant', tenant, false); END $$;
+  AS $$ BEGIN RETURN (SELECT chosen FROM switch); END $$;
+CREATE FUNCTION choose(n int) RETURNS text STABLE RETURN set_config('app.tenant', concat(n), true);
+CREATE FUNCTION run(query text) RETURNS int STABLE LANGUAGE plpgsql
+  AS $$ DECLARE n int; BEGIN EXECUTE query INTO n; RETURN n; END $$;
+CREATE FUNCTION count_of(source text) RETURNS int STABLE LANGUAGE sql
+  AS $$ SELECT RUN('SELECT count(*) FROM ' || source) $$;
+CREATE FUNCTION above(n int) RETURNS int STABLE RETURN count_of(concat('readings WHERE id > ', n));
 CREATE VIEW tenants AS SELECT current_setting('app.tenant', true) AS tenant, pg_backend_pid() AS pid;
 
 CREATE FUNCTION as_text(int) RETURNS text IMMUTABLE RETURN concat($1);
@@ -91,6 +98,7 @@ def alice(shared_hub):
         "SELECT {h} id, tag, value, concat(q) FROM newest()",
         "SELECT {h} low, high FROM extremes()",
         "SELECT {h} steps FROM steps(2)",
+        "SELECT {h} above(id) FROM readings",
     ],
 )
 def test_each_plant_gives_its_own_answer(labs, alice, query):
@@ -127,6 +135,12 @@ def test_a_condition_chooses_whom_to_call(alice):
     [
         ("SELECT noisy(value) FROM readings", "public.noisy, since it is VOLATILE"),
         ("SELECT * FROM noises()", "public.noises, since it is VOLATILE"),
+        ("SELECT choose(id) FROM readings", "may change a setting"),
+        ("SELECT run('SELECT 1') FROM readings", "run SQL from a text"),
+        ("SELECT count_of('readings') FROM pgdiode.plants", "run SQL from a text"),
+        ("SELECT * FROM crosstab2('SELECT user::text, 1::text, 2::text')", "run SQL from a text"),
+        ("SELECT steps(id) FROM readings", "other historians' rows"),
+        ("SELECT id, (extremes()).high FROM readings", "other historians' rows"),
         ("SELECT unlike(id) FROM readings", "declare it in more than one way"),
         ("SELECT worst() FROM readings", "lacks the type of its result"),
         ("SELECT to_kv(max(value)) FROM readings", "public.to_kv runs only on a plant"),
