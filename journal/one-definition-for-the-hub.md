@@ -71,6 +71,11 @@ It lets rows meet a subquery's one time, and totals of the whole fleet that are 
 
 ## What a trial found
 
-`STABLE` does not make a function harmless. Through `crosstab2`, a person without a route ran `set_config` and read another tenant's rows. Telling plants to revoke it would have left the leak open by default.
-The survey now follows the names in functions' texts, and the hub refuses one that may change a setting, or that takes text and may run SQL. That also refuses a report that quotes its argument soundly, which the survey cannot tell.
-A guard on the mirrors would be exact about settings, but would protect no mirror of 0.5.1. A function that returns rows also mixed historians from a select list, which now counts as a join.
+A trial of about 140 queries found a leak and three kinds of wrong answer.
+
+- **`STABLE` does not make a function harmless.** Through `crosstab2`, a person without a route ran `set_config` and read another tenant's rows. Now such a person can call only what is compiled and `IMMUTABLE`, or has a parsed body that reaches nothing else but built-in functions that are not `VOLATILE`. The mirror checks that in each statement, so a new body counts at once.
+  The price is that a harmless function in PL/pgSQL, or in SQL with a quoted body, needs `direct` too, since nothing checks that it is as `IMMUTABLE` as it says.
+  Advice to revoke `EXECUTE` left the leak open by default. The first fix had the survey search functions' texts for dangerous names. Such a list is never complete, and it missed a new body until the next survey. A guard on `set_config` in the mirror's extension would protect no mirror of 0.5.1, and would still let the person run other SQL.
+- **A function ignored the session's custom settings.** The search for code that may read one began only at the scanned table. It now begins at the called functions too.
+- **A function that returns rows mixed historians in a select list.** It must now be a plain item of `FROM`, where the check of ties sees it.
+- **`HAVING to_kv(id) = 6` counted parts of groups.** The planner moves such a condition below the grouping, since it takes a function to be the same for all rows. A call on a group's value is now refused before planning.

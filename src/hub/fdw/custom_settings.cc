@@ -10,7 +10,7 @@ namespace {
 // A library is taken to read the settings that begin with its name.
 constexpr const char* kCodeMayReadSql = R"sql(
   WITH RECURSIVE used (class, id) AS (
-    SELECT 'pg_class'::regclass::oid, scanned
+    SELECT 'pg_class'::regclass::oid, scanned%s
     UNION
     SELECT next.* FROM used, LATERAL (
       SELECT r.tableoid, r.oid FROM pg_class c JOIN pg_rewrite r ON ev_class = c.oid
@@ -53,7 +53,7 @@ constexpr const char* kSourceMayReadSql = R"sql(
 
 }  // namespace
 
-const char* CustomSettingObjectionsSql(const char* schema, const char* table) {
+const char* CustomSettingObjectionsSql(const char* schema, const char* table, const char* functions_sql) {
   constexpr std::string_view kOurs = "pgdiode.";
   SqlList own;
   for (const config_generic* setting : EverySetting()) {
@@ -64,12 +64,16 @@ const char* CustomSettingObjectionsSql(const char* schema, const char* table) {
                      Utf8BytesSql(GetConfigOptionByName(setting->name, nullptr, false))));
   }
   if (own.empty()) return nullptr;
-  const char* const objections =
-      psprintf(R"(
-    SELECT format('a view or a policy there may read %%s, which a hub does not pass on. RESET it', name)
-    FROM %s t (scanned), (VALUES %s) own (name, value)
+  const bool calls = *functions_sql != '\0';
+  const char* const called =
+      calls ? psprintf(" UNION SELECT 'pg_proc'::regclass::oid, id FROM (%s) f (id)", functions_sql) : "";
+  const char* const objections = psprintf(R"(
+    SELECT format('%sa view or a policy there may read %%s, which a hub does not pass on. RESET it', name)
+    FROM (SELECT %s) t (scanned), (VALUES %s) own (name, value)
     WHERE convert_to(coalesce(current_setting(name, true), ''), 'UTF8') <> value AND EXISTS (%s))",
-               TableOidSql(schema, table), own.sql(), psprintf(kCodeMayReadSql, kSourceMayReadSql));
+                                          calls ? "a function, " : "", TableOidSql(schema, table), own.sql(),
+                                          psprintf(kCodeMayReadSql, called, kSourceMayReadSql));
+  if (calls) return objections;
   // For a table with no code, none of that is even parsed.
   return psprintf(R"(
     SELECT objection FROM (SELECT %s FROM pg_class WHERE oid = (SELECT scanned FROM %s t (scanned))

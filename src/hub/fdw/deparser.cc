@@ -399,6 +399,7 @@ const char* Deparser::StubArgumentSql(Node* argument, const char* type_sql) {
 const char* Deparser::StubSql(const Stub& stub, const List* arguments) {
   const int count = list_length(stub.types_sql);
   if (*stub.refusal != '\0' || list_length(arguments) < count) return nullptr;
+  stubs_ = list_append_unique_oid(stubs_, stub.function);
   const auto sql_of = [&](int place) {
     return StubArgumentSql(Argument(arguments, place), As<char>(list_nth(stub.types_sql, place)));
   };

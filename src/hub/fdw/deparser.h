@@ -58,6 +58,7 @@ class Deparser {
 
   List* parameters() const { return parameters_; }  // The expressions of those after the fixed ones.
   List* columns() const { return columns_; }        // The numbers of the plants' columns that were used.
+  List* stubs() const { return stubs_; }            // The OIDs of those that were called.
   List* zones() const { return zones_; }            // DefElems of each time zone's name and first parameter.
 
  private:
@@ -82,6 +83,7 @@ class Deparser {
   PlantEncodings encodings_;
   List* parameters_ = NIL;
   List* columns_ = NIL;
+  List* stubs_ = NIL;
   List* zones_ = NIL;
   List* assumptions_ = NIL;           // Conditions that use no column.
   const char* case_value_ = nullptr;  // The x of the innermost CASE x WHEN.

@@ -8,6 +8,7 @@
 #include "hub/fdw/oid_check.h"
 #include "hub/fdw/opaque_check.h"
 #include "hub/fdw/setting_check.h"
+#include "hub/fdw/stub_check.h"
 #include "hub/fdw/text_check.h"
 #include "hub/fdw/ties.h"
 
@@ -65,6 +66,7 @@ Findings CheckRules(Query* query) {
     has_code = has_code || CodeOf(FunctionUse::Of(node).function) != nullptr;
   });
   if (tables == NIL && !(has_code && IsReadersSession())) return {};
+  RequireStubsInPlace(query, tables != NIL);
   Findings found{.reads_plants = tables != NIL, .settings = SettingsOfValues(query)};
   RequireChosenSettings(found.settings);
   if (has_code) settings_of_code |= found.settings;

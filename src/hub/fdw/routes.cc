@@ -9,12 +9,17 @@
 #undef ENABLE_GSS  // As in pgext/compat/server.h.
 
 extern "C" {
+#include <access/genam.h>
 #include <access/reloptions.h>
+#include <access/table.h>
 #include <access/xact.h>
+#include <catalog/pg_db_role_setting.h>
+#include <commands/dbcommands.h>
 #include <libpq/auth.h>
 #include <libpq/libpq.h>
 #include <utils/backend_status.h>
 #include <utils/fmgroids.h>
+#include <utils/rel.h>
 }
 
 namespace pgdiode::hub {
@@ -36,6 +41,14 @@ struct {
 
 List* OptionsIn(const char* literal) {
   return untransformRelOptions(OidInputFunctionCall(F_ARRAY_IN, pstrdup(literal), TEXTOID, -1));
+}
+
+// Null if `routes`, a value of pgdiode.routes, has none to that historian.
+const char* RoleOfRoute(const char* routes, const char* historian) {
+  const List* const roles = OptionsIn(routes);
+  const char* role = TextOption(roles, historian);
+  if (role == nullptr) role = TextOption(roles, "all historians");
+  return role == nullptr || *role == '\0' ? nullptr : role;
 }
 
 // Adds one word to the `options` of a login.
@@ -105,10 +118,8 @@ Route FindRoute(const char* name) {
             errhint("Only \".ordinary\", \".strict\" or \".audit\" may follow a historian's name."));
   }
 
-  const List* const roles = OptionsIn(routing.roles);
-  const char* role = TextOption(roles, route.historian);
-  if (role == nullptr) role = TextOption(roles, "all historians");
-  if (role == nullptr || *role == '\0') {
+  const char* const role = RoleOfRoute(routing.roles, route.historian);
+  if (role == nullptr) {
     ereport(FATAL, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
             errmsg("\"%s\" has no route to historian \"%s\"", MyProcPort->user_name, route.historian),
             errhint("The first mapping that fits the person there must have \"direct = true\"."));
@@ -164,6 +175,27 @@ void DivertRoutedLogin(Port* client, int status) {
 }
 
 }  // namespace
+
+// The setting applies only in the routes' database, so this reads it from the catalog.
+bool HasRoute(const char* historian) {
+  std::array<ScanKeyData, 2> keys{};
+  ScanKeyInit(keys.data(), Anum_pg_db_role_setting_setdatabase, BTEqualStrategyNumber, F_OIDEQ,
+              ObjectIdGetDatum(get_database_oid(kRoutesDatabase, false)));
+  ScanKeyInit(&keys[1], Anum_pg_db_role_setting_setrole, BTEqualStrategyNumber, F_OIDEQ,
+              ObjectIdGetDatum(GetSessionUserId()));
+  Relation catalog = table_open(DbRoleSettingRelationId, AccessShareLock);
+  SysScanDesc scan =
+      systable_beginscan(catalog, DbRoleSettingDatidRolidIndexId, true, nullptr, keys.size(), keys.data());
+  const char* routes = nullptr;
+  if (HeapTuple row = systable_getnext(scan)) {
+    bool is_null = false;
+    const Datum all = heap_getattr(row, Anum_pg_db_role_setting_setconfig, catalog->rd_att, &is_null);
+    if (!is_null) routes = TextOption(untransformRelOptions(all), "pgdiode.routes");
+  }
+  systable_endscan(scan);
+  table_close(catalog, AccessShareLock);
+  return routes != nullptr && RoleOfRoute(routes, historian) != nullptr;
+}
 
 void InstallRoutes() {
   const auto define = [](const char* name, const char* description, char** value, const char* initial,

@@ -10,4 +10,7 @@ inline constexpr const char* kRoutesDatabase = "@";
 
 void InstallRoutes();
 
+// Whether the session's user would now be given a route to that historian.
+bool HasRoute(const char* historian);
+
 }  // namespace pgdiode::hub

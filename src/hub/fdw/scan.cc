@@ -1,5 +1,6 @@
 #include "hub/fdw/scan.h"
 
+#include <algorithm>
 #include <optional>
 
 #include "hub/fdw/custom_settings.h"
@@ -8,8 +9,10 @@
 #include "hub/fdw/plant_rules.h"
 #include "hub/fdw/readings.h"
 #include "hub/fdw/report.h"
+#include "hub/fdw/routes.h"
 #include "hub/fdw/settings.h"
 #include "hub/fdw/statement.h"
+#include "hub/fdw/stub_check.h"
 
 extern "C" {
 #include <access/parallel.h>
@@ -131,10 +134,14 @@ class FleetScan {
   }
 
   // A custom setting may change between rescans.
-  const char* CurrentObjections() const {
+  const char* CurrentObjections(std::span<const Question> questions) const {
     SqlList objections;
     objections.Add(statement_.objections_sql);
-    if (const char* custom = CustomSettingObjectionsSql(table_.schema(), table_.name()))
+    const char* const functions = statement_.functions_sql;
+    const auto has_route = [](const Question& question) { return HasRoute(question.historian->name); };
+    if (*functions != '\0' && !std::ranges::all_of(questions, has_route))
+      objections.Add(AnyTextSql(RouteObjectionsSql(functions)));
+    if (const char* custom = CustomSettingObjectionsSql(table_.schema(), table_.name(), functions))
       objections.Add(AnyTextSql(custom));
     return objections.sql();
   }
@@ -188,7 +195,7 @@ class FleetScan {
     auto* const rows = New<RowStore>(types);
     Readings& readings = Readings::Of(*node_->ss.ps.state);
     const std::span<Question> questions = WriteQuestions();
-    const char* const objections = CurrentObjections();
+    const char* const objections = CurrentObjections(questions);
     const uint64 digest = hash_bytes_extended(reinterpret_cast<const unsigned char*>(objections),
                                               static_cast<int>(strlen(objections)), 0);
     const auto ask = [&](ZoneYears years) {

@@ -2,6 +2,7 @@
 
 #include "hub/fdw/fleet_table.h"
 #include "hub/fdw/plant_rules.h"
+#include "hub/fdw/stub_check.h"
 
 extern "C" {
 #include <access/sysattr.h>
@@ -27,7 +28,8 @@ List* Statement::ToNodes() const {
   for (void* node : std::initializer_list<void*>{
            makeString(pstrdup(select_list)), makeString(pstrdup(clauses)), lappend_oid(NIL, table), zones,
            columns, targets, conversions, keys, makeBoolean(only), makeInteger(static_cast<int>(settings)),
-           makeString(pstrdup(objections_sql)), makeString(pstrdup(call_sql))}) {
+           makeString(pstrdup(objections_sql)), makeString(pstrdup(call_sql)),
+           makeString(pstrdup(functions_sql))}) {
     nodes = lappend(nodes, node);
   }
   return nodes;
@@ -46,7 +48,8 @@ Statement Statement::FromNodes(const List* nodes) {
           boolVal(list_nth(nodes, 8)),
           static_cast<SettingSet>(intVal(list_nth(nodes, 9))),
           strVal(list_nth(nodes, 10)),
-          strVal(list_nth(nodes, 11))};
+          strVal(list_nth(nodes, 11)),
+          strVal(list_nth(nodes, 12))};
 }
 
 StatementWriter::StatementWriter(const FleetRelation& relation)
@@ -174,6 +177,10 @@ PlannedStatement* StatementWriter::Finish() {
   statement_.zones = deparser_.zones();
   statement_.columns = deparser_.columns();
   statement_.objections_sql = ObjectionsToPlannedScanSql(relation_.table, statement_.columns);
+  SqlList functions(" UNION ALL ");
+  for (int i = 0; i < list_length(deparser_.stubs()); ++i)
+    functions.Add(FunctionsBehindSql(*FindStub(list_nth_oid(deparser_.stubs(), i))));
+  statement_.functions_sql = functions.sql();
   return New<PlannedStatement>(
       PlannedStatement{&relation_, statement_, deparser_.parameters(), scan_values_});
 }

@@ -48,6 +48,7 @@ struct Statement {
   SettingSet settings = 0;  // Those that the whole query may depend on.
   const char* objections_sql = "";  // As Assumptions::ObjectionsSql().
   const char* call_sql = "";        // The call that stands in the table's place, if any.
+  const char* functions_sql = "";   // FunctionsBehindSql() of all the stubs that it calls, if any.
 };
 
 // A finished statement, with what else a plan needs. It is the only item of a ForeignPath's fdw_private.

@@ -17,10 +17,6 @@ CREATE FUNCTION pgdiode.unless_hidden_sql(catalog text, query text) RETURNS text
 --   domains   each column and field of a domain that has an operator or an overload of its own, as in found_domains
 --   digests   the name and the digest of each row of digests_sql()
 -- The tests of intarray answer as the built-in ones do. PostgreSQL ignores a cast of a domain.
---
--- People share a role, so a call must not let them change a setting or run SQL of their own. `escapes` has each function
--- that may do either, or names one that may. Code that cannot be read counts, unless it is compiled and either is
--- IMMUTABLE, or is STABLE and gives one value. The languages 12 and 13 are `internal` and C.
 CREATE FUNCTION pgdiode.stubs_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
   WITH RECURSIVE domains (oid, base, typmod) AS (
     SELECT d.oid, d.typbasetype, d.typtypmod FROM pg_type d JOIN pg_type b ON b.oid = d.typbasetype WHERE b.typtype <> 'd'
@@ -52,23 +48,6 @@ CREATE FUNCTION pgdiode.stubs_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
     SELECT defined.*, nspname FROM defined JOIN pg_namespace n ON n.oid = namespace
     WHERE nspname !~ '^(pg_temp_|pg_toast|_timescaledb_|information_schema$|pgdiode(_supervisor)?$)'
       AND (10000 > ALL (arguments) OR NOT EXISTS (SELECT FROM types WHERE oid = ANY (arguments) AND NOT shown))
-  ), code AS MATERIALIZED (
-    SELECT oid, proname, provolatile, prolang, prosqlbody::text AS tree,
-           regexp_replace(lower(concat(' ', prosrc, ' ') COLLATE "C"), '[^a-z0-9_]+', ' ', 'g') AS words
-    FROM pg_proc WHERE oid >= 16384 AND prolang NOT IN (12, 13)
-  ), escapes (oid, proname, needs_text) AS (
-    SELECT oid, proname, proname <> 'set_config' FROM pg_proc
-    WHERE CASE WHEN oid < 16384 THEN proname IN ('set_config', 'ts_stat', 'ts_rewrite') OR starts_with(proname::text, 'query_to_xml')
-               ELSE prolang IN (12, 13) AND (provolatile = 'v' OR provolatile = 's' AND proretset) END
-    UNION
-    SELECT oid, proname, true FROM code WHERE prolang >= 16384 OR strpos(words, ' execute ') > 0
-    UNION
-    SELECT oid, proname, false FROM code WHERE provolatile = 'v' AND words ~ ' (re)?set '
-    UNION
-    SELECT code.oid, code.proname, needs_text
-    FROM (SELECT oid, needs_text, regexp_replace(lower(concat(' ', proname, ' ') COLLATE "C"), '[^a-z0-9_]+', ' ', 'g')
-          FROM escapes OFFSET 0) e (oid, needs_text, word)
-         JOIN code ON strpos(words, word) > 0 OR strpos(tree, concat('funcid ', e.oid, ' ')) > 0
   ), overloaded AS MATERIALIZED (
     SELECT oid, described FROM types WHERE is_domain AND oid IN (SELECT unnest(arguments) FROM wanted WHERE is_overload)
   )
@@ -76,8 +55,6 @@ CREATE FUNCTION pgdiode.stubs_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
     SELECT jsonb_build_object(
       'kind', kind, 'schema', nspname, 'name', name, 'is_overload', is_overload, 'routine_kind', prokind,
       'is_volatile', provolatile = 'v', 'is_set', proretset, 'result', (SELECT described FROM types WHERE oid = result),
-      'escapes', function IN (SELECT oid FROM escapes WHERE NOT needs_text) OR function IN (SELECT oid FROM escapes) AND EXISTS (
-        SELECT FROM pg_type WHERE oid = ANY (arguments) AND typcategory NOT IN ('B', 'D', 'E', 'N', 'T')),
       'defaults', CASE kind WHEN 'f' THEN pronargdefaults ELSE 0 END, 'is_variadic', kind = 'f' AND provariadic <> 0,
       'arguments', ARRAY(SELECT (SELECT described FROM types WHERE oid = type) FROM unnest(arguments) type),
       'labels', ARRAY(SELECT label FROM unnest(proargnames, proargmodes) a (label, mode)

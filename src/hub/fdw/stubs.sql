@@ -46,7 +46,6 @@ CREATE VIEW pgdiode.found_stubs AS
   WITH own_types AS MATERIALIZED (TABLE pgdiode.own_types)
   SELECT s.*, CASE schema WHEN 'pg_catalog' THEN 'public' ELSE schema END AS schema_name, a.*, returns_rows,
          CASE WHEN is_volatile THEN 'it is VOLATILE'
-              WHEN escapes THEN 'it may change a setting, or run SQL from a text'
               WHEN routine_kind <> 'f' THEN 'it is an aggregate or a window function'
               WHEN returns_rows AND is_overload THEN 'it returns rows, and has the name of a built-in one'
               WHEN NOT can_send THEN 'it takes a type that the hub cannot send'
@@ -56,7 +55,7 @@ CREATE VIEW pgdiode.found_stubs AS
   FROM (SELECT DISTINCT jsonb_array_elements(database -> 'stubs') FROM pgdiode.surveyed) found (definition),
        jsonb_to_record(definition) AS s (
          kind "char", schema text, name text, is_overload boolean, routine_kind "char", is_volatile boolean, is_set boolean,
-         escapes boolean, result jsonb, defaults int, is_variadic boolean, arguments jsonb, labels text[], columns jsonb),
+         result jsonb, defaults int, is_variadic boolean, arguments jsonb, labels text[], columns jsonb),
        CAST(kind <> 't' AND (is_set IS TRUE OR columns <> '[]') AS boolean) returns_rows,
        LATERAL (
          SELECT coalesce(array_agg(on_hub ORDER BY place), '{}') AS types,

@@ -5,7 +5,6 @@
 #include "hub/fdw/options.h"
 #include "hub/fdw/query_tree.h"
 #include "hub/fdw/settings.h"
-#include "hub/fdw/stubs.h"
 
 extern "C" {
 #include <foreign/foreign.h>
@@ -157,15 +156,6 @@ class TieFinder {
     return {};
   }
 
-  // In a select list, a plant's function that returns rows gives each row those of every historian.
-  void MeetRowsOfCall(const FuncExpr& call, const TieLevel& level) {
-    const Stub* const stub = call.funcretset ? FindStub(call.funcid) : nullptr;
-    if (stub == nullptr || *stub->refusal != '\0' || !level.scope.query->hasTargetSRFs) return;
-    const int origin = NewOrigin();
-    At(origin).name = stub->name;
-    Meet(level.origins, bms_make_singleton(origin));
-  }
-
   // The values that one operator or function takes meet there.
   Provenance Of(Node* node, TieLevel& level) {
     if (node == nullptr) return {};
@@ -173,7 +163,6 @@ class TieFinder {
     if (IsA(node, SubLink)) return OfSubLink(*As<SubLink>(node), level);
     if (IsA(node, Param) && As<Param>(node)->paramkind == PARAM_SUBLINK && level.tested != nullptr)
       return level.tested->Column(As<Param>(node)->paramid);
-    if (IsA(node, FuncExpr)) MeetRowsOfCall(*As<FuncExpr>(node), level);
     Provenance all;
     const bool compares = IsA(node, OpExpr) || IsA(node, ScalarArrayOpExpr) || IsA(node, DistinctExpr);
     const auto add = [&](Node* child) {

@@ -4,6 +4,7 @@ import pytest
 from hub_tools import BY_AGE, HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows, waiting_query
 
 from lab.hub import major_of
+from lab.primary import READER
 
 pytestmark = needs_hub
 
@@ -35,16 +36,17 @@ CREATE FUNCTION noisy(float8) RETURNS float8 RETURN random();
 CREATE FUNCTION noises() RETURNS SETOF float8 LANGUAGE sql AS 'SELECT random()';
 CREATE FUNCTION unlike(int) RETURNS {result} STABLE RETURN 1;
 CREATE FUNCTION worst() RETURNS quality STABLE RETURN 'bad'::quality;
-CREATE VIEW switch AS SELECT set_config('app.tenant', 'theirs', false) AS chosen;
 CREATE FUNCTION become(tenant text) RETURNS text STABLE LANGUAGE plpgsql
-  AS $$ BEGIN RETURN (SELECT chosen FROM switch); END $$;
-CREATE FUNCTION choose(n int) RETURNS text STABLE RETURN set_config('app.tenant', concat(n), true);
-CREATE FUNCTION run(query text) RETURNS int STABLE LANGUAGE plpgsql
-  AS $$ DECLARE n int; BEGIN EXECUTE query INTO n; RETURN n; END $$;
-CREATE FUNCTION count_of(source text) RETURNS int STABLE LANGUAGE sql
-  AS $$ SELECT RUN('SELECT count(*) FROM ' || source) $$;
-CREATE FUNCTION above(n int) RETURNS int STABLE RETURN count_of(concat('readings WHERE id > ', n));
+  AS $$ BEGIN RETURN set_config('app.tenant', tenant, false); END $$;
 CREATE VIEW tenants AS SELECT current_setting('app.tenant', true) AS tenant, pg_backend_pid() AS pid;
+CREATE FUNCTION run(query text) RETURNS int IMMUTABLE LANGUAGE plpgsql
+  AS $$ DECLARE n int; BEGIN EXECUTE query INTO n; RETURN n; END $$;
+CREATE FUNCTION runs(query text, n int) RETURNS bool STABLE RETURN run(query) = n;
+CREATE OPERATOR === (LEFTARG = text, RIGHTARG = int, FUNCTION = runs);
+CREATE FUNCTION choose(tenant text) RETURNS text STABLE RETURN set_config('app.tenant', tenant, true);
+CREATE FUNCTION ids() RETURNS SETOF int STABLE BEGIN ATOMIC SELECT id FROM readings; END;
+CREATE FUNCTION my_tenant() RETURNS text STABLE RETURN current_setting('app.tenant', true);
+CREATE FUNCTION my_tenants() RETURNS SETOF text STABLE LANGUAGE sql AS 'SELECT tenant FROM tenants';
 
 CREATE FUNCTION as_text(int) RETURNS text IMMUTABLE RETURN concat($1);
 CREATE CAST (int AS text) WITH FUNCTION as_text(int) AS ASSIGNMENT;
@@ -98,7 +100,9 @@ def alice(shared_hub):
         "SELECT {h} id, tag, value, concat(q) FROM newest()",
         "SELECT {h} low, high FROM extremes()",
         "SELECT {h} steps FROM steps(2)",
-        "SELECT {h} above(id) FROM readings",
+        "SELECT {h} tag FROM readings GROUP BY {h} tag HAVING max(to_kv(value)) > 11",
+        "SELECT * FROM (SELECT {h} id FROM readings UNION ALL SELECT {h} id FROM readings) u"
+        " WHERE to_kv(id) = 6",
     ],
 )
 def test_each_plant_gives_its_own_answer(labs, alice, query):
@@ -135,12 +139,6 @@ def test_a_condition_chooses_whom_to_call(alice):
     [
         ("SELECT noisy(value) FROM readings", "public.noisy, since it is VOLATILE"),
         ("SELECT * FROM noises()", "public.noises, since it is VOLATILE"),
-        ("SELECT choose(id) FROM readings", "may change a setting"),
-        ("SELECT run('SELECT 1') FROM readings", "run SQL from a text"),
-        ("SELECT count_of('readings') FROM pgdiode.plants", "run SQL from a text"),
-        ("SELECT * FROM crosstab2('SELECT user::text, 1::text, 2::text')", "run SQL from a text"),
-        ("SELECT steps(id) FROM readings", "other historians' rows"),
-        ("SELECT id, (extremes()).high FROM readings", "other historians' rows"),
         ("SELECT unlike(id) FROM readings", "declare it in more than one way"),
         ("SELECT worst() FROM readings", "lacks the type of its result"),
         ("SELECT to_kv(max(value)) FROM readings", "public.to_kv runs only on a plant"),
@@ -150,6 +148,26 @@ def test_a_condition_chooses_whom_to_call(alice):
         ("""SELECT label(tag COLLATE "POSIX", q) FROM readings""", "runs only on a plant"),
         ("SELECT * FROM generate_series(1, 2) i, steps(i)", "cannot send these arguments"),
         ("""SELECT * FROM "Reports".trend((SELECT 'tag1'))""", "Call it in FROM"),
+        ("SELECT steps(1)", "plain item of FROM"),
+        ("SELECT steps(1) FROM readings WHERE id = 1", "plain item of FROM"),
+        ("SELECT id, (extremes()).high FROM readings", "plain item of FROM"),
+        ("SELECT * FROM readings, steps(1) WITH ORDINALITY", "plain item of FROM"),
+        ("SELECT * FROM ROWS FROM (steps(1), steps(2))", "plain item of FROM"),
+        ("SELECT count(*) FROM readings GROUP BY id HAVING to_kv(id) = 6", "group of rows"),
+        ("SELECT count(*) FROM readings GROUP BY value HAVING value ~~~ 4", "group of rows"),
+        (
+            "SELECT n FROM (SELECT to_kv(id), count(*) FROM readings GROUP BY id) g (k, n) WHERE k = 6",
+            "group of",
+        ),
+        *(
+            (f"WITH g AS ({groups}) SELECT * FROM (TABLE g) s WHERE to_kv(id) = 6", "group of rows")
+            for groups in (
+                "SELECT id, count(*) FROM readings GROUP BY id",
+                "SELECT id, count(*) OVER (PARTITION BY id) FROM readings",
+                "SELECT DISTINCT ON (id) id, historian FROM readings",
+                "SELECT id FROM readings EXCEPT SELECT id FROM readings WHERE historian = 'north'",
+            )
+        ),
     ],
 )
 def test_what_cannot_run_on_a_plant_fails(alice, query, reason):
@@ -169,6 +187,37 @@ def test_no_setting_outlasts_its_statement(alice):
         alice.execute(query)
         after = rows(alice, "SELECT pid FROM tenants WHERE coalesce(tenant, '') = '' ORDER BY historian")
         assert after == before
+
+
+def test_code_that_cannot_be_seen_through_needs_direct(hub):
+    queries = {
+        "SELECT count(*) FROM crosstab2('SELECT user::text, 1::text, 2::text')": "crosstab2 is neither",
+        "SELECT count(*) FROM readings WHERE become('b') = 'b'": "become is neither",
+        "SELECT max(run('SELECT 1')) FROM readings": "run is neither",
+        "SELECT count(*) FROM readings WHERE 'SELECT 1' === id": "call runs, since run is neither",
+        "SELECT choose('b') FROM pgdiode.plants": "call choose, since set_config is VOLATILE",
+    }
+    with hub.session() as session:
+        for query in queries:
+            assert rows(session, query)
+        hub.reload({"mapping": [{"role": READER}]})
+        for query, reason in queries.items():
+            with fails("HV000", f"direct = true.*{reason}"):
+                session.execute(query)
+        plain = "SELECT scaled(to_kv(value)), total(1), id::text FROM readings WHERE id = 6 AND value ~~~ 6"
+        assert sorted(rows(session, plain)) == [(24, 3, "6"), (54, 4, "6")]
+        assert rows(session, "SELECT count(*) FROM ids()") == [(12,)]
+        assert rows(session, "SELECT max(similarity(tag, 'tag1')) FROM readings") == [(1,)]
+
+
+@pytest.mark.parametrize("query", ["SELECT my_tenant() FROM pgdiode.plants", "SELECT * FROM my_tenants()"])
+def test_a_function_that_may_read_a_custom_setting_fails(alice, query):
+    alice.execute(f"PREPARE early AS {query}")
+    assert len(rows(alice, "EXECUTE early")) == 2
+    alice.execute("SET app.tenant = 'b'")
+    with fails("HV000", "may read app.tenant"):
+        alice.execute("EXECUTE early")
+    assert rows(alice, "SELECT max(scaled(value)) FROM readings") == [(18,)]
 
 
 def test_extensions_leave_the_hub_sound(shared_hub, alice):
