@@ -18,7 +18,7 @@ Result<> RunHub(const Path& file) {
   ControlSocket control(config.data_dir);
   const auto act = [&](const std::string& command) -> Result<> {
     if (command == kConfirmCommand) return {};  // It takes up its keys in a reload.
-    if (command == kCheckSqlCommand) return hub->CheckSqlFiles();
+    if (command == kCheckSqlCommand) return hub->CheckNothingLeftOut();
     if (command != kReloadCommand) return Fail("a hub takes no command but `pgdiode reload`");
     return hub->Reload(file);
   };

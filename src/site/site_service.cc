@@ -49,7 +49,7 @@ std::optional<std::string> TextOf(const Path& file) {
   return text ? std::optional(std::move(*text)) : std::nullopt;
 }
 
-// A hub's reload refuses a new SQL file that fails, but its start leaves that file out.
+// A hub's reload refuses a new SQL file or person's setting that fails, but its start leaves that out.
 Result<> CheckRestartedHub(const SitePrograms& before, const SitePrograms& after) {
   const std::string& hub = Kinds().hub.name;
   if (!before.contains(hub) || !after.contains(hub) || before.at(hub).fixed == after.at(hub).fixed) return {};

@@ -14,6 +14,14 @@ CREATE TABLE pgdiode_supervisor.changed_logins (name text, committed_by timestam
 -- A routed session runs in the database "@", where it can read only the catalogs that all databases share. So it is
 -- given the servers and its person's routes as settings, which fdw/routes.cc reads.
 CREATE TABLE pgdiode_supervisor.people (name text PRIMARY KEY, settings jsonb, routes jsonb);
+-- Those of their settings that the server does not take, and that are therefore left out.
+CREATE TABLE pgdiode_supervisor.wrong_settings (name text, setting text, value text, why text);
+-- One row for each mistake. It names a group sooner than the members who have the setting from there.
+CREATE VIEW pgdiode_supervisor.mistakes_in_settings AS
+  SELECT DISTINCT ON (setting, value) setting || '=' || value AS mistake,
+         format('the settings of "%s" are wrong: %s', name, why) AS message
+  FROM pgdiode_supervisor.wrong_settings JOIN pgdiode_supervisor.roles USING (name)
+  ORDER BY setting, value, login NULLS FIRST, name;
 
 CREATE FUNCTION pgdiode_supervisor.as_options(object jsonb) RETURNS text[]
 RETURN ARRAY(SELECT key || '=' || value FROM jsonb_each_text(object));
@@ -30,8 +38,9 @@ BEGIN
   IF setting = 'search_path' THEN PERFORM set_config(setting, value, true); END IF;
   EXECUTE command;
   PERFORM pg_catalog.set_config('search_path', own_path, true);
-EXCEPTION WHEN invalid_parameter_value THEN
-  RAISE 'the settings of "%" are wrong: %', person, SQLERRM;
+EXCEPTION
+  WHEN lock_not_available OR deadlock_detected THEN RAISE;
+  WHEN OTHERS THEN INSERT INTO pgdiode_supervisor.wrong_settings VALUES (person, setting, value, SQLERRM);
 END
 $$;
 
@@ -49,6 +58,7 @@ BEGIN
     WHERE w IS DISTINCT FROM p
   LOOP
     DELETE FROM pgdiode_supervisor.people WHERE name = r.name;
+    DELETE FROM pgdiode_supervisor.wrong_settings WHERE name = r.name;
     CONTINUE WHEN to_regrole(quote_ident(r.name)) IS NULL;
     EXECUTE format('ALTER ROLE %1$I IN DATABASE %2$I RESET ALL; ALTER ROLE %1$I IN DATABASE "@" RESET ALL',
                    r.name, current_database());
@@ -56,10 +66,12 @@ BEGIN
     INSERT INTO pgdiode_supervisor.people VALUES (r.name, r.settings, r.routes);
     EXECUTE format('ALTER ROLE %I IN DATABASE "@" SET pgdiode.routes = %L', r.name, pgdiode_supervisor.as_options(r.routes));
     FOR setting IN SELECT * FROM jsonb_each_text(r.settings) LOOP
-      IF setting.key <> ALL (settable) THEN
-        RAISE 'the settings of "%" are wrong: "%" is not a setting that a reader may SET', r.name, setting.key;
+      IF setting.key = ANY (settable) THEN
+        CALL pgdiode_supervisor.give_setting(r.name, setting.key, setting.value);
+      ELSE
+        INSERT INTO pgdiode_supervisor.wrong_settings
+          VALUES (r.name, setting.key, setting.value, format('"%s" is not a setting that a reader may SET', setting.key));
       END IF;
-      CALL pgdiode_supervisor.give_setting(r.name, setting.key, setting.value);
     END LOOP;
   END LOOP;
 END

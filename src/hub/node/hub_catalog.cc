@@ -166,6 +166,9 @@ Result<> HubCatalog::ChangeRoles(const Declarations& declared, Applied& next) {
   if (declared.roles == next.declared.roles && declared.memberships == next.declared.memberships) return {};
   const Rows lost_grantee = TRY(Query("SELECT pgdiode_supervisor.declare_roles($1, $2)",
                                       {Dump(declared.roles), Dump(declared.memberships)}));
+  const Rows mistakes = TRY(Query("TABLE pgdiode_supervisor.mistakes_in_settings"));
+  next.wrong_settings.clear();
+  for (const Row& row : mistakes) next.wrong_settings[row[0]] = row[1];
   next.declared.roles = declared.roles;
   next.declared.memberships = declared.memberships;
   next.files_due |= lost_grantee[0][0] == "t" || next.files_read_configuration;
@@ -309,6 +312,9 @@ Result<> HubCatalog::EndDependentSessions() {
 }
 
 Result<> HubCatalog::RefuseNewFailures(const Applied& next) const {
+  for (const auto& [mistake, message] : next.wrong_settings) {
+    if (!applied_.wrong_settings.contains(mistake)) return Fail(message);
+  }
   for (const SqlFile& file : next.files) {
     const bool failed_already =
         applied_.failed_files.contains(file.path) && std::ranges::count(applied_.files, file) > 0;
@@ -337,6 +343,8 @@ Result<int64_t> HubCatalog::EndRevokedSessions() {
 
 std::vector<std::string> HubCatalog::Warnings() const {
   std::vector<std::string> warnings = applied_.declared.warnings;
+  for (const auto& [mistake, message] : applied_.wrong_settings)
+    warnings.push_back("a setting is left out, since " + message);
   for (const auto& [path, error] : applied_.failed_files)
     warnings.push_back(fmt::format("{} is left out: {}", path.string(), error));
   for (const SqlFile& file : applied_.files) {
@@ -357,7 +365,8 @@ std::vector<std::string> HubCatalog::Warnings() const {
   return warnings;
 }
 
-Result<> HubCatalog::CheckFilesRun() {
+Result<> HubCatalog::CheckNothingLeftOut() {
+  if (!applied_.wrong_settings.empty()) return Fail(applied_.wrong_settings.begin()->second);
   if (applied_.failed_files.empty()) return {};
   const auto& [path, error] = *applied_.failed_files.begin();
   return Fail(fmt::format("{} is left out: {}", path.string(), error));

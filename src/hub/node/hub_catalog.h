@@ -30,7 +30,7 @@ class HubCatalog {
 
   enum class OnFailingFile { kWarn, kRefuse };
   // Makes all the changes in one transaction, or none. It reads the catalog of each historian that is new, or
-  // has changed by `looks`. With kRefuse, only a file that has failed already may fail.
+  // has changed by `looks`. With kRefuse, only a file or a setting that has failed already may fail.
   // Without `looks`, it does not try again a change of a table that had to wait.
   // Sessions that lose a temporary object by the change are ended.
   Result<> Update(const Declarations& declared, const std::vector<SqlFile>& files,
@@ -55,10 +55,10 @@ class HubCatalog {
   // there are.
   Result<int64_t> EndRevokedSessions();
 
-  // Of tables that do not follow the plants', and of SQL files that are left out.
+  // Of tables that do not follow the plants', and of SQL files and people's settings that are left out.
   std::vector<std::string> Warnings() const;
-  // Fails if an SQL file is left out.
-  Result<> CheckFilesRun();
+  // Fails if an SQL file or a person's setting is left out.
+  Result<> CheckNothingLeftOut();
 
   void Disconnect();
 
@@ -67,7 +67,8 @@ class HubCatalog {
   struct Applied {
     Declarations declared;
     std::vector<SqlFile> files;
-    std::map<std::string, std::string> failed_tables;  // These two have the reasons.
+    std::map<std::string, std::string> failed_tables;  // These three have the reasons.
+    std::map<std::string, std::string> wrong_settings;
     std::map<Path, std::string> failed_files;
     std::optional<Path> restricting_file;   // A failed file for which all others are left out.
     bool files_read_configuration = false;  // What they make may depend on the people and historians.

@@ -107,9 +107,9 @@ class RunningHub final : public HubNode {
     return outcome;
   }
 
-  Result<> CheckSqlFiles() override {
+  Result<> CheckNothingLeftOut() override {
     const std::lock_guard lock(mutex_);
-    return catalog_ ? catalog_->CheckFilesRun() : Result<>();
+    return catalog_ ? catalog_->CheckNothingLeftOut() : Result<>();
   }
 
   std::optional<Error> Fatal() override { return fatal_.Get(); }

@@ -6,7 +6,7 @@
 namespace pgdiode {
 
 inline constexpr const char* kHubOwner = "a hub";             // For ClaimDataDir().
-inline constexpr const char* kCheckSqlCommand = "check-sql";  // For HubNode::CheckSqlFiles().
+inline constexpr const char* kCheckSqlCommand = "check-sql";  // For HubNode::CheckNothingLeftOut().
 
 // A running hub. Its destructor stops it. Thread-safe.
 class HubNode {
@@ -17,8 +17,8 @@ class HubNode {
   // it has only taken access away. The status shows a failure, also one to read the file, until a reload
   // succeeds.
   virtual Result<> Reload(const Path& config_file) = 0;
-  // Fails if an SQL file is left out. A start only warns of that.
-  virtual Result<> CheckSqlFiles() = 0;
+  // Fails if an SQL file or a person's setting is left out. A start only warns of that.
+  virtual Result<> CheckNothingLeftOut() = 0;
   // Set if it cannot go on.
   virtual std::optional<Error> Fatal() = 0;
 };

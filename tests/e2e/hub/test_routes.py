@@ -312,3 +312,23 @@ def test_a_persons_settings_apply_on_the_hub_and_in_a_route(hub):
     assert 'the settings of "empty" are wrong' in refused_reload(hub, {"group": [*groups, empty]})
     hub.reload({"person": [hub.person("alice"), hub.person("bob")]})
     assert settings_of("historian") == before
+
+
+def test_a_hub_starts_without_a_wrong_setting_and_warns(hub):
+    def left_out(status):
+        return [warning for warning in status["warnings"] if "a setting is left out" in warning]
+
+    group = {"name": "team", "settings": {"timezone": "Nowhere", "work_mem": "5MB"}}
+    people = [hub.person("alice", groups=["team"]), hub.person("bob", settings={"work_men": "1MB"})]
+    hub.stop()
+    hub.configure({"group": [group], "person": people})
+    hub.start()
+    hub.wait_for_historians()
+    of_team, of_bob = left_out(hub.status())
+    assert '"team" are wrong: invalid value' in of_team and '"bob" are wrong: "work_men"' in of_bob
+    with route(hub) as alice:
+        assert value(alice, "SHOW work_mem") == "5MB"
+    hub.reload({"person": [*people, hub.person("carol", groups=["team"])]})
+    assert "Elsewhere" in refused_reload(hub, {"group": [group | {"settings": {"timezone": "Elsewhere"}}]})
+    hub.reload({"group": [{"name": "team"}], "person": people[:1]})
+    assert not left_out(hub.status())
