@@ -141,10 +141,11 @@ Result<> AppliedRecord::Check(const SitePlan& plan, const std::optional<SendersP
 }
 
 std::string AppliedRecord::Numbered(const std::string& site_file, bool forced) const {
-  for (const std::string& text : {site_file, WithSerial(site_file, serial)}) {
-    if (!history.empty() && history.back() == DigestOf(text)) return text;
-  }
   const int64_t own = SerialOf(site_file);
+  // Even an unchanged file gets a serial, so that its next edit outdates the copies that have none.
+  for (const std::string& text : {site_file, WithSerial(site_file, serial)}) {
+    if (SerialOf(text) != 0 && !history.empty() && history.back() == DigestOf(text)) return text;
+  }
   if (std::max<int64_t>(own, 1) < serial && !forced) return site_file;
   // A tool that writes the whole file each time never has the line, so its files all count as the first.
   return WithSerial(site_file, own == 0 ? 1 : std::max(own, serial) + 1);

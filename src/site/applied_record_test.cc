@@ -70,6 +70,20 @@ TEST(AppliedRecordTest, AnOldCopyIsRefusedButAnEditMayTakeAChangeBack) {
   EXPECT_EQ(apply(kSite, /*forced=*/true), "1");
 }
 
+TEST(AppliedRecordTest, AFileFromBeforeSerialsGetsOneThoughItIsUnchanged) {
+  AppliedRecord record;
+  const SitePlan old = SitePlan::Parse(kSite, "site.toml").value();
+  record.Note(old);
+  std::string file = kSite;
+  for (const char* edit : {"", "mirror.max_clock_skew_s = 9\n"}) {
+    file = record.Numbered(file + edit, /*forced=*/false);
+    const SitePlan plan = SitePlan::Parse(file, "site.toml").value();
+    ASSERT_TRUE(record.Check(plan));
+    record.Note(plan);
+  }
+  EXPECT_FALSE(record.Check(old));
+}
+
 TEST(AppliedRecordTest, ASerialOutlastsAnEditorOnWindows) {
   EXPECT_EQ(SerialOf("\uFEFF# Serial 12 of this site file.\r\n"), 12);
   EXPECT_THAT(WithSerial("a = 1\r\nb = 2", 3),
