@@ -54,3 +54,11 @@ So the short rows miss their target by a little here. The relay is a third proce
 Idle, all the relays together used under 0.5% of a core. A reload took 0.5 s, and one that took `direct` away had ended them all after 2.2 s.
 
 A first run seemed to leave some relays alive. It had looked for their process IDs, which the busy machine had given to other processes.
+
+## An independent trial
+
+A reader found no way to another role, database or historian, or to another person's query, by 30 startup options, by SQL, after a removal or with a frozen supervisor.
+A cancel that meets a frozen mirror ends the session after 10 s, with no message.
+
+A person's wrong setting stopped the hub's start. A start now leaves it out and warns, as it does with an SQL file, and a reload refuses only a new mistake.
+The route's two parsers moved to `mirror_replies.h`, where 325,000 runs of a fuzzer found nothing.

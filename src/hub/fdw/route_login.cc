@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "hub/fdw/liveness.h"
+#include "hub/fdw/mirror_replies.h"
 #include "pgext/reader_log.h"
 #include "pgext/shared/hub_login.h"
 
@@ -38,24 +39,18 @@ struct Entry {
   const char* hint = nullptr;
 };
 
-const char* RestOfLine(const char* text) { return pnstrdup(text, strcspn(text, "\n")); }
-
-// libpq gives the error of a login only as text, such as "... FATAL:  28000: why\nHINT:  cure\n".
 Entry ReadLoginError(const char* text) {
-  const auto field = [&](const char* label) {
-    const char* const found = strstr(text, label);
-    return found != nullptr ? RestOfLine(found + strlen(label)) : nullptr;
-  };
   if (strstr(text, kHubUser) != nullptr)
     return {.message = "it is not a mirror whose configuration has hub.roles"};
-  std::array<char, 6> code{};
-  int length = 0;
-  const char* const error = field(":  ");
-  if (error == nullptr || sscanf(error, "%5[0-9A-Z]: %n", code.data(), &length) != 1 ||
-      length != sizeof "28000:")
-    return {.message = RestOfLine(text)};
-  return {nullptr, MAKE_SQLSTATE(code[0], code[1], code[2], code[3], code[4]), error + length,
-          field("\nDETAIL:  "), field("\nHINT:  ")};
+  const auto copy = [](std::string_view part) {
+    return part.empty() ? nullptr : pnstrdup(part.data(), part.size());
+  };
+  const auto [code, message, detail, hint] = ParseLoginError(text);
+  Entry failure{nullptr, 0, pnstrdup(message.data(), message.size()), copy(detail), copy(hint)};
+  if (!code.empty()) failure.sqlstate = MAKE_SQLSTATE(code[0], code[1], code[2], code[3], code[4]);
+  if (failure.sqlstate == ERRCODE_PROTOCOL_VIOLATION)
+    failure.hint = "A route needs a mirror whose pgdiode is later than 0.5.1.";
+  return failure;
 }
 
 // Returns why it gave up, or null once the login has succeeded or failed.

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "hub/fdw/lease.h"
+#include "hub/fdw/mirror_replies.h"
 
 #undef ENABLE_GSS  // As in pgext/compat/server.h.
 
@@ -70,30 +71,6 @@ class Pipe {
   std::array<char, 64 << 10> bytes_{};
   size_t size_ = 0;
   size_t written_ = 0;
-};
-
-// Follows the lengths of the protocol's messages, each of which begins with a byte and a length of four.
-class MessageEnds {
- public:
-  bool at_end() const { return header_bytes_ == 0 && body_left_ == 0; }
-
-  void Pass(std::span<const char> bytes) {
-    while (!bytes.empty()) {
-      const size_t skipped = Min(bytes.size(), body_left_);
-      body_left_ -= skipped;
-      if (skipped == 0) {
-        length_ = length_ << 8 | static_cast<uint8>(bytes[0]);
-        header_bytes_ = (header_bytes_ + 1) % 5;
-        if (header_bytes_ == 0) body_left_ = length_ - 4;
-      }
-      bytes = bytes.subspan(Max(skipped, 1));
-    }
-  }
-
- private:
-  int header_bytes_ = 0;
-  uint32 length_ = 0;
-  size_t body_left_ = 0;
 };
 
 class Relayer {
