@@ -34,6 +34,9 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Spools that hold only seconds of the link](small-spools.md)
 - [Quotas that are too small](quotas-that-are-too-small.md)
 - [WAL since a promotion, for a sender that has lost its disk](backfill.md)
+- [Slots on standbys](slots-on-standbys.md)
+- [The slot keeps WAL that has had no repair](the-slot-keeps-unrepaired-wal.md)
+- [A receiver borrows room](a-receiver-borrows-room.md)
 
 ## Lag
 
@@ -53,6 +56,8 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [One run is one history](one-run-is-one-history.md)
 - [Proof of one history](proof-of-one-history.md)
 - [Two plants](two-plants.md)
+- [Doubt about the primary](doubt-about-the-primary.md)
+- [A sender names its machine](a-sender-names-its-machine.md)
 - [No disk is a witness](no-disk-is-a-witness.md)
 - [What "live" means](what-live-means.md)
 - [Delay or skew](delay-or-skew.md)
@@ -74,6 +79,8 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Comparing the pages of BRIN and SP-GiST indexes](comparing-brin-and-spgist.md)
 - [A record's blocks are found by id](blocks-by-id.md)
 - [One page map in a file](one-page-map.md)
+- [Sealing pages from memory](sealing-from-memory.md)
+- [A pure plan for each start](a-pure-plan-for-each-start.md)
 - [One copy format, checked as it arrives](one-copy-format.md)
 - [Repair by the piece](repair-by-the-piece.md)
 - [One WAL decoder, and one table for each major version](one-wal-decoder.md)
@@ -92,9 +99,14 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Ports for readers and archivers](ports-for-readers.md)
 - [Carrying the plant's settings](the-plants-settings.md)
 - [The plant's time zones and dictionaries](plant-time-zones-and-dictionaries.md)
+- [What has not been compared](what-has-not-been-compared.md)
 - [A wrapper for all historians](a-wrapper-for-all-historians.md)
 - [Running a hub](running-a-hub.md)
 - [The hub's key](the-hubs-key.md)
+- [One definition for the hub](one-definition-for-the-hub.md)
+- [One moment for a statement, while the plant moves rows](one-moment-for-a-statement.md)
+- [What a plant may lack](what-a-plant-may-lack.md)
+- [Routed sessions](routed-sessions.md)
 - [A worker observes the standby](a-worker-observes-the-standby.md)
 - [One queue of restarts](one-queue-of-restarts.md)
 - [Stand-in checkpoints](stand-in-checkpoints.md)
@@ -110,12 +122,17 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Changing keys with no back channel](changing-keys-blind.md)
 - [Sealed exports](sealed-exports.md)
 - [Telling a renewed account from a revoked one, ahead of replay](renewals-ahead-of-replay.md)
+- [Express reports](express-reports.md)
+- [Closing what the plant has dropped](closing-what-was-dropped.md)
+- [What the sender cannot see](what-the-sender-cannot-see.md)
 
 ## The past
 
 - [The vault](the-vault.md)
 - [Rebuilding a plant](rebuilding-a-plant.md)
 - [A server of the past](a-server-of-the-past.md)
+- [A vault of every history](a-vault-of-every-history.md)
+- [Years of readings, in Parquet](history-in-parquet.md)
 
 ## Monitoring
 
@@ -137,6 +154,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Reading the code against its sources](reading-against-the-sources.md)
 - [The manual's exceptions](the-manuals-exceptions.md)
 - [A whole site from one file](one-file-for-a-site.md)
+- [The site file's serial](the-site-files-serial.md)
 - [Plants on other systems](other-systems.md)
 - [Labs that start faster](fast-labs.md)
 - [Checks that fit in 15 minutes](fast-checks.md)
