@@ -3,6 +3,7 @@
 import time
 
 import pytest
+from files_tools import as_superuser
 from plant_tools import PATIENCE, Snapshot, answer, assert_mirrored, rebuild, start_primary, wait_for_answer
 
 from lab import compare, copies
@@ -76,7 +77,9 @@ def test_a_gap_is_cured_in_place_through_kills(start_lab, checksums):
     set_traps(primary, checksums)
     copies.open_gap(h)
     assert copies.copy_bytes(h.sender) < whole / 2
-    assert mirror.value("SELECT count(*) FROM dropped") == 20000, "it skips nothing unasked"
+    assert mirror.value("SELECT count(*) FROM shrunk") == 20000, "it skips nothing unasked"
+    # Readers may have lost a table that the plant has dropped, so only the operator reads it.
+    as_superuser(h, mirror, "DO $$BEGIN ASSERT (SELECT count(*) FROM dropped) = 20000; END$$")
 
     mirror.run("reseed")
     if checksums:
