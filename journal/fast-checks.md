@@ -84,6 +84,13 @@ Labs are not shared between cases, since about 30 cases qualified. What is left 
 `--full` found three things. Six cases showed [a loss of WAL](small-spools.md#a-regression-that-only-the-long-tests-found) that a fix had brought, and two a race in a test. Both are fixed.
 `test_backlogs_of_many_historians_fit_in_512_mb[many]` gave up after 600 s of waiting for its first copies. A sender for many historians is slow to start on a full machine, and that is open.
 
+## Where a directory's time goes
+
+A lab's daemons outlive the test that started them, so `getrusage` in a worker misses most of a test's cost. Adding up the live processes at a lab's end would miss each node that the test has killed, and a cgroup for each worker needs privilege.
+So a worker marks what it starts by its limit on file locks, which Linux ignores, and the process that reaps the orphans reads that mark.
+
+The pool takes its number of workers from the memory that is free at its start. A run that shared the machine with eight other builds and their labs ran out of memory, and none of its results could be used. Give a whole run the machine.
+
 ## Two cores
 
 `scripts/test --quick` passed its 1,315 tests in 924 CPU s, and a cold build took 3,230, both on the overloaded machine. That makes 35 minutes on two cores, against an aim of 30.
