@@ -46,3 +46,10 @@ Sending the left-out pages from the corporate side would have spared that replay
 | The last moments have no later look | Refusing them for good. That would take the last second of a lost plant, which matters most | The restore waits for the next beacon, but only while frames still come |
 | Revoking a key closed the end of an abandoned history | Trusting all that the vault has ever taken. That includes what a thief sent between `keys revoke` and `site apply` | A sealed record, written when the period ends, of how far the key vouched then |
 | With `full_page_writes` off, a snapshot may hold an earlier form of a wrong page | Asking the standby's `pg_control`. The setting may be on again by the time that the page is found | The vault notes it as the WAL passes |
+
+## What a model-run trial found
+
+No restore gave wrong rows, also from a vault of 0.5.1, across four quick forks, and across patches. Two faults are open:
+
+- A period that reaches back before a fork takes its first settings from the new copy, so a moment before that copy can have a later time zone. Comparing them with the earlier period's should end that.
+- A patch that does not fit, because its gap hid a fork, still begins a stretch that `past` lists. One drill in six drew such a moment and failed.

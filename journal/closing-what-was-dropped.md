@@ -22,6 +22,8 @@ A dropped object fails on the plant too, so this ends no audit that the plant wo
 
 - **A transaction that has the table open.** The plant's `DROP` would have waited for it. At the permission check the lock is always held, so it tells nothing, and `LOCK TABLE`, which `pg_dump` relies on, calls no such hook.
   The closed objects therefore come as a setting. A session reloads between statements, and what it has locked then, it had open before. In shared memory, each transaction would have had to record all that it opens.
+- **A plant that is rebuilt.** A list can bear a position that the rebuilt plant reaches again by other WAL. It then lacks that plant's new tables, and a live mirror refused one for a moment, in two runs of six.
+  So a list is held only against the objects that the standby has as it arrives. An object that replay makes later waits for its own drop, or for the next list.
 - **A table that is swapped each night.** The plant never lacks it, so failing it would be a false alarm. It is compared with the table that now has its name, and a drop is reported 3 s late so that the grants can follow.
 - **A function that runs as its caller.** It shows no row by itself, and the planner may inline it past our hook, so it is not closed. But a policy can call it by name, so one that is made again counts as replaced.
 - **Large objects.** Closing all of them at any change of `pg_largeobject_metadata` needs the WAL, which a backlog withholds. The sender now reports the ends of each range of OIDs with one owner, in blocks of 4,096.

@@ -48,3 +48,12 @@ a hundred such historians would log in a hundred times a second.
 
 A standby that has all that was shipped is promoted while the primary is down or out of reach. The sender gets the same answers, byte for byte, in a failover and in a drill, and a failover must need no command.
 The same holds if both took writes only while the sender was down, or if it has lost its disk since. And a promoted standby that the sender cannot reach looks like one that is switched off.
+
+## What a model-run trial found
+
+On PostgreSQL 14 and 18, three servers went through switchovers, power cuts and returning primaries with no alarm and no command. Two faults are open, both with a spare sender:
+
+- A spare that never saw both servers ends the doubt by taking over. The corporate side could remember which machine has the doubt.
+- A spare that was down as a drill began ships nothing. It could join the server on which its partner's slot is active.
+
+The simulator's checker also excuses `two_plants` in `TheOldPrimaryComesBackAndThePlantRestarts`, which should need no command.

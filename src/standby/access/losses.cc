@@ -368,6 +368,7 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
   std::erase_if(asked_, unreported);
   std::erase_if(remade_, unreported);
   std::erase_if(dropped_, unreported);
+  std::erase_if(lists_judged_, unreported);
   if (plant.empty()) {
     *this = {};
     return Losses();
@@ -376,6 +377,13 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
   std::map<Oid, std::vector<Securable>> wanted;  // By the database to ask in, or 0 for any.
   for (const auto& entry : plant) {
     const Securable& securable = entry.first;
+    // A list of objects is held only against those that the standby has as it arrives. A plant that is
+    // rebuilt can leave the list's history, and its new tables are not dropped. The next list judges them.
+    if (securable.kind == Securable::kObjects) {
+      const auto judged = lists_judged_.find(securable);
+      if (judged != lists_judged_.end() && judged->second == entry.second.at) continue;
+      asked_.erase(securable);
+    }
     if (const auto asked = asked_.find(securable);
         asked == asked_.end() || asked->second != std::pair(catalogs, Question(securable, entry.second)))
       wanted[IsInOwnDatabase(securable.kind) ? securable.database : 0].push_back(securable);
@@ -401,6 +409,7 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
     for (const auto& [view, old] : remade) read->emplace(view, read->at(old));
     for (const Securable& securable : securables) {
       asked_[securable] = {catalogs, Question(securable, plant.at(securable))};
+      if (securable.kind == Securable::kObjects) lists_judged_[securable] = plant.at(securable).at;
       standby_.erase(securable);
       standby_.insert(read->extract(securable));
       remade_.erase(securable);

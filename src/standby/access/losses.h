@@ -40,6 +40,7 @@ class LossFinder {
 
   Withdrawals withdrawals_;
   std::map<Securable, RightsReport> dropped_;  // The standby's objects that an entry says are dropped.
+  std::map<Securable, Lsn> lists_judged_;      // The position of each list that `dropped_` is of.
   RightsReport standby_;                       // A view that the plant has made again is under its new OID.
   std::map<Securable, Securable> remade_;      // And this has its old one.
   // With `catalogs`, and what was asked, as they then were. The standby may have no such thing.
