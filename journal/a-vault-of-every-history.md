@@ -49,7 +49,7 @@ Sending the left-out pages from the corporate side would have spared that replay
 
 ## What a model-run trial found
 
-No restore gave wrong rows, also from a vault of 0.5.1, across four quick forks, and across patches. Two faults are open:
+No restore gave wrong rows, also from a vault of 0.5.1, across four quick forks, and across patches. It found two faults:
 
-- A period that reaches back before a fork takes its first settings from the new copy, so a moment before that copy can have a later time zone. Comparing them with the earlier period's should end that.
-- A patch that does not fit, because its gap hid a fork, still begins a stretch that `past` lists. One drill in six drew such a moment and failed.
+- A period that reached back before a fork took its first settings from the new copy, so a moment before that copy had a later time zone. A period now reaches back only if the copy has the settings with which the last period ended.
+- One is open. A patch that does not fit, because its gap hid a fork, still begins a stretch that `past` lists. One drill in six drew such a moment and failed.

@@ -4,6 +4,7 @@
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
 #include "past/vault/period_wal.h"
+#include "pgformat/inventory.h"
 #include "standby/process/pgdata.h"
 
 namespace pgdiode {
@@ -61,6 +62,17 @@ bool LeadsOn(const Outlook& outlook, uint64_t system_id, Lsn from, Lsn goal) {
       reach = std::max(reach, ReachFrom(log, copy.facts.log_start));
   }
   return reach >= goal;
+}
+
+// Whether a copy's `inventory` has the settings with which `period` ends. If not, nothing says when they
+// changed.
+bool KeepsSettings(const vault::Period& period, const std::string& inventory) {
+  const auto contexts = period.Contexts();
+  if (!contexts || contexts->empty()) return false;
+  const Result<vault::WalContext> last = vault::WalContext::Load(period, contexts->back());
+  const Result<Inventory> before = ParseInventory(last ? last->inventory : "");
+  const Result<Inventory> after = ParseInventory(inventory);
+  return before && after && before->settings == after->settings;
 }
 
 }  // namespace
@@ -232,7 +244,8 @@ Result<std::optional<VaultRecorder::Beginning>> VaultRecorder::BeginningAt(const
   // After a fork, the WAL before the copy can be replayed over the last period's snapshots.
   if (const auto stretch = held.find(start); writer_ && run != writer_->run() && stretch != held.end()) {
     const Lsn first = read->layout.SegmentStart(stretch->lower() + read->layout.segment_bytes - 1);
-    if (first < writer_->end() && first > after) start = first;
+    if (first < writer_->end() && first > after && KeepsSettings(writer_->period(), read->inventory))
+      start = first;
   }
   // The mirror's position says nothing of a history that it may have left.
   const Lsn served_from = run == branch.legs.back().run ? branch.tip.point.lsn : read->pinned_until;

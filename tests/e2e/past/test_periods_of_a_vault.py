@@ -20,7 +20,7 @@ def note(h, moments):
     commit(h)
 
 
-def lose_commits(h, moments):
+def lose_commits(h, moments, **later_settings):
     h.primary.stop()
     backup = Snapshot(h.primary)
     plant.start(h.primary)
@@ -31,6 +31,8 @@ def lose_commits(h, moments):
     backup.restore()
     plant.start(h.primary)
     note(h, moments)  # Before the new base copy.
+    if later_settings:
+        plant.reload(h.primary, **later_settings)
     h.sender.start()
     wait_for_cause(h.mirrors[0], "halted", "fork", PATIENCE)
     h.mirrors[0].run("reseed")
@@ -66,3 +68,17 @@ def test_a_vault_that_was_full_during_two_forks_stores_all_three_histories(new_l
     before_a_copy = list(moments)[-2]
     assert restored_answers(h, before_a_copy, COUNT) == [moments[before_a_copy]] * 2
     assert verify(lab, mirror.home / "data/vault") == []
+
+
+def test_no_moment_after_a_fork_gets_the_later_settings_of_the_new_copy(new_lab):
+    lab = new_lab(FOR_READERS, config={"mirror": {"past.keep_days": 1}}, primary_settings={"timezone": "UTC"})
+    h, moments = lab.historian, {}
+    commit(h)
+    bring_up(lab)
+    wait_until_kept(h)
+    lose_commits(h, moments, timezone="Asia/Tokyo")
+    wait_for(lambda: len(periods(h.mirrors[0])) == 2, "a second period", PATIENCE)
+    wait_until_kept(h)
+    _, before_the_copy, after_it = moments
+    assert past_answer(h, after_it, "SHOW timezone") == "Asia/Tokyo"
+    assert past_answer(h, before_the_copy, "SHOW timezone") in ("UTC", "refused")
