@@ -1,4 +1,4 @@
-"""Old applications need the implicit casts to text that PostgreSQL 8.3 removed. They make `'a' || 1` ambiguous."""
+"""A plant has implicit casts to text, which make some SQL ambiguous."""
 
 from restore_tools import KEEPS_PAST, past_answer, wait_until_kept
 from small_labs import FOR_READERS, bring_up
