@@ -158,7 +158,9 @@ def take_many_locks(h):
 
 def test_the_table_of_locks_is_sized_from_the_plant(start_lab):
     config = {"mirror": {"postgres.max_connections": 70}}
-    h = start_lab(add_partitions, config=config, primary_settings={"max_connections": 40}).historian
+    # A vacuum of the catalogs would rightly cancel the readers, for another reason than their locks.
+    settings = {"max_connections": 40, "autovacuum": "off"}
+    h = start_lab(add_partitions, config=config, primary_settings=settings).historian
     mirror = h.mirrors[0]
     with mirror.connect() as bystander, contextlib.ExitStack() as sessions:
         assert lock_all_days(mirror, sessions, 64) == 0
