@@ -76,7 +76,7 @@ TEST(AppliedRecordTest, AFileFromBeforeSerialsGetsOneThoughItIsUnchanged) {
   record.Note(old);
   std::string file = kSite;
   for (const char* edit : {"", "mirror.max_clock_skew_s = 9\n"}) {
-    file = record.Numbered(file + edit, /*forced=*/false);
+    file = record.Numbered(file.append(edit), /*forced=*/false);
     const SitePlan plan = SitePlan::Parse(file, "site.toml").value();
     ASSERT_TRUE(record.Check(plan));
     record.Note(plan);

@@ -20,7 +20,8 @@ struct LoginError {
 inline LoginError ParseLoginError(std::string_view text) {
   const auto line_after = [&](std::string_view label) {
     const size_t found = text.find(label);
-    const std::string_view rest = text.substr(found == text.npos ? text.size() : found + label.size());
+    const std::string_view rest =
+        text.substr(found == std::string_view::npos ? text.size() : found + label.size());
     return rest.substr(0, rest.find('\n'));
   };
   constexpr size_t kCodeSize = 5;
