@@ -141,16 +141,23 @@ class Controller:
     def pytest_testnodedown(self, node: object) -> None:
         self._timed_nodes.discard(node)
 
+    def _announce(self, report: pytest.CollectReport | pytest.TestReport) -> None:
+        """pytest itself says what has failed only when all tests have ended."""
+        self._failed.add(report.nodeid)
+        print(f"\nFAILED: {report.nodeid}", flush=True)
+        with (self._reports / "failures.txt").open("a") as failures:
+            print(f"FAILED: {report.nodeid}", report.longreprtext, report.capstdout, sep="\n", file=failures)
+
     def pytest_collectreport(self, report: pytest.CollectReport) -> None:
         if report.failed:
-            self._failed.add(report.nodeid)
+            self._announce(report)
 
     def pytest_runtest_logreport(self, report: pytest.TestReport) -> None:
         self._seconds[report.nodeid] += report.duration
         if "timed" in report.keywords:
             self._timed.add(report.nodeid)
         if report.failed:
-            self._failed.add(report.nodeid)
+            self._announce(report)
         elif report.passed and hasattr(report, "wasxfail"):
             self._unjudged[report.nodeid] = "its open bug did not show"
         elif report.skipped and isinstance(report.longrepr, tuple):
@@ -212,11 +219,11 @@ def pytest_cmdline_main(config: pytest.Config) -> Any:
 
 @pytest.hookimpl(hookwrapper=True)  # type: ignore[misc]
 def pytest_runtest_protocol(item: pytest.Item) -> Any:
-    directory = cpu_account.directory_of(item.nodeid)
-    cpu_account.mark_children(directory)
+    test = item.session.items.index(item)
+    cpu_account.mark_children(test)
     before = sum(os.times()[:4])  # This worker's, and that of the children that it has reaped.
     yield
-    cpu_account.charge(item.config.option.reports, directory, sum(os.times()[:4]) - before)
+    cpu_account.charge(item.config.option.reports, test, sum(os.times()[:4]) - before, item.nodeid)
 
 
 @pytest.hookimpl(tryfirst=True)  # type: ignore[misc]

@@ -54,6 +54,21 @@ def test_timed(): pass
     assert (tmp_path / "summary.txt").read_text().endswith("FAILED: test_sample.py::test_case[3]\n")
 
 
+def test_a_failure_is_told_before_the_next_test_ends(tmp_path):
+    tests = """
+import time
+def test_first(): assert "left" == "right"
+def test_second():
+    deadline = time.monotonic() + 60
+    while not os.path.exists("failures.txt"):
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+"""
+    said = run_pool(tmp_path, tests, workers=1).stdout
+    assert said.index("\nFAILED: test_sample.py::test_first\n") < said.index("PASSED")
+    assert "'left' == 'right'" in (tmp_path / "failures.txt").read_text()
+
+
 def test_the_summary_names_each_test_that_gave_no_verdict(tmp_path):
     tests = """
 def test_race(): pytest.skip("the race was missed")
@@ -96,11 +111,12 @@ def test_an_interrupt_ends_even_an_orphan_in_a_session_of_its_own(tmp_path):
     assert not any(process.is_running() for process in started)
 
 
-def test_an_orphans_time_counts_for_the_directory_of_its_test(tmp_path):
+def test_an_orphans_time_counts_for_its_test(tmp_path):
     orphan = """
-import os, time
+import os, pathlib, time
 from checks import cpu_account
-cpu_account.mark_children(cpu_account.directory_of("tests/e2e/hub/test_a.py::test_b"))
+cpu_account.mark_children(0)
+cpu_account.charge(pathlib.Path("build/checks"), 0, 0, "tests/e2e/hub/test_a.py::test_b[c d]")
 if os.fork() == 0:
     while time.process_time() < 1: pass
     open("pid", "w").write(str(os.getpid()))
@@ -109,3 +125,4 @@ if os.fork() == 0:
     until_reaped = "until [ -s pid ] && [ ! -e /proc/$(cat pid) ]; do sleep 0.1; done; false"
     run = start_run(tmp_path, install=f"{sys.executable} orphan.py", build=until_reaped, lint="true")
     assert re.search(r"\n +1 of +\d+ CPU s tests/e2e/hub/\n", run.communicate()[0])
+    assert re.fullmatch(r"1\.\d tests/\S+test_b\[c d]\n", (tmp_path / "build/checks/cpu.txt").read_text())

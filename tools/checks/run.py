@@ -65,14 +65,14 @@ def run_side_by_side(stages: list[Stage]) -> None:
     while running:
         ended = os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)  # Adopted orphans come here too.
         assert ended
-        directory = cpu_account.directory_of_process(ended.si_pid)
+        test = cpu_account.test_of_process(ended.si_pid)
         pid, status, usage = os.wait4(ended.si_pid, 0)
         if stage := running.pop(pid, None):
             stage.passed = status == 0
             stage.seconds = time.monotonic() - began
             stage.cpu_seconds += usage.ru_utime + usage.ru_stime
-        elif directory:
-            cpu_account.charge(_REPORTS, directory, usage.ru_utime + usage.ru_stime)
+        elif test is not None:
+            cpu_account.charge(_REPORTS, test, usage.ru_utime + usage.ru_stime)
             stages[-1].cpu_seconds += usage.ru_utime + usage.ru_stime  # The tests.
     for stage in stages:
         if stage.background_log:
@@ -100,7 +100,9 @@ def report(stages: list[Stage], seconds: float) -> None:
     for stage in stages:
         print(f"{stage.name:8} {stage.seconds:6.0f} s {stage.cpu_seconds:7.0f} CPU s")
     print(f"{'in all':8} {seconds:6.0f} s on {len(os.sched_getaffinity(0))} cores")
-    print(cpu_account.table(_REPORTS), end="")
+    tests = cpu_account.by_test(_REPORTS)
+    (_REPORTS / "cpu.txt").write_text("".join(f"{seconds:.1f} {test}\n" for seconds, test in tests))
+    print(cpu_account.table(tests), end="")
     with contextlib.suppress(FileNotFoundError):
         print((_REPORTS / "summary.txt").read_text(), end="")
     failed = [stage.name for stage in stages if not stage.passed]
