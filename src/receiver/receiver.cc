@@ -480,8 +480,10 @@ Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
   for (const RunSummary& run : spool_->Runs()) {
     if (!run.facts.is_copy) refused += revoked_.Of(run.run);
   }
-  if (!refused.empty() && !(refused &= RepairableHoles()).empty()) {
-    Lsn& evicted = catalog.evicted[beacon().value_or(HeardBeacon{}).beacon.run];
+  // But a plant that has no sound key yet is only silent, whatever was on its way at the revocation.
+  const auto heard = refused.empty() ? std::nullopt : beacon();
+  if (heard && Beacon::Parse(heard->bytes, verifier_) && !(refused &= RepairableHoles()).empty()) {
+    Lsn& evicted = catalog.evicted[heard->beacon.run];
     evicted = std::max(evicted, refused.rbegin()->upper());
   }
   // Only mirrors are offered peers' WAL. Two peers would offer each other's for ever.

@@ -46,6 +46,17 @@ TEST_F(RevokedFramesTest, OneRequestWithdrawsThemAllAndNoOthers) {
   EXPECT_EQ(Fetched(20), 7);
 }
 
+TEST_F(RevokedFramesTest, TheyMakeNoGapWhileThePlantHasOnlyTheRevokedKey) {
+  Send(std::span(frames).first(9));
+  const Beacon beacon = TestBeacon(1, 2, kNoon, frames.back().header().end);
+  Send({PacketType::kBeacon, {}, 0, beacon.Sign(old_key)});
+  RevokeFrom(3);
+  EXPECT_EQ(Fetched(3), 0);
+  EXPECT_EQ(receiver->Describe({}, now).EvictedOf(1), 0);
+  Send(TestBeacon(1, 3, kNoon, frames.back().header().end));
+  EXPECT_EQ(receiver->Describe({}, now).EvictedOf(1), Start(9));
+}
+
 TEST_F(RevokedFramesTest, TheyAreOfferedAgainOnceTheRevocationMovesOn) {
   Send(frames);
   RevokeFrom(3);
