@@ -25,7 +25,7 @@ constexpr std::initializer_list<Subcommand> kSubcommands = {
     {"enrol", DeclareEnrol, "Make or update the receivers' and mirrors' key files from an enrolment"},
     {"keys", DeclareKeys, "Show, rotate and revoke keys"},
     {"linktest", DeclareLinktest, "Measure a diode's rate, loss and bursts, and print the settings to use"},
-    {"plan", DeclarePlan, "Forecast lag, disk sizes and healing from a WAL rate and a link"},
+    {"plan", DeclarePlan, "Forecast lag, disk sizes and healing from a plant's WAL and a link"},
     {"check", DeclareCheck, "Test all that a node can reach, and change nothing"},
     {"send", DeclareSend, "Ship a primary's log across the link (plant side)"},
     {"receive", DeclareReceive, "Rebuild and keep the log that comes over the link"},

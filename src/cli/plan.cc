@@ -1,5 +1,7 @@
+#include "base/units.h"
 #include "cli/commands.h"
 #include "ops/commission/forecast_report.h"
+#include "ops/commission/wal_sample.h"
 #include "sender/link_limits.h"
 
 namespace pgdiode {
@@ -9,7 +11,9 @@ namespace {
 struct Options {
   Demand demand;
   LinkBudget link;
+  Path wal_dir;
   double wal_mb_per_s = 0;
+  double commits_per_s = 0;
   double rate_mbit = 0;
   double loss_percent = 100 * link.loss;
   double burst_ms = 1000 * Seconds(link.burst);
@@ -21,9 +25,27 @@ struct Options {
   double keep_days = 0;
 };
 
+constexpr double kLeastWalMb = 0.001;
+constexpr double kMostWalMb = 2000;
+
+Result<> Measure(const Path& wal_dir, Demand& demand) {
+  const WalSample sample = TRY(SampleWal(RealDisk(), wal_dir));
+  const auto bytes = static_cast<double>(sample.bytes);
+  fmt::print("Measured on {} of WAL, which the plant wrote in {}.\n\n", FormatBytes(bytes),
+             FormatSeconds(Seconds(sample.span)));
+  demand.wal_bytes_per_second = std::clamp(bytes / Seconds(sample.span), kLeastWalMb * 1e6, kMostWalMb * 1e6);
+  demand.commit_bytes = bytes / static_cast<double>(sample.frames);
+  demand.packing = bytes / static_cast<double>(sample.packed_bytes);
+  return {};
+}
+
 Result<> Plan(const Options& options) {
   Demand demand = options.demand;
-  demand.wal_bytes_per_second = options.wal_mb_per_s * 1e6;
+  if (!options.wal_dir.empty()) TRY(Measure(options.wal_dir, demand));
+  if (options.wal_mb_per_s > 0) demand.wal_bytes_per_second = options.wal_mb_per_s * 1e6;
+  if (demand.wal_bytes_per_second == 0)
+    return Fail("the plant's load is unknown", "give --wal-dir or --wal-mb-per-s");
+  if (options.commits_per_s > 0) demand.commit_bytes = demand.wal_bytes_per_second / options.commits_per_s;
   demand.replay_bytes_per_second = options.replay_mb_per_s * 1e6;
   demand.database_bytes = options.database_gb * 1e9;
   if (options.copy_hours >= 0) demand.copy_interval = FromSeconds(options.copy_hours * 3600);
@@ -40,8 +62,14 @@ Result<> Plan(const Options& options) {
 
 Action DeclarePlan(CLI::App& app) {
   const auto o = std::make_shared<Options>();
-  AddNumber(app, "--wal-mb-per-s", o->wal_mb_per_s, 0.001, 2000, "The primary's WAL, in millions of bytes")
-      ->required()
+  auto* wal_dir = app.add_option("--wal-dir", o->wal_dir,
+                                 "Measure the load on the newest files of this pg_wal or archive")
+                      ->type_name("DIR");
+  AddNumber(app, "--wal-mb-per-s", o->wal_mb_per_s, kLeastWalMb, kMostWalMb,
+            "The primary's WAL, in millions of bytes")
+      ->default_str("");
+  AddNumber(app, "--commits-per-s", o->commits_per_s, 0.001, 1e6,
+            "The primary's commits. The default is one for each 2 kB of WAL")
       ->default_str("");
   AddNumber(app, "--rate-mbit", o->rate_mbit, kLeastMbit, kMostMbit,
             "This historian's part of link.rate_mbit")
@@ -52,7 +80,8 @@ Action DeclarePlan(CLI::App& app) {
   AddNumber(app, "--max-payload-bytes", o->link.max_payload, kLeastPayload, kMostPayload,
             "As link.max_payload_bytes");
   AddNumber(app, "--packing", o->demand.packing, 1, 100,
-            "How many times WAL shrinks: 4 for text, 1 for noise");
+            "How many times WAL shrinks: 4 for text, 1 for noise")
+      ->excludes(wal_dir);
   AddNumber(app, "--checkpoint-seconds", o->demand.checkpoint_seconds, 0, 20,
             "The WAL that a checkpoint adds, in seconds of the usual WAL");
   AddNumber(app, "--replay-mb-per-s", o->replay_mb_per_s, 1, 10'000, "How fast a mirror replays WAL");

@@ -21,8 +21,8 @@ constexpr Duration kEnd = 90s;
 // Frames are full from this rate on, so a faster log behaves as this one would on a link that is as much
 // slower.
 constexpr double kFastestLog = 25e6;
-constexpr double kLeastCommit = 200;   // Bytes of WAL. A frame holds at least one.
-constexpr double kFloodSeconds = 0.5;  // The time constant with which page images fall off.
+constexpr double kHeartbeatSeconds = 1;  // The sender commits this often itself.
+constexpr double kFloodSeconds = 0.5;    // The time constant with which page images fall off.
 // Blends that are shared come apart only as other taps leave the hole. The simulator takes 1.1 to 1.6 times
 // the outage.
 constexpr double kSharedHealing = 2;
@@ -52,8 +52,9 @@ FrameSize NextFrame(const Planner& planner, const Demand& demand, double surge) 
   constexpr double kOverhead = Frame::kHeaderSize + kSignatureSize;
   const double room = limits.target_symbols * limits.symbol_size - kOverhead - 1;
   const double rate = LogRate(demand) * surge;
-  const double seconds = std::min(
-      std::max(Seconds(planner.frame_interval()), kLeastCommit / demand.wal_bytes_per_second), room / rate);
+  const double between_commits =
+      std::min(demand.commit_bytes / demand.wal_bytes_per_second, kHeartbeatSeconds);
+  const double seconds = std::min(std::max(Seconds(planner.frame_interval()), between_commits), room / rate);
   const double bytes = kOverhead + rate * seconds;
   return {seconds, static_cast<uint32_t>(std::ceil(bytes / limits.symbol_size)),
           std::min<size_t>(limits.symbol_size, static_cast<size_t>(bytes))};

@@ -15,6 +15,7 @@ inline constexpr double kMirrorWorkingBytes = 6e9;
 struct Demand {
   double wal_bytes_per_second = 0;
   double packing = 7;             // Bytes of WAL for each in a frame.
+  double commit_bytes = 2048;     // Of WAL. Each commit takes whole symbols, unless they crowd.
   double checkpoint_seconds = 3;  // A checkpoint's page images come to this much of the usual WAL.
   double replay_bytes_per_second = 200e6;
   double database_bytes = 0;
@@ -37,7 +38,7 @@ struct LagForecast {
 // Nothing if the link cannot keep up with the log.
 std::optional<LagForecast> ForecastLag(const Demand& demand, const LinkBudget& link);
 
-// The bytes a second that the log takes in a spool, if commits never pause.
+// The bytes a second that the log takes in a spool.
 double SpooledRate(const Demand& demand, const LinkBudget& link);
 
 // What the link has left for repair, while the load lasts.

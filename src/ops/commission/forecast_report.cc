@@ -21,6 +21,13 @@ std::string Quota(uint64_t bytes) {
   return fmt::format("{} ({})", (bytes + (1 << 20) - 1) >> 20, FormatBytes(static_cast<double>(bytes)));
 }
 
+std::string LoadSection(const Demand& demand) {
+  return "The load that this assumes\n" +
+         Line("WAL", FormatBytes(demand.wal_bytes_per_second) + " a second") +
+         Line("Commits", fmt::format("{:.4g} a second", demand.wal_bytes_per_second / demand.commit_bytes)) +
+         Line("Packing", fmt::format("{:.3g} times", demand.packing));
+}
+
 std::string LagSection(const Demand& demand, const LinkBudget& link) {
   const std::string title = "Lag, to which the machines add 10 to 30 ms\n";
   const auto lag = ForecastLag(demand, link);
@@ -111,7 +118,7 @@ std::string LinkSection(const Demand& demand, const LinkBudget& link) {
 
 std::string ForecastReport(const Demand& demand, const LinkBudget& link) {
   const DiskForecast disks = ForecastDisks(demand, link);
-  return fmt::format("{}\n{}\n{}\n{}{}{}", LagSection(demand, link),
+  return fmt::format("{}\n{}\n{}\n{}\n{}{}{}", LoadSection(demand), LagSection(demand, link),
                      OutageSection(demand, link, disks.longest_outage), DiskSection(demand, link, disks),
                      CopySection(demand, link), VaultSection(demand), LinkSection(demand, link));
 }
