@@ -1,25 +1,22 @@
 #!/bin/sh
 set -e
 # dpkg gives an action and the previous version. rpm gives the number of versions that are now installed.
-upgrade='' takes_turns=yes
+upgrade=''
 case $1 in
-  configure)
-    upgrade=$2
-    dpkg --compare-versions "$2" gt 0.4.0 || takes_turns=''
-    ;;
+  configure) upgrade=$2 ;;
   1) ;;
   [2-9]) upgrade=yes ;;
   *) exit 0 ;;
 esac
 
-# A mirror exits in its turn among its siblings, and systemd starts it again. Up to 0.4.0 it ignores the command.
+# A mirror exits in its turn among its siblings, and systemd starts it again.
 restart_in_turn() {
   if [ "$1" = pgdiode-site.service ]; then
     runuser -u pgdiode -- pgdiode site restart </dev/null
     return
   fi
   name=${1#pgdiode-mirror@}
-  [ "$name" != "$1" ] && [ -n "$takes_turns" ] &&
+  [ "$name" != "$1" ] &&
     runuser -u pgdiode -- pgdiode restart --config "/etc/pgdiode/mirror/${name%.service}.toml" </dev/null
 }
 

@@ -17,7 +17,7 @@ constexpr Duration kPromptAnswer = 2ms;
 constexpr Duration kWaitingInterval = 150ms;
 // and once between two heartbeats while it has none. That adds to the age of an idle plant's mirrors.
 constexpr Duration kIdleInterval = 550ms;
-constexpr Duration kLoneCommitSpacing = 200ms;
+constexpr Duration kWaitForAnotherSender = 200ms;
 constexpr Duration kHeadStart = 20ms;
 constexpr Duration kTimeToTell = 20ms;  // From the end of another sender's commit to its word of it.
 // The WAL writer takes 200 ms by default, and may be told to take 10 s.
@@ -399,10 +399,7 @@ Result<> Confirmer::Step(const std::stop_token& stop) {
   const bool overdue = since && (first || Now() - *since >= kFlushAfter);
   if (*has_standby_) {
     if (!first && TRY(LeaveToAnotherSender(reading))) return {};
-    // A sender of 0.5.0 tells nothing, and we would answer each other's commits at full speed.
-    const bool slight = reading.inserted - clearance_.end() < Clearance::kLoneCommitBytes &&
-                        Now() - committed_at_ < kLoneCommitSpacing;
-    return overdue || (reading.flushed > clearance_.end() && !slight) ? Commit(reading, stop) : Result<>();
+    return overdue || reading.flushed > clearance_.end() ? Commit(reading, stop) : Result<>();
   }
   if (!overdue || Now() < flush_allowed_at_) return {};
   if (!first) Publish();
@@ -430,13 +427,13 @@ Result<bool> Confirmer::LeaveToAnotherSender(const WalReading& reading) {
   }
   const std::optional<Instant> since = clearance_.waiting_since();
   return !since || (Now() - other_committed_at_ < kTimeToTell &&
-                    Now() - *since < kLoneCommitSpacing + 2 * commit_took_);
+                    Now() - *since < kWaitForAnotherSender + 2 * commit_took_);
 }
 
 Result<> Confirmer::Commit(const WalReading& before, const std::stop_token& stop) {
-  committed_at_ = Now();
+  const Instant began = Now();
   TRY(CommitAndWait(*sql_, conninfo_, stop));
-  commit_took_ = Now() - committed_at_;
+  commit_took_ = Now() - began;
   // The stream need not wait for the next reading, unless it has no date yet.
   if (word().end != 0) {
     clearance_.Clear(before.flushed);

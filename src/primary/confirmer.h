@@ -99,7 +99,6 @@ class Confirmer {
   Instant asked_at_;
   Lsn flushed_ = 0;
   Allowance steps_{20ms};
-  Instant committed_at_;
   Duration commit_took_{};
   Instant other_committed_at_;  // When another sender was last seen in a commit.
   bool has_company_ = false;    // Another sender streams from this server.

@@ -59,27 +59,12 @@ backend ordinary
 # A fresh mirror or nothing. Sessions end when their mirror stops being fresh.
 # The PROXY line has the mirror keep the limit too, since a check can be late.
 backend strict
-    option allbackups
 {strict}
 # Only checks.
 backend fresh
     option httpchk GET /health/strict
     timeout check 700ms
 {fresh_checks}
-# Only checks, for mirrors of release 0.5.0 or earlier, which take no PROXY line. Later ones are always down here.
-backend older
-    option httpchk
-    # For these, the limit of 5 s counts on this, and on the default server's inter and fall.
-    timeout check 700ms
-    http-check connect
-    http-check send meth GET uri /health/strict
-    http-check expect status 404
-    http-check connect
-    http-check send meth GET uri /health/fresh
-    http-check expect status 200
-    default-server downinter 2s
-    no log
-{older_checks}
 # Only checks, for the ordinary port. Each tells the mirror what the others have just answered, and the mirror
 # passes unless one of them is ahead.
 backend freshest
@@ -166,15 +151,11 @@ struct ServerLines {
 std::string Backends(const SiteHistorian& historian, Balancer::NamedServers& named) {
   std::string text;
   if (const ServerLines live{historian.Of(Kinds().mirror), named}; !live.mirrors.empty()) {
-    const std::string ending = " on-marked-down shutdown-sessions";
-    text += fmt::format(kLiveBackends,
-                        fmt::arg("fresh", live.Serving("ordinary", "", "fresh") +
-                                              live.Serving("ordinary", ".older", "older")),
+    const std::string strict = " on-marked-down shutdown-sessions send-proxy";
+    text += fmt::format(kLiveBackends, fmt::arg("fresh", live.Serving("ordinary", "", "fresh")),
                         fmt::arg("late", live.Serving("ordinary", ".late", "freshest", " backup")),
-                        fmt::arg("strict", live.Serving("strict", "", "fresh", ending + " send-proxy") +
-                                               live.Serving("strict", ".older", "older", ending + " backup")),
+                        fmt::arg("strict", live.Serving("strict", "", "fresh", strict)),
                         fmt::arg("fresh_checks", live.Checked("fresh")),
-                        fmt::arg("older_checks", live.Checked("older")),
                         fmt::arg("freshest_checks", live.Checked("freshest")));
   }
   if (const ServerLines audit{historian.Of(Kinds().audit_mirror), named}; !audit.mirrors.empty())

@@ -69,15 +69,10 @@ Result<> TryAndStoreKeys(const Delivery& delivery, const SitePlan& plan, const S
 // Fails if the delivery would undo what the record holds.
 Result<> AddToRecord(const Delivery& delivery, const SitePlan& plan, AppliedRecord& record) {
   if (!delivery.force) TRY(record.Check(plan, delivery.past));
-  if (delivery.past) {
-    const size_t sent = delivery.past->history.size();
-    if (delivery.force || sent > record.history.size() || (sent == 1 && record.history.size() == 1))
-      record.history = delivery.past->history;
-  }
-  const size_t before = record.history.size();
+  const size_t sent = delivery.past.history.size();
+  if (delivery.force || sent > record.history.size() || (sent == 1 && record.history.size() == 1))
+    record.history = delivery.past.history;
   record.Note(plan);
-  // A sender of 0.5.0 will remember none of the earlier files once it is upgraded.
-  if (!delivery.past && record.history.size() > before) record.history = {record.history.back()};
   for (const std::string& name : KeyFilesOf(plan, delivery.machine)) {
     const auto sent = delivery.key_files.find(name);
     const bool is_sent = sent != delivery.key_files.end();
@@ -226,7 +221,7 @@ Error NothingApplied(const Error& cause) {
 
 std::string Delivery::Encode() const {
   Json json = {{"machine", machine}, {"site_file", site_file}, {"key_files", key_files}, {"trial", trial}};
-  if (past) json.update({{"history", past->history}, {"last_good_ms", past->last_good_ms}});
+  json.update({{"history", past.history}, {"last_good_ms", past.last_good_ms}});
   if (force) json["force"] = true;
   return Dump(json);
 }
@@ -238,10 +233,7 @@ Result<Delivery> Delivery::Decode(std::string_view text) {
                     json.at("site_file").get<std::string>(),
                     json.at("key_files").get<std::map<std::string, std::string>>(),
                     json.at("trial").get<bool>(),
-                    json.contains("history")
-                        ? std::optional(SendersPast{json["history"].get<SiteHistory>(),
-                                                    json.value("last_good_ms", int64_t{0})})
-                        : std::nullopt,
+                    {json.value("history", SiteHistory()), json.value("last_good_ms", int64_t{0})},
                     json.value("force", false)};
   } catch (const Json::exception&) {  // Its text could quote a key.
     return Fail("this input is not from `pgdiode site apply`");

@@ -15,7 +15,7 @@ struct Delivery {
   std::string site_file;
   std::map<std::string, std::string> key_files;  // Each one's name and text.
   bool trial = false;                            // Only say whether it would be accepted.
-  std::optional<SendersPast> past;               // 0.5.0 sends none.
+  SendersPast past;
   bool force = false;                            // As in SiteOptions.
 
   std::string Encode() const;

@@ -118,8 +118,8 @@ TEST_P(SinceV6, LoginsThatTheLogRefused) {
 
 TEST_P(SinceV6, ADeliveryWithItsSendersPast) {
   const Delivery delivery = Delivery::Decode(Read("site.delivery")).value();
-  EXPECT_THAT(delivery.past.value().history, ElementsAre("231"));
-  EXPECT_EQ(std::tie(delivery.past.value().last_good_ms, delivery.force), std::tuple(232, true));
+  EXPECT_THAT(delivery.past.history, ElementsAre("231"));
+  EXPECT_EQ(std::tie(delivery.past.last_good_ms, delivery.force), std::tuple(232, true));
 }
 
 TEST_P(SinceV6, WhatAMachineHasApplied) {

@@ -11,7 +11,6 @@ constexpr size_t kMaxIntervals = 256;
 enum RequestType : uint8_t {
   kDescribe = 1,
   kFetch = 2,
-  kTarSeed = 4,  // Of releases up to 0.4.0.
   kDigest = 5,
   kUpkeep = 6,
   kMoveOn = 7,
@@ -179,9 +178,6 @@ Result<Request> ParseRequest(ByteView bytes) {
     case kMoveOn:
       request = MoveOnRequest{};
       break;
-    case kTarSeed:
-      return Fail("this mirror no longer sends its database as a tar archive",
-                  "upgrade the mirror that asks");
     case kSeed:
       request = SeedRequest{};
       break;
@@ -215,7 +211,7 @@ Result<ExpressReply> ExpressReply::Parse(ByteView bytes) {
 Bytes Upkeep::Encode() const {
   Bytes bytes;
   ByteWriter out(bytes);
-  out.U8(restarting);
+  out.U8(0);  // Unused.
   out.Text(damage);
   for (const std::string& mistake : mistakes) out.Text(mistake);
   return bytes;
@@ -223,7 +219,8 @@ Bytes Upkeep::Encode() const {
 
 Result<Upkeep> Upkeep::Parse(ByteView bytes) {
   ByteReader in(bytes);
-  Upkeep upkeep{in.U8() != 0, in.Text()};
+  in.U8();
+  Upkeep upkeep{in.Text()};
   while (in.ok() && !in.rest().empty()) upkeep.mistakes.push_back(in.Text());
   if (!in.ok()) return Fail("a sibling's upkeep is malformed");
   return upkeep;

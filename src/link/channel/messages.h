@@ -149,7 +149,6 @@ struct Catalog {
 
 // What a mirror is doing about its own files, so that its siblings need not all do the same at once.
 struct Upkeep {
-  bool restarting = false;
   std::string damage;                 // What it is rebuilding for, if anything.
   std::vector<std::string> mistakes;  // What a rebuild brought back.
 

@@ -8,8 +8,6 @@ namespace {
 constexpr Duration kPatience = 1s;  // Readers may be getting wrong answers meanwhile.
 constexpr size_t kMaxMistakes = 16;
 constexpr Duration kBetweenPolls = 250ms;
-// A sibling of release 0.4.0 sets no bound on its own wait for Upkeep::restarting to end.
-constexpr Duration kLongestTurn = 10min;
 
 // Two that have both given way must not tie again.
 void GiveWay(const std::stop_token& stop) { Sleep(static_cast<int>(RandomNumber() % 300) * 1ms, stop); }
@@ -19,16 +17,11 @@ Result<Upkeep> AskUpkeep(Channel& channel) {
   return Upkeep::Parse(TRY(channel.Receive()));
 }
 
-// A mirror of release 0.4.0 answers the first question, and refuses the second.
 Result<Presence> AskPresence(Channel& channel) {
-  const Result<Upkeep> upkeep = AskUpkeep(channel);
-  if (!upkeep && upkeep.error().message.ends_with(Siblings::kItself)) return Presence{Presence::kOut};
-  if (!upkeep) return Fail(upkeep.error());
   TRY(channel.Send(EncodeRequest(PresenceRequest{})));
   const Result<Bytes> reply = channel.Receive();
-  if (reply) return Presence::Parse(*reply);
-  if (!reply.error().message.ends_with("a request is malformed")) return Fail(reply.error());
-  return Presence{upkeep->restarting ? Presence::kReturning : Presence::kOut};
+  if (!reply && reply.error().message.ends_with(Siblings::kItself)) return Presence{Presence::kOut};
+  return Presence::Parse(TRY(reply));
 }
 
 }  // namespace
@@ -40,10 +33,7 @@ Siblings::Siblings(std::vector<Endpoint> siblings, KeyRing keys)
 
 Upkeep Siblings::upkeep() const {
   const Own own = own_.Get();
-  const Presence::Phase phase = own.announcement.presence.phase;
-  const bool away = phase == Presence::kReturning && Now() - own.announced_at < kLongestTurn;
-  return {
-      away || phase == Presence::kClaiming, own.rebuilding_for, {own.mistakes.begin(), own.mistakes.end()}};
+  return {own.rebuilding_for, {own.mistakes.begin(), own.mistakes.end()}};
 }
 
 template <typename Answer>
@@ -105,9 +95,7 @@ void Siblings::Conclude(bool came_back) {
 void Siblings::Announce(const Announcement& announcement) {
   own_.With([&](Own& own) {
     if (announcement.presence.phase == Presence::kServing && !own.last_damage) own.rebuilding_for.clear();
-    if (std::exchange(own.announcement, announcement) == announcement) return;
-    own.announced_at = Now();
-    announced_.Notify();
+    if (std::exchange(own.announcement, announcement) != announcement) announced_.Notify();
   });
 }
 

@@ -35,7 +35,6 @@ class Siblings final : public Peers {
     std::optional<FileFinding> last_damage;
     std::string rebuilding_for;  // The damage, until the new database serves.
     Announcement announcement;
-    Instant announced_at = Now();
   };
 
   // By sibling, with none for each that fails or is late.

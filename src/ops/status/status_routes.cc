@@ -40,7 +40,7 @@ HttpResponse AnswerFromStatus(std::string_view path, const Json& status) {
                          : state != "starting" && TextAt(status, "cause") != "failed";
   if (path == "/health/alive") return Verdict(true, status);
   if (path == "/health/ready") return Verdict(ready, status);
-  // By the second path, a balancer learns that it may mark strict sessions. Releases up to 0.5.0 lack it.
+  // By the second path, a balancer learns that it may mark strict sessions.
   if (path == "/health/fresh" || path == "/health/strict") return Verdict(ready && state == "live", status);
   if (path.starts_with(kFreshest)) return Freshest(ready, status, path.substr(kFreshest.size()));
   return {.status = 404,

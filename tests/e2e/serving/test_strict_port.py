@@ -10,7 +10,7 @@ import psutil
 import psycopg
 import pytest
 from small_labs import FOR_READERS, bring_up
-from steps import ended, within
+from steps import within
 from story import commit
 from verdict import promise
 
@@ -32,12 +32,12 @@ def h(new_lab):
 
 
 @contextlib.contextmanager
-def misled_balancer(h, codes):
-    """Its checks reach a server that passes them all, but for the paths in `codes`."""
+def misled_balancer(h):
+    """Its checks reach a server that passes them all."""
 
     class Checks(BaseHTTPRequestHandler):
         def do_GET(self):
-            self.send_response_only(codes.get(self.path, 200))
+            self.send_response_only(200)
             self.send_header("Content-Length", "4")
             self.end_headers()
             self.wfile.write(b"live")
@@ -57,7 +57,7 @@ def misled_balancer(h, codes):
 
 
 def test_the_strict_port_gives_no_old_data_while_its_checks_look_elsewhere(h, cleanup):
-    balancer = cleanup.enter_context(misled_balancer(h, {}))
+    balancer = cleanup.enter_context(misled_balancer(h))
     strict, ordinary = (cleanup.enter_context(session_on(p)) for p in (balancer.strict, balancer.ordinary))
     h.proxy.cut()
     h.mirrors[0].wait_for_state("stale")
@@ -68,18 +68,6 @@ def test_the_strict_port_gives_no_old_data_while_its_checks_look_elsewhere(h, cl
     assert ordinary.execute("SELECT count(*) FROM notes").fetchone() == (1,)
     h.proxy.mend()
     wait_for(balancer.strict.answers, "the strict port to open again", PATIENCE)
-
-
-def test_a_mirror_of_an_older_release_is_sent_no_mark_and_is_judged_by_its_checks(h, cleanup):
-    codes = {"/health/strict": 404}
-    balancer = cleanup.enter_context(misled_balancer(h, codes))
-    h.proxy.cut()
-    h.mirrors[0].wait_for_state("stale")
-    time.sleep(STRICT_LIMIT_S)
-    session = cleanup.enter_context(session_on(balancer.strict))  # The mirror would refuse a marked one.
-    codes["/health/fresh"] = 503
-    wait_for(lambda: ended(session), "the session to end", PATIENCE)
-    assert not balancer.strict.answers()
 
 
 def test_the_strict_port_gives_no_old_data_after_its_machine_was_paused(h, cleanup):
