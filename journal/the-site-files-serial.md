@@ -15,5 +15,13 @@ The machines remembered removed logins, but a mapping or a setting may rightly g
 | The same, but a file without the comment counts as serial 1 and stays there | Chosen. A generated file goes on working, and once a numbered file has been edited in place, every older one is refused |
 | Also compare the old serial's values, to accept a copy that undoes nothing | Not built. Two edits within one list of mappings look like one, so it would miss the very case |
 
-What remains: a copy that never had a serial is taken until a numbered file has been changed, and a tool that writes no serial gets no such check.
+That left a gap: until a numbered file had been edited, a copy without a serial was still taken. Such a copy is byte for byte what a tool writes when it takes a change back, so one of them must pay.
+
+| Option for a file without a serial | Outcome |
+|---|---|
+| Refuse it once any file has been numbered | Not built. A tool would fail at every change |
+| Take it if the last file came the same way | Not built. Somebody who keeps the file on a laptop looks just like a tool |
+| Refuse it only if a setting or a mapping returns to an earlier value, or to being absent | Chosen. A tool fails only when it takes a change back, and one line with a growing number ends that. Removing a person or a group never counts |
+
+What remains: 0.5.1 kept digests of whole files, and no values. So an edited copy can undo a change from before the upgrade, until a numbered file has been edited.
 An editor that saves a buffer from before the last `site apply` has written an old copy, and is refused like one.
