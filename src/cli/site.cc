@@ -5,12 +5,14 @@
 #include "site/delivery.h"
 #include "site/enrolment.h"
 #include "site/machine_plan.h"
+#include "site/peoples_settings.h"
 
 namespace pgdiode {
 namespace {
 
 Result<> Check(const SiteOptions& options) {
   const SitePlan plan = TRY(SitePlan::Load(options.file));
+  TRY(CheckPeoplesSettings(plan));
   fmt::print("{} is sound. Machines: {}. Historians: {}. Services: {}.\n", plan.path.string(),
              plan.machines.size(), plan.historians.size(), plan.Services().size());
   return {};

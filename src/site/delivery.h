@@ -16,7 +16,7 @@ struct Delivery {
   std::map<std::string, std::string> key_files;  // Each one's name and text.
   bool trial = false;                            // Only say whether it would be accepted.
   SendersPast past;
-  bool force = false;                            // As in SiteOptions.
+  bool force = false;  // As in SiteOptions.
 
   std::string Encode() const;
   static Result<Delivery> Decode(std::string_view text);

@@ -84,6 +84,13 @@ SiteAccess SiteHubTables::Access() const {
       access.admissions[title + values.Text("ldap_filter")] = title;
       access.has_directory = true;
     }
+    if (heading == "[[person]]" || heading == "[[group]]") {
+      for (const auto& setting : values.Table("settings")) {
+        access.settings.try_emplace(setting,
+                                    fmt::format("{}: the settings of {}", file_.Where(key + ".settings"),
+                                                Quoted(values.Text("name"))));
+      }
+    }
     if (heading != "[[person]]") continue;
     const std::string name = values.Text("name");
     access.may_log_in[name] = values.Text("login") != "none";

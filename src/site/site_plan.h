@@ -66,6 +66,8 @@ struct SiteAccess {
   std::map<std::string, std::string> admissions;
   std::map<std::string, bool> may_log_in;  // For each person who is listed.
   bool has_directory = false;              // It may admit people who are not.
+  // Each name and value that a person or a group is given, and the start of an error about the first of them.
+  std::map<std::pair<std::string, std::string>, std::string> settings;
 };
 
 struct SitePlan {
@@ -83,6 +85,7 @@ struct SitePlan {
   Path key_dir;
   bool has_people = false;  // So the file may hold hashes of passwords.
   SiteAccess access;
+  Path hubs_bin_dir;  // Of a hub, also one that waits for its first historian. Empty for the usual places.
   std::map<std::string, std::shared_ptr<const SiteMachine>> machines;
   std::vector<SiteHistorian> historians;  // By name, so that their order in the file changes nothing.
   std::vector<SiteService> shared;        // Those that serve all historians.

@@ -229,6 +229,8 @@ class SiteReader {
       Derive(hub, "name", "hub-" + hub.machine->name);
       Derive(hub, "key_dir", plan_.key_dir.string());
       Derive(hub, "data_dir", (data_dir_ / "hub").string());
+      if (!hub.values.Text("postgres.bin_dir").empty())
+        plan_.hubs_bin_dir = hub.values.File("postgres.bin_dir");
       hub_tables_.AddTo(hub, plan_.historians);
       if (!hub.key_files.empty()) plan_.shared.push_back(std::move(hub));
     }
