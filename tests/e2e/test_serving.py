@@ -242,7 +242,7 @@ def test_every_client_works_with_a_plant_login_and_with_a_corporate_one(create_l
             {"user": "pgbouncer", "password": "unused"},
             {"user": "corporate", "password": "CHANGE_ME"},
         ):
-            with pytest.raises(psycopg.OperationalError, match="authentication failed|not allowed"):
+            with pytest.raises(psycopg.OperationalError, match="authentication failed"):
                 corporate.connect(**wrong)
         with pytest.raises(psycopg.OperationalError, match="SSL required"):
             corporate.connect(sslmode="disable")

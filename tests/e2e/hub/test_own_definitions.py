@@ -1,7 +1,5 @@
 """A hub does not take a built-in function, operator, cast or type where a plant would take its own."""
 
-import re
-
 import pytest
 from hub_tools import BY_AGE, HUB_SERVERS, hub_over, needs_hub, outcome, rows
 from verdict import promise
@@ -86,7 +84,7 @@ def test_what_a_plant_works_out_its_own_way_is_right_or_fails(sessions):
     ):
         query = f"SELECT {value} FROM readings"
         got, right = outcome(sessions[0], query), rows(sessions[1], query)
-        if got != right and not re.search("the plants' own|cannot show column", str(got)):
+        if got != right and "the plants' own" not in str(got):
             wrong.append(f"{value} gives {got} for {right}")
     promise(not wrong, wrong)
 
@@ -108,9 +106,10 @@ def test_all_else_is_answered(sessions):
 
 def test_what_is_not_volatile_runs_on_the_plant(sessions):
     for value in (
-        "tag = 'pump', tag = 'fan'",
+        "tag = 'pump', tag = 'fan', tag IN ('pump'), tag = 'pump'::varchar OR tag = lower(tag)",
         "round(volts), round(r)",
         "raw::numeric, q::text, 'at ' || noon",
+        "ARRAY[raw]::numeric[], q || '!', noon || '!', quote_literal(noon)",
         "ts >= date '2026-01-05 18:00', ts::date",
     ):
         query = f"SELECT {value} FROM readings"
