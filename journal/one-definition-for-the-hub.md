@@ -79,3 +79,21 @@ A trial of about 140 queries found a leak and three kinds of wrong answer.
 - **A function ignored the session's custom settings.** The search for code that may read one began only at the scanned table. It now begins at the called functions too.
 - **A function that returns rows mixed historians in a select list.** It must now be a plain item of `FROM`, where the check of ties sees it.
 - **`HAVING to_kv(id) = 6` counted parts of groups.** The planner moves such a condition below the grouping, since it takes a function to be the same for all rows. A call on a group's value is now refused before planning.
+
+## Plants that hide their catalogs, until their upgrade
+
+The refusal came with the hub's upgrade, and so closed a plant that 0.5.1 served, where nobody may visit for months. It now begins with that plant's sender, whose age the mirror shows as a setting.
+
+| Option until then | Outcome |
+|---|---|
+| Keep the searches of 0.5.1 for such plants | Not built. That is a second hub |
+| Let the mirror show a hub the hidden catalogs | Not built. The plant has hidden them, and a hub shows its stubs to everybody |
+| Put an empty table of the same name in a `WITH` clause before each query of the catalogs | Chosen. The queries are the same for all plants |
+
+With stand-ins alone, `round(real)` took the built-in function, where 0.5.1 had refused it. So one query of `pg_depend` refuses each name that a hidden definition has for built-in types. It does not compare the arguments, and so refuses some calls that 0.5.1 answered.
+Two fallbacks came back, since a plant of any age can revoke `pg_get_ruledef` or `pg_lock_status`: judging a view by `pg_rewrite` alone, and seeing a replaced function in either of two catalogs.
+What 0.5.1 missed on such a plant is still missed: an overload for one of the plant's own types, a cast if `pg_cast` is hidden, and any overload if `pg_depend` is hidden too.
+
+## A column that is a name on some plants
+
+One PostgreSQL gives `name UNION ALL text` the type of whichever comes first, so the union does not say whether a long value is cut. The hub's column is the wider type. It refused a constant of over 63 bytes, and let a parameter miss its row. One guard now wraps both, and looks when the value is known.

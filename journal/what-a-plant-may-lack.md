@@ -39,7 +39,10 @@ New columns reach plants one by one, so failing would break `SELECT *` during ev
 One that the hub has seen there fails, with no time limit. A plant's `pg_attribute` keeps no name for a dropped column, so a hub with an empty disk cannot tell the two apart, and warns.
 
 A column whose types conflict could have been shown as `pgdiode.opaque`, which would keep `SELECT *` working. But a driver would get `'1'` for 1, and a composite of nulls would not be `IS NULL`.
-So it is declared, and any scan that uses it fails.
+So it is declared, and any scan that uses it fails. At first its type was `pgdiode.opaque`, which has no equality. An SQL file with `SELECT DISTINCT *` then failed, and could take all other files with it. It is now `text`, so only that view fails.
+
+A table can be a partition on another plant, and no survey lists partitions, since they come and go daily. With `may_lack`, or after an upgrade, the hub took that plant to lack the table, found it at each query, and failed for good.
+The survey now asks for the partitions whose names some plants have as tables, and for no others.
 
 ## Historians' names
 

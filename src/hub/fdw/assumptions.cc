@@ -20,6 +20,22 @@ constexpr const char* kNeededCatalogs =
     "pg_ts_dict, "
     "pg_ts_template";
 
+// Gives a WITH clause that puts an empty table in the place of each of those that the plant hides, or ''. So
+// the hub goes on serving such a plant while its sender is of 0.5.1. With a later sender, it gives null.
+constexpr const char* kStandInsSql = R"(
+  SELECT CASE WHEN pg_catalog.count(*) OPERATOR(pg_catalog.=) 0 THEN ''
+              WHEN pg_catalog.current_setting('pgdiode.old_sender', true)::pg_catalog.bool IS NOT FALSE
+              THEN pg_catalog.concat('WITH ', pg_catalog.string_agg(
+                pg_catalog.format('%%s AS (SELECT (NULL::%%1$s).* WHERE false) ', c), ', ')) END
+  FROM pg_catalog.unnest('{%s}'::pg_catalog.text[]) c WHERE NOT pg_catalog.has_table_privilege(c, 'SELECT'))";
+
+// Gives the cure if the plant hides a function or an operator, for built-in types, that has a name in use.
+constexpr const char* kHiddenOverloadsSql = R"(
+  SELECT %s FROM pg_depend, pg_identify_object_as_address(classid, objid, 0)
+  WHERE classid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND refclassid = 'pg_namespace'::regclass
+    AND NOT has_table_privilege(classid, 'SELECT') AND NOT pg_is_other_temp_schema(refobjid) AND %s
+    AND NOT EXISTS (SELECT FROM unnest(object_args) argument WHERE argument !~ '^(pg_catalog[.])?[^.]*$'))";
+
 // Each of these queries gives the name of a definition, and all of it that the hub goes by. Each takes a
 // condition. A definition for an extension's type does not count, since no value on a hub has such a type.
 constexpr const char* kFunctionsSql = R"(
@@ -96,16 +112,20 @@ const char* AmongSql(const char* column, const List* names) {
   return psprintf("%s IN (%s)", column, literals.sql());
 }
 
-// Gives `objection`, which may use `name` and `definition`, for a row of `definitions` that the hub has not
-// assumed.
+// A query that gives `objection`, which may use `name` and `definition`, for each row of `definitions` that
+// the hub has not assumed.
 const char* UnassumedSql(const char* objection, const char* definitions, const List* names) {
   SqlList digests(",");
   for (const char* name : Each<char>(names)) {
     ReadOwnTable("assumed", F_NAMEEQ, DirectFunctionCall1(namein, CStringGetDatum(name)),
                  [&](std::span<Datum> row) { digests.Add(psprintf(INT64_FORMAT, DatumGetInt64(row[1]))); });
   }
-  return AnyTextSql(psprintf("SELECT %s FROM (%s) d WHERE digest <> ALL ('{%s}')", objection,
-                             DigestsSql(definitions), digests.sql()));
+  return psprintf("SELECT %s FROM (%s) d WHERE digest <> ALL ('{%s}')", objection, DigestsSql(definitions),
+                  digests.sql());
+}
+
+const char* AfterStandIns(const char* literal) {
+  return psprintf("pg_catalog.concat(stand_ins, %s)", literal);
 }
 
 void AddName(List*& names, const char* name) {
@@ -207,23 +227,30 @@ const char* Assumptions::ObjectionsSql(Oid table, const List* columns) const {
     AddName(names, name);
   }
 
-  SqlList objections;
-  objections.Add(
-      psprintf("(SELECT %s FROM pg_catalog.unnest('{%s}'::pg_catalog.text[]) c "
-               "WHERE NOT pg_catalog.has_table_privilege(c, 'SELECT') LIMIT 1)",
-               quote_literal_cstr(CureForHiddenCatalogs()), kNeededCatalogs));
   constexpr const char* kNotFollowed =
       R"(format('the plant has a new definition for "%s", and the hub has yet to follow', replace(name, '::', 'a cast')))";
-  objections.Add(
-      psprintf("CASE WHEN EXISTS (SELECT pg_catalog.ts_stat(%s)) THEN %s END",
-               quote_literal_cstr(psprintf("SELECT tsvector 'found' FROM (%s) c LIMIT 1", candidates.sql())),
-               UnassumedSql(kNotFollowed, definitions.sql(), names)));
+  const char* const cure = quote_literal_cstr(CureForHiddenCatalogs());
+  SqlList checks;
+  checks.Add(psprintf("CASE WHEN stand_ins IS NULL THEN %s END", cure));
+  if (const List* const called = list_concat_copy(functions_, operators_); called != NIL) {
+    const char* const overloads = psprintf(kHiddenOverloadsSql, cure, AmongSql("object_names[2]", called));
+    checks.Add(psprintf("CASE WHEN stand_ins OPERATOR(pg_catalog.<>) '' THEN %s END",
+                        AnyWordSql(AfterStandIns(WordsLiteral(overloads)))));
+  }
+  checks.Add(psprintf(
+      "CASE WHEN EXISTS (SELECT pg_catalog.ts_stat(%s)) THEN %s END",
+      AfterStandIns(
+          quote_literal_cstr(psprintf("SELECT tsvector 'found' FROM (%s) c LIMIT 1", candidates.sql()))),
+      AnyWordSql(AfterStandIns(WordsLiteral(UnassumedSql(kNotFollowed, definitions.sql(), names))))));
+  SqlList objections;
+  objections.Add(psprintf("(SELECT COALESCE(%s) FROM (%s OFFSET 0) h (stand_ins))", checks.sql(),
+                          psprintf(kStandInsSql, kNeededCatalogs)));
   if (searches_ != NIL || may_use_any_search_) {
-    objections.Add(UnassumedSql(
+    objections.Add(AnyTextSql(UnassumedSql(
         R"(format('the plant has changed the text search configuration "%s". Name one that an SQL file of the hub defines',
                   split_part(definition, ' ', 1)))",
         psprintf(kSearchesSql, may_use_any_search_ ? "true" : AmongSql("cfgname", searches_)),
-        lappend(NIL, pstrdup("text search"))));
+        lappend(NIL, pstrdup("text search")))));
   }
   return objections.sql();
 }
@@ -238,6 +265,16 @@ Datum pgdiode_digests_sql(PG_FUNCTION_ARGS) {
   namespace hub = pgdiode::hub;
   return CStringGetTextDatum(PG_GETARG_BOOL(0) ? hub::DigestsSql(psprintf(hub::kSearchesSql, "true"))
                                                : hub::SurveySql());
+}
+
+PG_FUNCTION_INFO_V1(pgdiode_stand_ins_sql);
+Datum pgdiode_stand_ins_sql(FunctionCallInfo /*fcinfo*/) {
+  return CStringGetTextDatum(psprintf(pgdiode::hub::kStandInsSql, pgdiode::hub::kNeededCatalogs));
+}
+
+PG_FUNCTION_INFO_V1(pgdiode_cure_for_hidden_catalogs);
+Datum pgdiode_cure_for_hidden_catalogs(FunctionCallInfo /*fcinfo*/) {
+  return CStringGetTextDatum(pgdiode::hub::CureForHiddenCatalogs());
 }
 
 }  // extern "C"

@@ -6,7 +6,7 @@
 namespace pgdiode::hub {
 
 // Those are a name that no historian has or had, in `historian =` or `IN`, and a text that only some plants
-// would cut short, since the column is of type `name` there.
+// would cut short, since the column is of type `name` there. That text may also be a parameter.
 void RequireConstantsCanMatch(Query* query);
 
 }  // namespace pgdiode::hub

@@ -44,12 +44,34 @@ constexpr const char* kCodeMayReadSql = R"sql(
     FROM reached JOIN pg_proc p ON (p.tableoid, oid) = (class, id))
   SELECT FROM code WHERE %s OR strpos(library, split_part(lower(name), '.', 1)) > 0)sql";
 
+// The same from pg_rewrite alone. Any policy may read the setting. So may a view whose tree has an OID of the
+// plant's own, unless that is of a table, a collation or a column's type.
+constexpr const char* kViewsMayReadSql = R"sql(
+  WITH RECURSIVE views AS NOT MATERIALIZED (
+    SELECT ev_class, ev_action::text FROM pg_rewrite JOIN pg_class c ON ev_class = c.oid WHERE relkind = 'v'),
+  used (id) AS (
+    SELECT scanned::oid
+    UNION
+    SELECT found[1]::oid FROM used JOIN views ON ev_class = id, regexp_matches(ev_action, ':relid ([0-9]+)', 'g') found)
+  SELECT FROM used WHERE row_security_active(id) OR EXISTS (
+    SELECT FROM views, LATERAL (SELECT pg_get_viewdef(id) COLLATE "C" OFFSET 0) code (source)
+    WHERE ev_class = id AND (%s OR EXISTS (
+      SELECT FROM regexp_matches(ev_action, ':([A-Za-z_]+) (?:[(]o[ 0-9]* )?[0-9]{5}', 'g') field
+      WHERE field[1] !~* '^(relid|resorigtbl|vartype|stmt_len)$|typmod|location|collid|collation'))))sql";
+
 // strpos() spares most texts the slow patterns.
 constexpr const char* kSourceMayReadSql = R"sql(
   strpos(lower(source), split_part(lower(name COLLATE "C"), '.', 1)) > 0
     AND source ~* ('(?<![a-z0-9_.])' || replace(replace(name, '.', '"?[.]"?'), '$', '[$]') || '(?![a-z0-9_.])')
   OR strpos(lower(source), 'current_setting') > 0
     AND lower(source) ~ 'current_setting"?[[:space:]]*[(](?![[:space:]]*''[^'']*''(::"?text"?)?[[:space:]]*[,)])')sql";
+
+// A condition that the reader may use all of these catalogs and functions.
+const char* MayUseSql(const char* catalogs, const char* functions) {
+  return psprintf(R"((SELECT every(has_table_privilege(c, 'SELECT')) FROM unnest('{%s}'::text[]) c) AND
+                     (SELECT every(has_function_privilege(f, 'EXECUTE')) FROM unnest('{%s}'::text[]) f))",
+                  catalogs, functions);
+}
 
 }  // namespace
 
@@ -67,18 +89,30 @@ const char* CustomSettingObjectionsSql(const char* schema, const char* table, co
   const bool calls = *functions_sql != '\0';
   const char* const called =
       calls ? psprintf(" UNION SELECT 'pg_proc'::regclass::oid, id FROM (%s) f (id)", functions_sql) : "";
-  const char* const objections = psprintf(R"(
-    SELECT format('%sa view or a policy there may read %%s, which a hub does not pass on. RESET it', name)
-    FROM (SELECT %s) t (scanned), (VALUES %s) own (name, value)
-    WHERE convert_to(coalesce(current_setting(name, true), ''), 'UTF8') <> value AND EXISTS (%s))",
-                                          calls ? "a function, " : "", TableOidSql(schema, table), own.sql(),
-                                          psprintf(kCodeMayReadSql, called, kSourceMayReadSql));
-  if (calls) return objections;
+  const auto objections_if = [&](const char* readers) {
+    return WordsLiteral(psprintf(R"(
+      SELECT format('%sa view or a policy there may read %%s, which a hub does not pass on. RESET it', name)
+      FROM (SELECT %s) t (scanned), (VALUES %s) own (name, value)
+      WHERE convert_to(coalesce(current_setting(name, true), ''), 'UTF8') <> value AND EXISTS (%s))",
+                                 calls ? "a function, " : "", TableOidSql(schema, table), own.sql(),
+                                 readers));
+  };
+  const char* const objection = AnyWordSql(psprintf(
+      "CASE WHEN %s THEN %s WHEN %s THEN %s ELSE %s END",
+      MayUseSql("pg_depend, pg_operator, pg_policy, pg_proc, pg_rewrite",
+                R"x(pg_get_ruledef(oid), "pg_get_expr(pg_node_tree, oid)", pg_get_function_sqlbody(oid),
+                    pg_get_function_arguments(oid))x"),
+      objections_if(psprintf(kCodeMayReadSql, called, kSourceMayReadSql)),
+      calls ? "false" : MayUseSql("pg_rewrite", "pg_get_viewdef(oid)"),
+      objections_if(psprintf(kViewsMayReadSql, kSourceMayReadSql)), objections_if("SELECT")));
+  if (calls)
+    return psprintf("SELECT objection FROM (SELECT %s OFFSET 0) o (objection) WHERE objection IS NOT NULL",
+                    objection);
   // For a table with no code, none of that is even parsed.
   return psprintf(R"(
     SELECT objection FROM (SELECT %s FROM pg_class WHERE oid = (SELECT scanned FROM %s t (scanned))
       AND (relkind = 'v' OR row_security_active(oid)) OFFSET 0) o (objection) WHERE objection IS NOT NULL)",
-                  AnyTextSql(objections), TableOidSql(schema, table));
+                  objection, TableOidSql(schema, table));
 }
 
 }  // namespace pgdiode::hub

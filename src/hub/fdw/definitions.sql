@@ -24,8 +24,13 @@ BEGIN ATOMIC
     AND coalesce(column_name COLLATE "C" ILIKE column_pattern, column_name IS NULL AND column_pattern IS NULL);
 END;
 
+-- The tables that a historian has as partitions. It is asked for them, whatever may_lack lists.
+CREATE TABLE pgdiode.partitions (table_key text COLLATE "C", historian text COLLATE "C", PRIMARY KEY (table_key, historian));
+
 CREATE PROCEDURE pgdiode.read_may_lack()
 BEGIN ATOMIC
+  DELETE FROM pgdiode.partitions;
+  INSERT INTO pgdiode.partitions SELECT DISTINCT jsonb_array_elements_text(database -> 'partitions'), historian FROM pgdiode.surveyed;
   DELETE FROM pgdiode.may_lack;
   INSERT INTO pgdiode.may_lack
     SELECT parts[1], parts[2], parts[3], array_agg(srvname::text)
@@ -36,6 +41,7 @@ BEGIN ATOMIC
   DELETE FROM pgdiode.lacked_at_upgrade u
   WHERE historian NOT IN (SELECT historian FROM pgdiode.surveyed)
      OR historian IN (SELECT pgdiode.excused_at(schema_name, table_name, NULL))
+     OR (pgdiode.table_key(schema_name, table_name), historian) IN (TABLE pgdiode.partitions)
      OR NOT EXISTS (SELECT FROM pgdiode.plant_tables t WHERE (t.schema_name, t.table_name) = (u.schema_name, u.table_name))
      OR EXISTS (SELECT FROM pgdiode.plant_tables t
                 WHERE (t.historian, t.schema_name, t.table_name) = (u.historian, u.schema_name, u.table_name));
@@ -50,7 +56,8 @@ BEGIN ATOMIC
   SELECT coalesce(array_agg(h ORDER BY h) FILTER (WHERE excused OR tolerated), '{}'),
          coalesce(array_agg(h ORDER BY h) FILTER (WHERE NOT excused AND tolerated), '{}'),
          coalesce(array_agg(h ORDER BY h) FILTER (WHERE NOT excused AND NOT tolerated), '{}')
-  FROM (SELECT h COLLATE "C", h IN (SELECT pgdiode.excused_at($2, $3, $4)) AS excused,
+  FROM (SELECT h COLLATE "C", h IN (SELECT pgdiode.excused_at($2, $3, $4) EXCEPT
+                                    SELECT historian FROM pgdiode.partitions WHERE table_key = pgdiode.table_key($2, $3)) AS excused,
                CASE WHEN $4 IS NULL
                     THEN h IN (SELECT historian FROM pgdiode.lacked_at_upgrade u WHERE (u.schema_name, u.table_name) = ($2, $3))
                     ELSE h NOT IN (SELECT historian FROM pgdiode.former_tables f
@@ -143,10 +150,11 @@ CREATE VIEW pgdiode.present_composites AS
   WHERE typnamespace = 'pgdiode'::regnamespace AND typtype = 'c' AND starts_with(typname, 'composite_');
 
 -- A column that the hub cannot show is still declared, or its name could mean another table's. `unshown` says why.
+-- No scan gives it a value. It is text so that an SQL file's SELECT DISTINCT * can still be declared.
 CREATE VIEW pgdiode.wanted_columns AS
   SELECT schema_name, table_name, plant_name, place, labels, common_labels, lacks.*, collated, is_composite,
          CASE WHEN domain_base IS NULL AND shown_type IS NOT NULL THEN typmod ELSE -1 END AS typmod,
-         coalesce(shown_type, 'pgdiode.opaque'::regtype) AS type,
+         coalesce(shown_type, 'text'::regtype) AS type,
          CASE WHEN shown_type IS NOT NULL THEN ''
               WHEN is_composite THEN 'its fields differ between plants, or the hub lacks a field''s type or collation'
               ELSE 'none of the plants'' types holds the values of all' END AS unshown,

@@ -43,6 +43,9 @@ $$;
 -- type, and gives it the name of the column.
 CREATE FUNCTION pgdiode.exact_as_real(anyelement, text) RETURNS anyelement
   LANGUAGE c IMMUTABLE STRICT AS 'pgdiode_hub', 'pgdiode_exact_as_real';
+-- The same for a text that a column of type name would cut short. constants.cc puts it there.
+CREATE FUNCTION pgdiode.whole_as_name(anyelement, text) RETURNS anyelement
+  LANGUAGE c IMMUTABLE STRICT AS 'pgdiode_hub', 'pgdiode_whole_as_name';
 
 CREATE TYPE pgdiode.answer AS (
   historian text, outcome text, state text, reason text, data_from timestamptz, lsn pg_lsn, mirror text,

@@ -132,13 +132,7 @@ bool TakesTypeOfColumn(void* number, bool is_listed) {
 void Guard(void*& number, bool is_listed, void* value, const QueryScope& scope) {
   if (!HasDoubles(number) || !TakesTypeOfColumn(number, is_listed)) return;
   const char* const column = MixedRealIn(value, scope);
-  if (column == nullptr) return;
-  const std::array<Oid, 2> types = {ANYELEMENTOID, TEXTOID};
-  List* const name =
-      lappend(lappend(NIL, makeString(pstrdup("pgdiode"))), makeString(pstrdup("exact_as_real")));
-  Const* const label = makeConst(TEXTOID, -1, InvalidOid, -1, CStringGetTextDatum(column), false, false);
-  number = makeFuncExpr(LookupFuncName(name, types.size(), types.data(), false), exprType(As(number)),
-                        lappend(lappend(NIL, number), label), InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL);
+  if (column != nullptr) number = GuardedValue("exact_as_real", As(number), column);
 }
 
 bool RealWouldRound(Datum number) {
@@ -147,6 +141,15 @@ bool RealWouldRound(Datum number) {
 }
 
 }  // namespace
+
+FuncExpr* GuardedValue(const char* guard, Node* value, const char* column) {
+  const std::array<Oid, 2> types = {ANYELEMENTOID, TEXTOID};
+  List* const name = lappend(lappend(NIL, makeString(pstrdup("pgdiode"))), makeString(pstrdup(guard)));
+  Const* const label = makeConst(TEXTOID, -1, InvalidOid, -1, CStringGetTextDatum(column), false, false);
+  return makeFuncExpr(LookupFuncName(name, types.size(), types.data(), false), exprType(value),
+                      lappend(lappend(NIL, value), label), exprCollation(value), InvalidOid,
+                      COERCE_EXPLICIT_CALL);
+}
 
 void MarkUntypedNumbers(const ParseState& parser, Query& statement) {
   Query* const query =

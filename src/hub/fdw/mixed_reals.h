@@ -12,6 +12,9 @@ extern "C" {
 
 namespace pgdiode::hub {
 
+// A call of that function of install.sql, which gives `value` or else fails with the column's name.
+FuncExpr* GuardedValue(const char* guard, Node* value, const char* column);
+
 // Marks, in the comparisons of a statement that `parser` has just analysed, what only its text tells: which
 // numbers have no type, and which columns are cast. A mark is a RelabelType to the value's own type, which
 // views keep.

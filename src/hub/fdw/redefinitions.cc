@@ -59,7 +59,13 @@ constexpr const char* kChangesOfAllSql = R"(
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
   WHERE c.oid >= 16384 AND relpersistence = 'p' AND relkind IN ('r', 'p', 'v', 'm', 'f')
   UNION ALL
-  SELECT '{a function}', xmax FROM pg_proc WHERE oid >= 16384 AND xmax <> 0 AND NOT pg_is_other_temp_schema(pronamespace))";
+  -- Either catalog shows that a function has been replaced. A plant whose sender is of 0.5.1 may hide them.
+  SELECT '{a function}', word::xid FROM ts_stat(CASE WHEN has_table_privilege('pg_proc', 'SELECT') THEN $$
+    SELECT array_to_tsvector(ARRAY[xmax::text]) FROM pg_proc
+    WHERE oid >= 16384 AND xmax <> 0 AND NOT pg_is_other_temp_schema(pronamespace)$$
+  WHEN has_table_privilege('pg_depend', 'SELECT') THEN $$
+    SELECT array_to_tsvector(ARRAY[xmax::text]) FROM pg_depend WHERE classid = 'pg_proc'::regclass AND
+      refclassid = 'pg_namespace'::regclass AND xmax <> 0 AND NOT pg_is_other_temp_schema(refobjid)$$ END))";
 
 // The snapshot shows these rows, so whatever has deleted one and committed is later than the snapshot.
 constexpr const char* kCommittedSql = R"(

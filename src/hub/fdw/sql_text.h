@@ -36,13 +36,19 @@ inline const char* TableOidSql(const char* schema, const char* table) {
       quote_literal_cstr(table), quote_literal_cstr(schema));
 }
 
-// An expression for one of the texts that `query` gives, or null. ts_stat() parses the query only when it
-// runs, and so by the search path and with the rights of that moment.
-inline const char* AnyTextSql(const char* query) {
-  return psprintf(
-      R"((SELECT pg_catalog.min(word COLLATE pg_catalog."C") FROM pg_catalog.ts_stat(%s)))",
-      quote_literal_cstr(psprintf("SELECT array_to_tsvector(ARRAY[word]) FROM (%s) q (word)", query)));
+// A query of texts, as ts_stat() takes it.
+inline const char* WordsLiteral(const char* query) {
+  return quote_literal_cstr(psprintf("SELECT array_to_tsvector(ARRAY[word]) FROM (%s) q (word)", query));
 }
+
+// An expression for one of the texts that a query gives, or null. `words` is an expression of
+// WordsLiteral()s. ts_stat() parses the query only when it runs, and so by the search path and with the
+// rights of that moment.
+inline const char* AnyWordSql(const char* words) {
+  return psprintf(R"((SELECT pg_catalog.min(word COLLATE pg_catalog."C") FROM pg_catalog.ts_stat(%s)))",
+                  words);
+}
+inline const char* AnyTextSql(const char* query) { return AnyWordSql(WordsLiteral(query)); }
 
 // As psprintf() with strings, but null if any of them is.
 template <typename... Strings>

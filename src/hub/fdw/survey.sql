@@ -6,6 +6,20 @@ CREATE FUNCTION pgdiode.ask(query text, historians text[]) RETURNS TABLE (histor
   LANGUAGE c AS 'pgdiode_hub', 'pgdiode_ask';
 REVOKE ALL ON FUNCTION pgdiode.ask FROM PUBLIC;
 
+CREATE FUNCTION pgdiode.stand_ins_sql() RETURNS text LANGUAGE c IMMUTABLE AS 'pgdiode_hub', 'pgdiode_stand_ins_sql';
+CREATE FUNCTION pgdiode.cure_for_hidden_catalogs() RETURNS text
+  LANGUAGE c IMMUTABLE AS 'pgdiode_hub', 'pgdiode_cure_for_hidden_catalogs';
+-- As ask(), with assumptions.cc's stand-ins for the catalogs that a plant hides.
+CREATE FUNCTION pgdiode.ask_catalogs(query text, historians text[]) RETURNS TABLE (historian text, value text, failure text)
+BEGIN ATOMIC
+  WITH plants AS MATERIALIZED (SELECT * FROM pgdiode.ask(pgdiode.stand_ins_sql(), historians))
+  SELECT * FROM plants WHERE failure IS NOT NULL
+  UNION ALL
+  SELECT answers.* FROM (SELECT value, array_agg(historian) FROM plants WHERE failure IS NULL GROUP BY 1) alike (stand_ins, names),
+                        pgdiode.ask(concat(stand_ins, query), names) answers;
+END;
+REVOKE ALL ON FUNCTION pgdiode.ask_catalogs FROM PUBLIC;
+
 -- Describes each collation by all that decides what it does, since names differ between servers: the provider, the
 -- locales of its order and of its letters, its rules, and the library's version. rules_of() adds the encoding.
 -- `options` are those of CREATE COLLATION. Rows are read as JSON, since each version has other columns in these catalogs.
@@ -55,6 +69,25 @@ RETURN pgdiode.unless_hidden_sql('pg_db_role_setting', format($$
     AND (setrole = 0 OR convert_to('user=' || role, 'SQL_ASCII') = ANY (%L))
     AND name = ANY (%L) AND octet_length(line) < 900$$,
   ARRAY(SELECT DISTINCT convert_to(unnest(umoptions), 'SQL_ASCII') FROM pg_user_mapping), pgdiode.followed_settings()));
+
+-- What each plant had when it last answered.
+CREATE TABLE pgdiode.surveyed (historian text COLLATE "C" PRIMARY KEY, digest text NOT NULL, database jsonb NOT NULL);
+CREATE TABLE pgdiode.plant_tables (
+  historian text COLLATE "C" REFERENCES pgdiode.surveyed ON DELETE CASCADE,
+  schema_name text COLLATE "C",
+  table_name text COLLATE "C",
+  encoding text NOT NULL,
+  columns jsonb NOT NULL,
+  PRIMARY KEY (historian, schema_name, table_name)
+);
+
+-- A plant may have as a partition what another has as a table. The survey asks for just those partitions, by keys
+-- that every encoding can hold.
+CREATE FUNCTION pgdiode.table_key(schema_name text, table_name text) RETURNS text LANGUAGE sql STABLE
+  RETURN encode(convert_to(schema_name || '/' || table_name, 'UTF8'), 'hex');
+CREATE FUNCTION pgdiode.keys_of_lacked_tables() RETURNS text[] LANGUAGE sql STABLE RETURN ARRAY(
+  SELECT pgdiode.table_key(schema_name, table_name) FROM pgdiode.plant_tables
+  GROUP BY schema_name, table_name HAVING count(*) < (SELECT count(*) FROM pgdiode.surveyed));
 
 -- Gives each table and view as a row of pgdiode.plant_tables, in JSON. A domain counts as its base type.
 -- One more row, without a table's name, describes the database.
@@ -113,6 +146,11 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
       SELECT encode(sha256(convert_to(concat(string_agg(s::text, '' ORDER BY setdatabase, setrole)), 'SQL_ASCII')), 'hex')
       FROM pg_db_role_setting s WHERE setrole = 0 OR pg_get_userbyid(setrole) = session_user$$) || $$), 'hidden'),
     'role', session_user,
+    'hides_catalogs', ($$ || pgdiode.stand_ins_sql() || $$) <> '',
+    'partitions', ARRAY(SELECT name FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
+                                         encode(convert_to(nspname || '/' || relname, 'UTF8'), 'hex') name
+                        WHERE relispartition AND relkind IN ('r', 'p', 'f')
+                          AND name = ANY ($$ || quote_literal(pgdiode.keys_of_lacked_tables()) || $$::text[]) ORDER BY 1),
     'role_settings', ARRAY($$ || pgdiode.role_settings_sql() || $$),
     -- A plant may hide pg_settings too. The session's own search path shows while it is reset.
     'settings', (SELECT jsonb_object_agg(name, CASE name WHEN 'search_path'
@@ -125,17 +163,6 @@ $$;
 CREATE FUNCTION pgdiode.digest_sql() RETURNS text LANGUAGE sql IMMUTABLE RETURN $$
   encode(sha256(string_agg(sha256(convert_to(definition, 'UTF8')), '' ORDER BY sha256(convert_to(definition, 'UTF8')))), 'hex')
 $$;
-
--- What each plant had when it last answered.
-CREATE TABLE pgdiode.surveyed (historian text COLLATE "C" PRIMARY KEY, digest text NOT NULL, database jsonb NOT NULL);
-CREATE TABLE pgdiode.plant_tables (
-  historian text COLLATE "C" REFERENCES pgdiode.surveyed ON DELETE CASCADE,
-  schema_name text COLLATE "C",
-  table_name text COLLATE "C",
-  encoding text NOT NULL,
-  columns jsonb NOT NULL,
-  PRIMARY KEY (historian, schema_name, table_name)
-);
 
 -- Tables as a plant once had them, while it lacks one of those columns and another plant has it.
 CREATE TABLE pgdiode.former_tables (
@@ -190,7 +217,7 @@ BEGIN
   DELETE FROM pgdiode.surveyed s WHERE s.historian NOT IN (
     SELECT srvname FROM pg_foreign_server JOIN pg_foreign_data_wrapper w ON w.oid = srvfdw WHERE fdwname = 'pgdiode');
   FOR historian, answer, failure IN
-    SELECT * FROM pgdiode.ask(
+    SELECT * FROM pgdiode.ask_catalogs(
       format('SELECT json_build_array(%s, coalesce(json_agg(definition::json), ''[]''))::text FROM (%s) t',
              pgdiode.digest_sql(), pgdiode.tables_sql()), historians)
   LOOP

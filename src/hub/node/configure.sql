@@ -236,7 +236,7 @@ CREATE FUNCTION pgdiode_supervisor.look(historians text[])
 RETURNS TABLE (historian text, state text, reason text, changed boolean)
 BEGIN ATOMIC
   SELECT historian, said[1], coalesce(said[2], failure), said[3] <> coalesce(digest, '')
-  FROM pgdiode.ask(format($$SELECT ARRAY[current_setting('pgdiode.state'), current_setting('pgdiode.reason'), %s]::text
-                            FROM (%s) t$$, pgdiode.digest_sql(), pgdiode.tables_sql()), historians)
+  FROM pgdiode.ask_catalogs(format($$SELECT ARRAY[current_setting('pgdiode.state'), current_setting('pgdiode.reason'), %s]::text
+                                     FROM (%s) t$$, pgdiode.digest_sql(), pgdiode.tables_sql()), historians)
        LEFT JOIN pgdiode.surveyed USING (historian), CAST(value AS text[]) said;
 END;

@@ -248,6 +248,9 @@ Result<> HubCatalog::SyncTables(const std::set<std::string>& historians, Applied
     SELECT array_to_string(names[:10], ', ') || CASE WHEN cardinality(names) > 10 THEN ', and more' ELSE '' END
     FROM (SELECT array_agg(DISTINCT schema_name || '.' || table_name) FROM pgdiode.lacked_at_upgrade) t (names))"))
       [0][0];
+  next.hidden_catalogs = TRY(Query(R"(
+    SELECT string_agg(historian, ', ' ORDER BY historian) || '. ' || pgdiode.cure_for_hidden_catalogs()
+    FROM pgdiode.surveyed WHERE database -> 'hides_catalogs' = 'true')"))[0][0];
   return {};
 }
 
@@ -360,6 +363,13 @@ std::vector<std::string> HubCatalog::Warnings() const {
     warnings.push_back(fmt::format(
         "some plants lack tables that may_lack does not list, and give no rows as before the upgrade: {}",
         applied_.lacked_at_upgrade));
+  }
+  if (!applied_.hidden_catalogs.empty()) {
+    warnings.push_back(
+        "these plants hide catalogs, so the hub can miss their own functions, operators and casts, and "
+        "refuses "
+        "them once their senders are upgraded: " +
+        applied_.hidden_catalogs);
   }
   if (applied_.files_due) warnings.emplace_back("the SQL files must run again, and wait for a transaction");
   return warnings;

@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <cstring>
+
 #include "primary/format_digests.h"
 #include "primary/zone_survey.h"
 #include "standby/access/settings_choice.h"
@@ -31,6 +33,10 @@ constexpr const char* kDirectories = R"(
 // It is there only for a server that reads our files.
 constexpr const char* kProofZone = "pgdiode";
 
+bool IsOf051(const Inventory& inventory) {
+  return !inventory.all_packages && strverscmp(inventory.sender_version.c_str(), "0.5.1") <= 0;
+}
+
 }  // namespace
 
 Adopter::Adopter(const DataDirectory& directory, const RootDirectory& root, std::function<Result<>()> reload,
@@ -43,6 +49,8 @@ Result<> Adopter::Adopt(const Inventory& inventory, std::set<std::string> unlike
   for (const Row& row : TRY(session.Query("SELECT name, context, category FROM pg_settings")))
     known[row.at(0)] = {row.at(1), row.at(2)};
   SettingsChoice choice = ChooseSettings(inventory, known);
+  // A hub's demands on a plant begin with its sender's upgrade.
+  choice.values["pgdiode.old_sender"] = IsOf051(inventory) ? "on" : "off";
   removed_ = custom_;
   std::erase_if(removed_, [&](const std::string& name) { return choice.values.contains(name); });
   if (!removed_.empty()) choice.values["jit"] = "off";  // Compiled expressions would bypass the library.

@@ -71,6 +71,19 @@ def change(lab, statements):
     lab.historian.sync()
 
 
+@contextlib.contextmanager
+def hidden_by_an_old_plant(lab, *objects):
+    """The plant revokes those catalogs and functions, and its mirror says that its sender is of 0.5.1."""
+    change(lab, ";".join(f"REVOKE ALL ON {each} FROM PUBLIC" for each in objects))
+    change(lab, "ALTER ROLE reader SET pgdiode.old_sender = on")
+    try:
+        yield
+    finally:
+        for each in objects:
+            change(lab, f"GRANT {'EXECUTE' if 'FUNCTION' in each else 'SELECT'} ON {each} TO PUBLIC")
+        change(lab, "ALTER ROLE reader RESET pgdiode.old_sender")
+
+
 def rows(session, query, *parameters):
     return session.execute(query, parameters or None).fetchall()
 

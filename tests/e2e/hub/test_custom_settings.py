@@ -2,7 +2,7 @@
 
 import psycopg
 import pytest
-from hub_tools import HUB_SERVERS, fails, hub_over, needs_hub, rows
+from hub_tools import HUB_SERVERS, fails, hidden_by_an_old_plant, hub_over, needs_hub, rows
 from verdict import promise
 
 pytestmark = needs_hub
@@ -85,6 +85,27 @@ def test_a_setting_that_changes_nothing_on_the_plant_is_no_obstacle(hub, setting
         alice.execute(f"SET {setting}")
         for table in tables.split():
             assert rows(alice, f"SELECT tenant FROM {table} JOIN plain p USING (tenant)") == _OURS
+
+
+def test_where_a_plant_hides_its_views_any_may_read_a_setting(hub, lab):
+    with hidden_by_an_old_plant(lab, "pg_rewrite"), hub.session() as alice:
+        alice.execute("SET app.tenant = theirs")
+        assert rows(alice, "SELECT tenant FROM plain") == _OURS
+        for table in ("bills", "nested"):
+            with fails("HV000", "may read app.tenant"):
+                alice.execute(f"TABLE {table}")
+
+
+@pytest.mark.parametrize("hidden", ["pg_proc", "pg_depend", "FUNCTION pg_get_ruledef(oid)"])
+def test_views_are_judged_without_the_other_catalogs(hub, lab, hidden):
+    with hidden_by_an_old_plant(lab, hidden), hub.session() as alice:
+        alice.execute("SET app.user_name = alice")
+        for table in ("plain", "nested"):
+            assert rows(alice, f"SELECT tenant FROM {table}") == _OURS
+        alice.execute("SET app.tenant = theirs")
+        for table in ("bills", "nested", "composed", "called", "dynamic"):
+            with fails("HV000", "may read app.tenant"):
+                alice.execute(f"TABLE {table}")
 
 
 def test_a_setting_that_changes_between_rescans_is_checked(hub):

@@ -3,8 +3,20 @@
 import re
 
 import pytest
-from hub_tools import HUB_SERVERS, change, hub_over, is_refusal, last_query, needs_hub, outcome, rows
+from hub_tools import (
+    HUB_SERVERS,
+    change,
+    hidden_by_an_old_plant,
+    hub_over,
+    is_refusal,
+    last_query,
+    needs_hub,
+    outcome,
+    rows,
+)
 from verdict import promise
+
+from lab import wait_for
 
 pytestmark = needs_hub
 
@@ -35,6 +47,7 @@ CREATE SCHEMA unused;
 CREATE FUNCTION unused.ceil(real) RETURNS int LANGUAGE sql RETURN 0;
 CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE EXTENSION intarray; CREATE EXTENSION pg_trgm;
 CREATE EXTENSION pgcrypto; CREATE EXTENSION btree_gist; CREATE EXTENSION ltree"""
+_NEEDED = "pg_cast, pg_depend, pg_operator, pg_policy, pg_proc, pg_rewrite, pg_ts_config, pg_ts_dict"
 _FINDS = "SELECT count(*) FROM notes WHERE to_tsvector({0}note) @@ plainto_tsquery({0}'{1}')"
 
 
@@ -124,6 +137,33 @@ def test_the_status_has_the_cure_too(lab, hub):
         hub.wait_until(lambda status: "GRANT SELECT ON pg_cast" in str(status), "name the cure")
     finally:
         change(lab, "GRANT SELECT ON pg_proc TO PUBLIC")
+
+
+@pytest.mark.parametrize(
+    "catalogs, sees_overloads",
+    [("pg_proc", True), ("pg_proc, pg_operator", True), ("pg_depend, pg_rewrite", True), (_NEEDED, False)],
+)
+def test_the_refusal_begins_with_the_senders_upgrade(lab, hub, catalogs, sees_overloads):
+    hub.stop()
+    hub.wipe()
+    with hidden_by_an_old_plant(lab, catalogs):
+        hub.start()
+        hub.wait_until(lambda status: "upgraded: north. A hub must read" in str(status), "warn", 120)
+        wait_for(hub.answers, "a new server")
+        query = (
+            "SELECT count(*), max(lower(note) || '!'), min(value * 2) FROM notes, setpoints WHERE value > 1"
+        )
+        with hub.session() as alice:
+            alice.execute("SET pgdiode.allow_mixed_joins = on")
+            assert rows(alice, query) == lab.historian.primary.sql(query)
+        promise_right_or_refused(lab, hub, _FINDS.format("", "pump down"))
+        for value in ["round(value)", "sign(value)", "value / 2", "power(value, value)"] * sees_overloads:
+            promise_right_or_refused(lab, hub, f"SELECT {value} FROM setpoints")
+        change(lab, "ALTER ROLE reader RESET pgdiode.old_sender")
+        with hub.session() as alice:
+            assert "GRANT SELECT ON pg_cast" in str(outcome(alice, "TABLE notes"))
+    hub.wait_until(lambda status: "pg_cast" not in str(status), "end its warning")
+    hub.reload()
 
 
 def promise_right_or_refused(lab, hub, query):

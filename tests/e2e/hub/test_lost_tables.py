@@ -154,6 +154,34 @@ def test_an_upgraded_hub_serves_what_it_served_until_the_configuration_says_so(h
         hub.sql(_TOTAL)
 
 
+@pytest.mark.parametrize("upgraded", [True, False])
+def test_a_table_that_one_plant_has_as_a_partition_is_not_lacked(hub, labs, upgraded):
+    change(
+        labs["north"],
+        """DROP TABLE daily; CREATE TABLE years (tag int, mwh int) PARTITION BY LIST (tag);
+        CREATE TABLE daily PARTITION OF years DEFAULT; INSERT INTO years VALUES (1, 1000)""",
+    )
+    hub.reload({"may_lack": ["years"] if upgraded else ["*"]})
+    if upgraded:
+        hub.stop()
+        survey = json.loads((hub.data_dir / "last-survey.json").read_text())
+        for plant in survey["databases"]:
+            plant.update(
+                digest="", database={k: v for k, v in plant["database"].items() if k != "partitions"}
+            )
+        older = {"databases": survey["databases"], "tables": survey["tables"], "lost": []}
+        (hub.data_dir / "last-survey.json").rename(hub.data_dir / "known-tables.json").write_text(
+            json.dumps(older)
+        )
+        start(hub)
+    hub.reload()
+    try:
+        assert hub.value(_TOTAL) == 2000
+        wait_for(lambda: "upgrade" not in str(hub.status()["warnings"]), "no warning")
+    finally:
+        change(labs["north"], "DROP TABLE years")
+
+
 def test_a_condition_names_only_historians_that_there_are_or_were(hub):
     queries = [
         f"{_TOTAL} WHERE historian IN ('south', 'North')",

@@ -1,7 +1,15 @@
 """A later scan of a statement does not read old rows by the plant's new rules."""
 
 import pytest
-from hub_tools import HUB_SERVERS, change, hub_over, is_refusal, needs_hub, waiting_query
+from hub_tools import (
+    HUB_SERVERS,
+    change,
+    hidden_by_an_old_plant,
+    hub_over,
+    is_refusal,
+    needs_hub,
+    waiting_query,
+)
 from verdict import promise
 
 pytestmark = needs_hub
@@ -82,11 +90,15 @@ def test_a_statement_outlasts_a_commit_that_leaves_its_rules_alone(hub, lab, tab
     assert sums_around(hub, lab, table, meanwhile) == _RIGHT
 
 
-def test_a_replaced_function_counts_though_the_plant_hides_its_locks(create_plant):
+@pytest.mark.parametrize(
+    "hidden", [["FUNCTION pg_lock_status"], ["pg_depend"], ["pg_proc", "FUNCTION pg_lock_status"]], ids=str
+)
+def test_a_replaced_function_counts_though_the_plant_hides_a_catalog(create_plant, hidden):
     lab = create_plant()
     lab.historian.primary.sql(_PLANT)
-    with hub_over({"north": lab}, HUB_SERVERS[0], allow_stale=True) as hub:
-        change(lab, "REVOKE ALL ON FUNCTION pg_lock_status FROM PUBLIC")
+    with hub_over({"north": lab}, HUB_SERVERS[0], allow_stale=True) as hub, hidden_by_an_old_plant(
+        lab, *hidden
+    ):
         hub.admin.sql(f"SET search_path = public; {_GATE}")
         with lab.historian.primary.connect() as keeper:
             keeper.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")

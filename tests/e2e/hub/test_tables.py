@@ -137,7 +137,7 @@ def test_no_value_is_misread_while_columns_drift(hub, alice, north, south, sync_
     assert sync_tables() == {"public.t": "replaced"}
     assert columns(hub, "t") == [
         "historian text",
-        "v pgdiode.opaque",
+        "v text",
         "w numeric",
         "s character varying",
         "extra integer",
@@ -161,8 +161,19 @@ def test_a_name_is_compared_as_a_name(hub, alice, north, south):
     hub.reload()
     assert rows(alice, f"SELECT count(*) FROM points WHERE tag = '{tag}' AND mixed = 'a'") == [(2,)]
     assert rows(alice, "SELECT count(*) FROM points WHERE tag = %s", tag) == [(2,)]
+    for test in f"= '{tag}'", f"IN ('a', '{tag}')":
+        with fails("42804", 'column "mixed" is of type name on only some plants'):
+            alice.execute(f"SELECT FROM points WHERE mixed {test}")
+    for number, test in enumerate(["= $1", "IN ($1, 'b')", "= ANY (ARRAY[$1])"]):
+        alice.execute(f"PREPARE find{number} AS SELECT count(*) FROM points WHERE mixed {test}")
+        for plans in ("custom", "generic"):
+            alice.execute(f"SET plan_cache_mode = force_{plans}_plan")
+            assert rows(alice, f"EXECUTE find{number} ('a')") == [(2,)]
+            with fails("42804", 'column "mixed" is of type name on only some plants'):
+                alice.execute(f"EXECUTE find{number} ('{tag}')")
     with fails("42804", 'column "mixed" is of type name on only some plants'):
-        alice.execute(f"SELECT FROM points WHERE mixed = '{tag}'")
+        alice.execute("SELECT FROM points WHERE mixed = ANY (%s)", [["a", tag]])
+    assert rows(alice, "SELECT count(*) FROM points WHERE mixed::name = %s", tag) == [(0,)]
 
 
 def test_text_is_ordered_alike_wherever_the_work_is_done(hub, alice, north, south):
@@ -316,7 +327,7 @@ def test_no_field_is_misread_while_a_composite_type_changes(hub, alice, north, s
 
     change(north, "ALTER TYPE span ADD ATTRIBUTE price money")
     sync_tables()
-    assert columns(hub, "spans") == ["historian text", "s pgdiode.opaque"]
+    assert columns(hub, "spans") == ["historian text", "s text"]
     assert "the hub lacks a field's type" in rows(alice, _DRIFT, "spans")[0][3]
     assert hub.admin.sql("TABLE pgdiode.present_composites") == []
 

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import pytest
-from hub_tools import change, hub_over, outcome
+from hub_tools import change, fails, hub_over, outcome
 from steps import within
 from verdict import open_bug, promise
 
@@ -43,6 +43,20 @@ def test_a_partition_that_one_plant_has_detached_can_be_read(labs, hub):
     change(labs["north"], "ALTER TABLE readings DETACH PARTITION readings_01")
     hub.reload()
     assert hub.value("SELECT count(*) FROM readings_01") == 2
+
+
+def test_a_column_whose_types_conflict_fails_only_the_views_that_use_it(labs, hub):
+    for lab, value in zip(labs.values(), ("1", "date '2026-01-05'"), strict=True):
+        change(lab, f"CREATE TABLE alarms AS SELECT 7 AS id, {value} AS since")
+    (hub.sql_dir / "a.sql").write_text(
+        """CREATE VIEW unique_alarms AS SELECT DISTINCT * FROM alarms;
+        CREATE VIEW united AS TABLE alarms UNION TABLE alarms; REVOKE ALL ON united FROM PUBLIC"""
+    )
+    (hub.sql_dir / "b.sql").write_text("CREATE VIEW total AS SELECT sum(id) FROM alarms")
+    hub.reload()
+    assert hub.value("TABLE total") == 14
+    with fails("42804", 'cannot show column "since"'):
+        hub.sql("SELECT count(*) FROM unique_alarms")
 
 
 @open_bug("a hub's table has the columns of all plants, and fails as a whole beyond 1,600")
