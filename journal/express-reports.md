@@ -29,3 +29,7 @@ A mirror asks only when it is 2 s behind, because a revocation ends sessions ahe
 ## The sender's rest
 
 Among 20,000 tables a revocation took 3.8 to 6.5 s, since the sender rested for 20 times its last reading, and the second reading after a start reads everything. Such readings now have 6 s of credit, and are paid for in the same 5% later.
+
+Smaller readings had no credit at first, which caused a false alarm. A mirror waits 5 s for a report, and then takes each changed membership for a revocation. So one reading of over 250 ms was enough
+to end the audit of a reader whose group was revoked and granted again. With five labs and eight busy loops on one core, readings took 0.3 to 1.1 s, and all five audits ended.
+Smaller readings now have the same credit. Once that is used up, the alarm can still come, since the mirror cannot tell a slow sender from one that cannot read.

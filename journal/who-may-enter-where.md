@@ -38,6 +38,11 @@ less busy for the runs of today's build:
 The 255 ms was the pause's own limit. A commit shared its piece of WAL with the next transaction's locks, which waited for the
 thread that was waiting for the commit. Such a piece is now cut in two.
 
+The mirror once waited for itself in such a pause. While replay lags, it logs in to compare its catalogs with the sender's report, and the stopped postmaster accepted nobody until the watchdog
+woke it after 500 ms. `pg_hba.conf` was out of date by then, and the long pause had used up the share of the next ones. That comparison now follows the pause.
+
+The pause has limits of time, so on a machine that is far overloaded a login can still be refused for a moment after its grant is visible. Its test is therefore marked `timed`.
+
 ## Revocation ahead of replay
 
 | Option | Outcome |

@@ -10,9 +10,9 @@ constexpr Duration kTick = 100ms;
 constexpr Duration kLeastRest = 1s;
 constexpr int kRestShare = 20;  // However often the catalogs change, the plant spends 5% of one core on us.
 constexpr Duration kRepeatInterval = 1min;
-// A reading of all of a database's relations is paid for later, up to this much rest. So the few that follow
-// a start or a migration delay no revocation.
-constexpr Duration kCreditForWholeReadings = 2min;
+// A reading is paid for later, up to this much rest. So a few slow ones delay no report. One that is overdue
+// would have mirrors take each change of a membership for a revocation.
+constexpr Duration kCredit = 2min;
 // A sender that has been this far behind the plant for so long does not learn from the WAL what has changed.
 constexpr Lsn kUnreadWal = 1 << 20;
 constexpr Duration kUnreadFor = 1s;
@@ -81,11 +81,10 @@ class RightsReporter {
     // The routine reading of everything puts off only the next of its kind.
     const Duration rest = news ? kRestShare * survey_.cost() : Duration();
     rest_until_ = began + kLeastRest;
-    if (!everything && news && survey_.read_whole()) {
-      whole_paid_at_ = std::max(whole_paid_at_, began) + rest;
-      rest_until_ = std::max(rest_until_, whole_paid_at_ - kCreditForWholeReadings);
-    } else if (!everything) {
-      rest_until_ = std::max(rest_until_, began + rest);
+    if (!everything && news) {
+      Instant& paid_at = survey_.read_whole() ? whole_paid_at_ : parts_paid_at_;
+      paid_at = std::max(paid_at, began) + rest;
+      rest_until_ = std::max(rest_until_, paid_at - kCredit);
     }
     if (news) sound_at_ = Now();
     sender_.troubles().Set("rights", news || Now() < sound_at_ + kBeforeTrouble
@@ -152,7 +151,8 @@ class RightsReporter {
   RightsReport unsent_;    // News from beyond what the link has sent of the log.
   Instant recap_at_;
   Instant abreast_at_ = Now();  // When the sender had last read nearly all the plant's WAL.
-  Instant whole_paid_at_;
+  Instant whole_paid_at_;       // For readings of all of a database's relations.
+  Instant parts_paid_at_;
   RunId run_ = 0;
   ChangedRelations changed_;
   ChangedRelations again_;

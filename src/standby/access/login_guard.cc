@@ -163,7 +163,7 @@ Result<> LoginGuard::Tend(Connection& session, Lsn replayed, bool admit, const R
     // This one was not needed for safety, and may have met a database that is being dropped.
     spdlog::debug("cannot audit the standby's functions: {}", audited.error().Text());
   }
-  TRY(ChooseAnew(session, replayed, seen, /*urgent=*/false));
+  TRY(ChooseAnew(session, replayed, seen, /*paused=*/false));
 
   Admissions allowed = admit ? readers_.admissions : Admissions();
   // Nobody is turned away until replay stands right before the commit.
@@ -222,13 +222,13 @@ Result<> LoginGuard::ReleaseUnread(Lsn replayed) {
   return {};
 }
 
-// Reads what has changed. Unless it is `urgent`, the grants may be a moment old, since there can be very
-// many.
-Result<> LoginGuard::ChooseAnew(Connection& session, Lsn replayed, const Shared& seen, bool urgent) {
+// Reads what has changed. Unless logins are `paused` for it, the grants may be a moment old, since there can
+// be very many. If they are, no other database can be entered, so the caller must have the roles read again.
+Result<> LoginGuard::ChooseAnew(Connection& session, Lsn replayed, const Shared& seen, bool paused) {
   const bool roles_due =
       !roles_read_at_ || *roles_read_at_ < seen.sensitive_commit || Now() >= next_roles_read_;
   // What was revoked ahead of replay must not come back for that moment.
-  urgent |= !roles_.revoked.empty() || !roles_.losses.empty();
+  const bool urgent = paused || !roles_.revoked.empty() || !roles_.losses.empty();
   const bool grants_due = !grants_read_at_ || (*grants_read_at_ < std::min(replayed, seen.admission_commit) &&
                                                (urgent || Now() >= next_grants_read_));
   if (!roles_due && !grants_due) return {};
@@ -260,8 +260,9 @@ Result<> LoginGuard::ChooseAnew(Connection& session, Lsn replayed, const Shared&
       if (securable.kind == Securable::kConnect && holders.rights.empty())
         roles_.closed_databases.insert(securable.oid);
     }
-    roles_.losses =
-        TRY(losses_.Find(session, connect_, roles_, ahead_->rights, std::min(replayed, seen.catalog_commit)));
+    const Connect none = [](const std::string&) -> Result<Connection> { return Fail("logins are paused"); };
+    roles_.losses = TRY(losses_.Find(session, paused ? none : connect_, roles_, ahead_->rights,
+                                     std::min(replayed, seen.catalog_commit)));
     if (settings_tried_at_ < seen.settings_commit || !refused_for_settings_.Places().empty())
       TrySettings(session, replayed);
     roles_read_at_ = roles_as_of_ = replayed;
@@ -324,7 +325,8 @@ Result<> LoginGuard::Release(Connection& session, const Shared& seen, const Refu
     replayed = TRY(observe_()).replayed;
   }
   if (replayed >= commit.end) {
-    TRY(ChooseAnew(session, replayed, passed, /*urgent=*/true));
+    TRY(ChooseAnew(session, replayed, passed, /*paused=*/true));
+    if (!ahead_->rights.empty()) roles_read_at_.reset();
     TRY(Allow(readers_.admissions, refusals, std::move(pause)));
   }
   shared_.With([&](Shared& shared) {

@@ -91,7 +91,7 @@ class LoginGuard {
   Result<> FollowOverride(Connection& session, const Refusals& refusals);
   void AuditHeld(Connection& session, Shared& seen, const Refusals& refusals);
   Result<> Audit(Connection& session, Lsn replayed, const Refusals& refusals);
-  Result<> ChooseAnew(Connection& session, Lsn replayed, const Shared& seen, bool urgent);
+  Result<> ChooseAnew(Connection& session, Lsn replayed, const Shared& seen, bool paused);
   void TrySettings(Connection& session, Lsn replayed);
   Shared LetGo(const CatalogCommit& commit);
   Result<> Release(Connection& session, const Shared& seen, const Refusals& refusals);

@@ -1,6 +1,7 @@
 """Which roles get in, to which databases, and how soon a change on the plant counts."""
 
 import contextlib
+import itertools
 import time
 
 import psycopg
@@ -124,6 +125,7 @@ def test_a_reader_enters_only_databases_with_a_grant_by_name(start_lab):
     assert answer(mirror, "SELECT 1", **login("alice", "moved")) == 1
 
 
+@pytest.mark.timed  # Logins wait for a commit for half a second at most.
 def test_a_grant_can_be_used_as_soon_as_its_commit_is_seen(start_lab):
     h = start_lab().historian
     mirror = h.mirrors[0]
@@ -146,6 +148,34 @@ def test_a_grant_can_be_used_as_soon_as_its_commit_is_seen(start_lab):
             grant = "GRANT USAGE ON SCHEMA public TO pgdiode_readers"
             commit_and_log_in(f"bare{n}", grant, dbname=f"bare{n}")
     assert_mirrored(h)
+
+
+@pytest.mark.timed
+def test_a_grant_that_replay_reaches_late_does_not_hold_logins_to_the_limit(start_lab):
+    def prepare(h):
+        add_readers(h, "auditor", "witness")
+        h.primary.sql(own_table("witness"))
+        h.primary.sql("CREATE DATABASE bare TEMPLATE template0")
+
+    h = start_lab(prepare, mirrors=0, audit_mirrors=1).historian
+    mirror = h.mirrors[0]
+    witness = mirror.connect(**login("witness"))
+    with begin_audit(mirror, "auditor") as audit:
+        h.primary.sql("TRUNCATE ticks")
+        run_in(h, "bare", "GRANT USAGE ON SCHEMA public TO pgdiode_readers")
+        h.primary.sql("REVOKE SELECT ON witness FROM witness")
+        wait_for_end(witness)  # So the mirror has a report to compare its catalogs with.
+        audit.execute("COMMIT")
+        times = [time.monotonic()]
+
+        def admitted():
+            answered = answer(mirror, "SELECT 1", dbname="bare")
+            times.append(time.monotonic())
+            return answered
+
+        wait_for(admitted, "the grant to count", PATIENCE, interval=0)
+    # After 0.5 s a watchdog ends the pause, and pg_hba.conf is then out of date.
+    assert max(after - before for before, after in itertools.pairwise(times)) < 0.45
 
 
 def test_a_dropped_user_cannot_hold_back_her_own_end(start_lab):
@@ -273,6 +303,30 @@ def test_what_takes_nothing_from_a_reader_ends_no_audit(start_lab):
         h.primary.sql("GRANT SELECT ON private TO witness")
         wait_for_answer(mirror, "SELECT count(*) FROM private", 0, **login("witness"))
         assert not mirror.has_replayed(before)
+
+
+def test_a_slow_reading_of_rights_does_not_put_off_the_next(start_lab):
+    """A report that is overdue would end the audit of anybody whose memberships have been touched."""
+
+    def prepare(h):
+        add_readers(h, "auditor", "early", "late")
+        h.primary.sql("CREATE DATABASE side")
+        run_in(h, "side", f"{own_table('early')}; {own_table('late')}")
+
+    h = start_lab(prepare, mirrors=0, audit_mirrors=1).historian
+    mirror = h.mirrors[0]
+    early, late = (mirror.connect(**login(user, "side")) for user in ("early", "late"))
+    with h.primary.connect(dbname="side") as plant, begin_audit(mirror, "auditor") as audit:
+        h.primary.sql("TRUNCATE ticks")
+        plant.execute("ALTER SYSTEM SET post_auth_delay = 2")  # For each visit to a database.
+        plant.execute("SELECT pg_reload_conf()")
+        plant.execute("REVOKE SELECT ON early FROM early")
+        wait_for_end(early)
+        plant.execute("ALTER SYSTEM RESET post_auth_delay")
+        plant.execute("SELECT pg_reload_conf()")
+        plant.execute("REVOKE SELECT ON late FROM late")
+        wait_for_end(late)
+        assert not has_ended(audit)
 
 
 def test_a_new_owner_or_a_dropped_database_shuts_a_reader_out_behind_an_audit(start_lab):
