@@ -126,3 +126,29 @@ if os.fork() == 0:
     run = start_run(tmp_path, install=f"{sys.executable} orphan.py", build=until_reaped, lint="true")
     assert re.search(r"\n +1 of +\d+ CPU s tests/e2e/hub/\n", run.communicate()[0])
     assert re.fullmatch(r"1\.\d tests/\S+test_b\[c d]\n", (tmp_path / "build/checks/cpu.txt").read_text())
+
+
+def test_unmarked_cases_take_turns_among_the_default_the_newest_and_the_oldest(tmp_path):
+    servers = [tmp_path / str(major) for major in (15, 14, 16, 18)]
+    for server in servers:
+        server.mkdir()
+        (server / "postgres").write_text(f"#!/bin/sh\necho {server.name}\n")
+        (server / "postgres").chmod(0o755)
+    (tmp_path / "test_sample.py").write_text(
+        """import os, pytest
+pytestmark = pytest.mark.parametrize("pg_bin", os.environ["PGDIODE_PG_BINS"].split(":"), ids=lambda p: p[-2:])
+def test_a(pg_bin): pass
+@pytest.mark.three_versions
+def test_b(pg_bin): pass
+def test_c(pg_bin): pass
+@pytest.mark.every_version
+def test_d(pg_bin): pass
+def test_e(pg_bin): pass
+def test_f(pg_bin): pass
+"""
+    )
+    command = [sys.executable, "-m", "pytest", "-q", "--collect-only", "-p", "checks.selection"]
+    environment = {"PYTHONPATH": str(CHECKOUT / "tools"), "PGDIODE_PG_BINS": ":".join(map(str, servers))}
+    said = subprocess.check_output(command, cwd=tmp_path, env=environment, text=True)
+    chosen = " ".join(name + major for name, major in re.findall(r"::test_(.)\[(\d+)]", said))
+    assert chosen == "a15 b15 b14 b18 c18 d15 d14 d16 d18 e14 f15"

@@ -1,5 +1,6 @@
 """A pytest plugin that chooses the tests of each form of scripts/test."""
 
+import collections
 import contextlib
 from pathlib import Path
 
@@ -35,16 +36,28 @@ def _server_of(item: pytest.Item) -> object:
     return item.callspec.params.get("pg_bin") if hasattr(item, "callspec") else None
 
 
+def _usual(items: list[pytest.Item], three: list[str]) -> list[pytest.Item]:
+    """A file's unmarked cases take turns among the `three` servers, so that its subject meets them all."""
+    chosen = []
+    cases: collections.Counter[tuple[object, ...]] = collections.Counter()
+    for item in items:
+        server = _server_of(item)
+        if server is None or item.get_closest_marker("every_version"):
+            chosen.append(item)
+        elif server in three:
+            turn = three[cases[item.path, server] % len(three)]
+            marked = item.get_closest_marker("three_versions") is not None
+            cases[item.path, server] += not marked
+            if marked or server == turn:
+                chosen.append(item)
+    return chosen
+
+
 @pytest.hookimpl(tryfirst=True)  # type: ignore[misc]
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
     default, by_age = servers()[0], sorted(servers(), key=major_version)
     if config.option.extent == "usual":
-        between = set(by_age[1:-1]) - {default}
-        items[:] = [
-            item
-            for item in items
-            if _server_of(item) not in between or item.get_closest_marker("every_version")
-        ]
+        items[:] = _usual(items, list(dict.fromkeys([default, by_age[-1], by_age[0]])))
     elif config.option.extent == "quick":
         items[:] = [item for item in items if _server_of(item) in (None, default)]
         cases: dict[int, pytest.Item] = {}

@@ -17,8 +17,12 @@ import pytest
 
 _TIMEOUT_S = 900
 _TEMPLATES = "PGDIODE_INITDB_TEMPLATES"
-# The programs whose tests run on several versions of PostgreSQL, and whether they run on every one.
-_VERSIONED = {"postgres_test": False, "wal_test": False, "standby_test": True}
+# The programs whose tests run on several versions of PostgreSQL, with the mark that says which.
+_VERSIONED = {
+    "postgres_test": "three_versions",
+    "wal_test": "three_versions",
+    "standby_test": "every_version",
+}
 _PROPERTIES = set(
     "ENVIRONMENT LABELS PROCESSORS SKIP_REGULAR_EXPRESSION SKIP_RETURN_CODE TIMEOUT WORKING_DIRECTORY".split()
 )
@@ -118,6 +122,5 @@ class UnitTests(pytest.File):
             for server in servers() if program in _VERSIONED else servers()[:1]:
                 name = test["name"] + (f"[pg{majors[server]}]" if program in _VERSIONED else "")
                 item = UnitTest.from_parent(self, name=f"{program}::{name}", test=test, pg_bin=server)
-                if _VERSIONED.get(program):
-                    item.add_marker("every_version")
+                item.add_marker(_VERSIONED.get(program, "every_version"))
                 yield item

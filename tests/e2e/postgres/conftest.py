@@ -1,6 +1,7 @@
-"""Every test here runs once for each PostgreSQL in PGDIODE_PG_BINS.
+"""Every test here can run on each PostgreSQL in PGDIODE_PG_BINS.
 
 That is a list of bin directories, separated by colons. The default is all of /usr/lib/postgresql/*/bin.
+Without --full, scripts/test picks one of them, unless the test is marked three_versions or every_version.
 """
 
 import functools

@@ -189,6 +189,7 @@ def test_a_dropped_user_cannot_hold_back_her_own_end(start_lab):
     assert_mirrored(h)
 
 
+@pytest.mark.three_versions
 def test_no_revocation_waits_for_somebody_elses_audit(start_lab):
     revocations = {
         "dropped": "DROP ROLE dropped",
@@ -264,6 +265,7 @@ def assert_shut_out(mirror, sessions, databases=None):
         assert_refused(mirror, **login(user, (databases or {}).get(user, "postgres")))
 
 
+@pytest.mark.three_versions
 def test_what_takes_nothing_from_a_reader_ends_no_audit(start_lab):
     policy = "CREATE POLICY few ON guarded TO auditor USING (n < 5)"
 
@@ -398,6 +400,7 @@ def own_table(name):
         GRANT SELECT, INSERT ON {name} TO {name}"""
 
 
+@pytest.mark.three_versions
 def test_every_kind_of_lost_right_shuts_its_reader_out_behind_an_audit(start_lab):
     # Each reader has a table of its own name.
     losses = {
@@ -450,6 +453,7 @@ def test_every_kind_of_lost_right_shuts_its_reader_out_behind_an_audit(start_lab
     wait_for_answer(mirror, "SELECT count(n) FROM narrowed", 0, **login("narrowed"))
 
 
+@pytest.mark.three_versions
 def test_a_closed_schema_or_a_new_group_shuts_a_reader_out_behind_an_audit(start_lab):
     losses = {
         "joined": "GRANT interns TO joined",

@@ -12,6 +12,8 @@ from story import position
 
 from lab import ports, wait_for
 
+pytestmark = pytest.mark.three_versions
+
 
 def files(directory):
     return {path.name: path for path in directory.iterdir() if path.is_file() and path.suffix != ".partial"}

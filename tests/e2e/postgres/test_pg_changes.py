@@ -17,6 +17,8 @@ from plant_tools import (
 
 from lab import compare, wait_for
 
+pytestmark = pytest.mark.three_versions
+
 
 @pytest.mark.parametrize("megabytes", [1, 16, 64])
 def test_segments_of_any_size_are_filled_and_switched(start_lab, megabytes):

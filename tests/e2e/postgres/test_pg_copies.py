@@ -50,6 +50,7 @@ def speak_german(primary):
 
 
 @pytest.mark.real_disk
+@pytest.mark.three_versions
 def test_whatever_postgres_leaves_out_fails_the_copy_by_name(add_tablespace, create_lab):
     lab = create_lab(primary_settings={"client_min_messages": "error"})
     h = lab.historian
@@ -117,6 +118,7 @@ def assert_first_answer_is_right(mirror, database):
 
 
 @pytest.mark.parametrize("change", [create_then_change_the_template, move_to_a_tablespace_already_read])
+@pytest.mark.three_versions
 def test_a_copy_that_a_file_copy_falls_into_is_taken_again(add_tablespace, create_lab, change):
     lab = create_lab(config={"sender": {"copy.max_mb_per_s": 8}})
     h = lab.historian

@@ -100,6 +100,7 @@ def test_so_does_one_that_a_debugger_holds(start_lab):
     assert_mirrored(h)
 
 
+@pytest.mark.three_versions
 def test_an_audit_mirror_names_the_client_that_stopped_reading(start_lab):
     h = start_lab(with_spare_databases, mirrors=0, audit_mirrors=1).historian
     mirror = h.mirrors[0]
@@ -185,6 +186,7 @@ def test_a_reader_that_fills_the_table_of_locks_goes_before_replay_fails(start_l
     assert_mirrored(h)
 
 
+@pytest.mark.three_versions
 def test_there_is_room_for_all_the_plants_replication_origins(create_lab):
     lab = create_lab()
     h = lab.historian
@@ -202,6 +204,7 @@ def test_there_is_room_for_all_the_plants_replication_origins(create_lab):
         assert bystander.execute("SELECT count(*) FROM pg_replication_origin").fetchone() == (3000,)
 
 
+@pytest.mark.three_versions
 def test_a_standby_that_runs_out_of_room_says_so_and_gets_more(start_lab):
     h = start_lab().historian
     mirror = h.mirrors[0]

@@ -6,6 +6,8 @@ import pytest
 
 from lab import plant
 
+pytestmark = pytest.mark.three_versions
+
 LOCKED = """
     SELECT string_agg(DISTINCT relname, ' ' ORDER BY relname)
     FROM pg_locks JOIN pg_class ON oid = relation WHERE mode = 'AccessExclusiveLock'

@@ -11,6 +11,8 @@ from plant_tools import PATIENCE
 
 from lab.build import CHECKOUT
 
+pytestmark = pytest.mark.three_versions
+
 # As Citus, it must be the first to take these hooks, and calls none before it.
 FIRST = """
 static int queries;

@@ -45,6 +45,7 @@ def assert_crossed(historian, timeline, first_copy):
 
 
 @pytest.mark.parametrize("crash", [False, True], ids=["switchover", "crash"])
+@pytest.mark.three_versions
 def test_a_standby_is_promoted_mid_segment(plant, crash):
     h, spare, _ = plant
     first_copy = copy_run(h)

@@ -12,6 +12,8 @@ from plant_tools import PATIENCE, wait_for_answer
 from lab import wait_for
 from lab.recorded_wal import OURS, STOCK, Recording, compare
 
+pytestmark = pytest.mark.three_versions
+
 # Every kind of index, and files that shrink, go, and come back, under pages that the library has guesses for.
 WORKLOAD = """
 CREATE TABLE t (id int PRIMARY KEY, tag int, words text[], spot point, note text)

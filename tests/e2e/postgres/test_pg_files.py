@@ -64,6 +64,7 @@ TRUNCATE late
 
 
 @pytest.mark.parametrize("checksums", [False, True])
+@pytest.mark.three_versions
 def test_no_kind_of_change_is_taken_for_damage(start_lab, checksums):
     settings = {"max_prepared_transactions": 2, "track_commit_timestamp": "on", "wal_compression": checksums}
     h = start_lab(fill, checksums=checksums, primary_settings=settings).historian

@@ -26,6 +26,7 @@ HOSTILE = {
 }
 
 
+@pytest.mark.three_versions
 def test_settings_of_the_senders_role_do_not_reach_its_sessions(create_lab):
     lab = create_lab(config={"sender": {"primary.keep_old_rows_s": 2}})
     h = lab.historian

@@ -10,6 +10,8 @@ from kits.standbys import major
 from lab import wait_for
 from lab.recorded_wal import OURS, Recording
 
+pytestmark = pytest.mark.three_versions
+
 KINDS = ("btree", "gist", "spgist")
 # One leaf has all entries.
 TABLE = """

@@ -32,6 +32,7 @@ def prepare(h, name):
     h.primary.sql(f"BEGIN; INSERT INTO late VALUES (1); PREPARE TRANSACTION '{name}'")
 
 
+@pytest.mark.three_versions
 def test_prepared_transactions_outlive_their_files(start_lab):
     """Without its file, one is taken for aborted when the plant restarts, and a reader hints its rows so."""
     h = start_lab(lambda h: (fill(h), prepare(h, "copied")), primary_settings=SETTINGS).historian
@@ -70,6 +71,7 @@ def test_a_running_transaction_that_the_commit_log_calls_aborted_is_damage(start
     assert mirror.value("SELECT count(*) FROM late") == 2
 
 
+@pytest.mark.three_versions
 def test_commit_times_are_checked_while_they_are_being_written(start_lab):
     h = start_lab(fill, primary_settings=SETTINGS).historian
     (mirror,) = h.mirrors
@@ -132,6 +134,7 @@ def test_an_old_visibility_map_shows_no_deleted_row_of_a_page_that_replay_writes
 
 
 @pytest.mark.parametrize("stamps", ["kept", "lost"])
+@pytest.mark.three_versions
 def test_an_older_control_file_does_not_have_a_database_copied_again(start_lab, stamps):
     def in_template(h, command):
         with h.primary.connect(dbname="template1") as connection:
@@ -190,6 +193,7 @@ def test_a_page_that_the_wal_does_not_give_whole_is_checked_though_replay_writes
         overwrite(path, 0, old)
 
 
+@pytest.mark.three_versions
 def test_a_multixact_that_has_lost_its_offset_is_damage(start_lab):
     h = start_lab(fill).historian
     (mirror,) = h.mirrors
@@ -201,6 +205,7 @@ def test_a_multixact_that_has_lost_its_offset_is_damage(start_lab):
         overwrite(pgdata(mirror) / "pg_multixact/offsets/0000", 2 * 4, bytes(4))
 
 
+@pytest.mark.three_versions
 def test_a_login_uses_the_catalogs_cache_only_while_it_is_sound(start_lab):
     h = start_lab().historian
     (mirror,) = h.mirrors
@@ -243,6 +248,7 @@ def finish_prepared(h, leave):
 
 
 @pytest.mark.parametrize("times", ["on", "off"])
+@pytest.mark.three_versions
 def test_restarts_under_transactions_of_every_kind_cost_no_rebuild(start_lab, times):
     settings = {**SETTINGS, "track_commit_timestamp": times}
     h = start_lab(

@@ -12,6 +12,8 @@ import pytest
 
 from lab import build
 
+pytestmark = pytest.mark.three_versions
+
 
 def symbols(file, which):
     listed = subprocess.check_output(["nm", "--dynamic", "--format=just-symbols", which, file], text=True)

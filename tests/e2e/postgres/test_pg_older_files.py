@@ -46,6 +46,7 @@ def wait_until_looked_at(mirror, path):
     wait_for(lambda: stamp in (pgdata(mirror) / "pgdiode.stamps").read_bytes(), f"a look at {path.name}")
 
 
+@pytest.mark.three_versions
 def test_every_small_file_that_is_put_back_is_found_or_made_afresh(start_lab, size):
     h = start_lab(fill, primary_settings=SETTINGS).historian
     (mirror,) = h.mirrors

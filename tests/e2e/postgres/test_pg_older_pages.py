@@ -1,6 +1,9 @@
 """Pages whose LSN takes more than a record's header to foresee. Sound ones pass, and older ones do not."""
 
+import pytest
 from files_tools import PAGE, ask, file_of, fill, kill, mending, overwrite, recheck, settle
+
+pytestmark = pytest.mark.three_versions
 
 # Few values make long chains of pages, which a vacuum deletes from, moves and squeezes.
 HASHED = """

@@ -63,6 +63,7 @@ def file_of(mirror, path):
 
 
 @pytest.mark.parametrize("checksums", [True, False])
+@pytest.mark.three_versions
 def test_a_gap_is_cured_in_place_through_kills(start_lab, checksums):
     h = start_lab(prepare, config=PATCHES, checksums=checksums, primary_settings=QUIET).historian
     primary, mirror = h.primary, h.mirrors[0]
@@ -162,6 +163,7 @@ def test_a_fork_that_hides_in_a_gap_is_refused(start_lab, diverge):
     assert_mirrored(h)
 
 
+@pytest.mark.three_versions
 def test_a_patch_on_request_and_a_database_made_again_under_its_oid(start_lab):
     config = {"mirror": {"at_a_gap": "reseed"}, "sender": {"copy.patch_from_mb": 0}}
     h = start_lab(prepare, config=config, primary_settings=QUIET).historian

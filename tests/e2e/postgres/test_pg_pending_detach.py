@@ -3,6 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
+import pytest
 from plant_tools import PATIENCE
 from psycopg.errors import SerializationFailure
 
@@ -23,6 +24,7 @@ def total(report):
         return "fails"
 
 
+@pytest.mark.three_versions
 def test_a_pending_detach_goes_by_the_snapshot_and_outlasts_a_restart(start_lab):
     h = start_lab(lambda h: h.primary.sql(TABLES), primary_settings={"autovacuum": "off"}).historian
     mirror = h.mirrors[0]

@@ -9,6 +9,8 @@ from story import send_a_copy, wait_for_copy
 
 from lab import wait_for
 
+pytestmark = pytest.mark.three_versions
+
 SCHEMA = """
 CREATE TABLE hot (id int PRIMARY KEY, n int, span int4range, tags int[], serial serial);
 CREATE INDEX ON hot (n);

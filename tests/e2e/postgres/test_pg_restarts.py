@@ -65,6 +65,7 @@ def test_a_frozen_sender_cannot_block_a_shutdown(start_lab):
 
 
 @pytest.mark.parametrize("half", ["shipped", "held"])
+@pytest.mark.three_versions
 def test_a_crash_inside_a_large_record(start_lab, half):
     """The sender ships the start of a record only if its disk has no room to hold it."""
     lab = start_lab(primary_settings={"wal_buffers": "1MB"})

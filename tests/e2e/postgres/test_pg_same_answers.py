@@ -40,6 +40,7 @@ def wait_until_closed(mirror: Mirror, *phrases: str) -> None:
 
 
 @pytest.mark.promise(9)
+@pytest.mark.three_versions
 def test_every_source_of_a_setting_counts_and_the_senders_own_do_not(
     start_lab: StartLab, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -195,6 +196,7 @@ def test_a_mirror_is_not_live_while_nobody_can_look_at_the_settings(start_lab: S
     wait_for_answer(mirror, COUNT, 1000)
 
 
+@pytest.mark.three_versions
 def test_the_plant_cannot_configure_the_mirror_or_its_own_sessions(start_lab: StartLab) -> None:
     kept = {
         "ignore_checksum_failure": ("on", "off"),
@@ -276,6 +278,7 @@ def test_an_extensions_secrets_cross_only_if_needed_and_reach_no_reader(start_la
     )
 
 
+@pytest.mark.three_versions
 def test_a_login_trigger_runs_for_readers_as_on_the_plant(start_lab: StartLab) -> None:
     def prepare(h: Historian) -> None:
         if int(h.primary.value("SHOW server_version_num")) < 170000:

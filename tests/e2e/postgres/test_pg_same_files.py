@@ -51,6 +51,7 @@ def fails(mirror, query):
     return False
 
 
+@pytest.mark.three_versions
 def test_the_plants_rules_for_time_zones_count(start_lab, monkeypatch):
     zones = {}
 

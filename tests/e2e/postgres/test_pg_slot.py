@@ -133,6 +133,7 @@ def test_a_sender_that_cannot_keep_up_warns_before_the_limit(start_lab):
     assert_reseed_cures(h)
 
 
+@pytest.mark.three_versions
 def test_a_timeout_for_idle_slots_fails_the_check_and_warns_both_sides(create_lab):
     lab = create_lab()
     h = lab.historian

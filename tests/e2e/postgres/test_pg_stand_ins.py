@@ -79,6 +79,7 @@ def test_open_transactions_and_their_locks_outlast_a_stop_and_a_kill(lab):
     assert len(stand_ins(mirror)) == 2 and builds(mirror) == 1
 
 
+@pytest.mark.three_versions
 def test_overflowed_subtransactions_outlast_a_stop_after_a_restart_of_the_plant(lab):
     h = lab.historian
     primary, mirror = h.primary, h.mirrors[0]
@@ -99,6 +100,7 @@ def test_overflowed_subtransactions_outlast_a_stop_after_a_restart_of_the_plant(
         assert mirror.sql(STATE) == primary.sql(STATE)
 
 
+@pytest.mark.three_versions
 def test_a_mirror_resumes_just_before_a_run_of_index_inserts(lab):
     h = lab.historian
     primary, mirror = h.primary, h.mirrors[0]

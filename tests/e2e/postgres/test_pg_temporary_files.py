@@ -4,9 +4,12 @@ import os
 from pathlib import Path
 
 import psycopg
+import pytest
 from files_tools import PAGE, flip, overwrite, pgdata
 from small_labs import FOR_READERS, bring_up
 from verdict import promise
+
+pytestmark = pytest.mark.three_versions
 
 READINGS = "CREATE TABLE readings AS SELECT n, 'kV=' || 100000 + n AS value FROM generate_series(1, 300000) n"
 HARMS = {
