@@ -16,11 +16,15 @@ from . import cpu_account
 _DURATIONS = Path(__file__).with_name("durations.txt")
 _LISTED_FROM_S = 20
 _BYTES_PER_WORKER = 3 << 30
+_TIMED_DONE = "timed_done"  # A file among the reports.
 
 
 @dataclasses.dataclass(frozen=True)
 class Layout:
-    """Which cores the workers run on. Those for timed tests take other tests once theirs are done."""
+    """Which cores the workers run on, until the timed tests are done. From then on all share every core.
+
+    A test waits for about a third of its time, so there are somewhat more workers than cores.
+    """
 
     timed_cores: list[int]
     other_cores: list[int]
@@ -34,7 +38,7 @@ class Layout:
         if workers < 8:  # No core can be spared, so every test gets two.
             return Layout([], cores, 0, max(min(len(cores) // 2, fit), 1))
         timed = round(workers / 8)
-        return Layout(cores[-2 * timed :], cores[: -2 * timed], timed, workers)
+        return Layout(cores[-2 * timed :], cores[: -2 * timed], timed, min(workers + timed, fit))
 
 
 @dataclasses.dataclass
@@ -44,6 +48,7 @@ class Batch:
     tests: list[int] = dataclasses.field(default_factory=list)
     seconds: float = 0
     timed: bool = False
+    name: str = ""  # In the list of durations.
 
 
 def _function_of(node_id: str) -> str:
@@ -61,24 +66,30 @@ def plan(items: list[pytest.Item]) -> list[Batch]:
         guess = 120 if item.get_closest_marker("long") else 10 if "create_lab" in fixtures else 1
         batch = batches[item.path if shares else index]
         batch.tests.append(index)
+        batch.name = item.path.name if shares else _function_of(item.nodeid)
         if not item.get_closest_marker("skip"):
-            batch.seconds += listed.get(_function_of(item.nodeid), guess)
+            seconds = listed.get(_function_of(item.nodeid), guess)
+            batch.seconds = listed.get(batch.name, batch.seconds + seconds)
             batch.timed |= item.get_closest_marker("timed") is not None
     return sorted(batches.values(), key=lambda batch: -batch.seconds)
 
 
 class LongestFirst(LoadScheduling):  # type: ignore[misc]
-    def __init__(self, config: pytest.Config, log: object, plan_file: Path) -> None:
+    def __init__(self, config: pytest.Config, log: object, reports: Path) -> None:
         super().__init__(config, log)
-        self._plan_file = plan_file
-        self._batches: list[Batch] = []
+        self._reports = reports
+        self.plan: list[Batch] = []
+        self._batches: list[Batch] = []  # Those that no worker has yet.
+        self._timed_left: set[int] = set()
 
     def schedule(self) -> None:
         if getattr(self, "collection") is None:
             if not self._check_nodes_have_same_collection():
                 return
             self.collection = next(iter(self.node2collection.values()))
-            self._batches = [Batch(**each) for each in json.loads(self._plan_file.read_text())]
+            self.plan = [Batch(**each) for each in json.loads((self._reports / "plan.json").read_text())]
+            self._batches = list(self.plan)
+            self._timed_left = {test for batch in self.plan if batch.timed for test in batch.tests}
             self.pending[:] = range(len(self.collection))
             for node in self.nodes:  # One each to begin with, so that the longest all start at once.
                 self._send_batch(node)
@@ -90,6 +101,12 @@ class LongestFirst(LoadScheduling):  # type: ignore[misc]
         while not node.shutting_down and len(self.node2pending[node]) < 2:
             if not self._send_batch(node):
                 node.shutdown()
+
+    def mark_test_complete(self, node: Any, item_index: int, duration: float = 0) -> None:
+        self._timed_left.discard(item_index)
+        if not self._timed_left:
+            (self._reports / _TIMED_DONE).touch()
+        super().mark_test_complete(node, item_index, duration)
 
     def remove_node(self, node: Any) -> str | None:
         """Returns the test in which the worker crashed, which is not run again."""
@@ -126,16 +143,20 @@ class Controller:
         self._failed: set[str] = set()
         self._unjudged: dict[str, str] = {}  # With why.
         self._long = 0
+        self._scheduler: LongestFirst | None = None
 
     def pytest_xdist_make_scheduler(self, config: pytest.Config, log: object) -> LongestFirst:
-        return LongestFirst(config, log, self._reports / "plan.json")
+        self._scheduler = LongestFirst(config, log, self._reports)
+        return self._scheduler
 
     def pytest_configure_node(self, node: Any) -> None:
         timed = len(self._timed_nodes) < self._layout.timed_workers
         if timed:
             self._timed_nodes.add(node)
         node.workerinput.update(
-            timed=timed, cores=self._layout.timed_cores if timed else self._layout.other_cores
+            timed=timed,
+            cores=self._layout.timed_cores if timed else self._layout.other_cores,
+            all_cores=self._layout.other_cores + self._layout.timed_cores,
         )
 
     def pytest_testnodedown(self, node: object) -> None:
@@ -168,7 +189,11 @@ class Controller:
 
     def pytest_sessionfinish(self) -> None:
         slowest = sorted(self._seconds.items(), key=lambda each: -each[1])
-        longest = {_function_of(test): seconds for test, seconds in reversed(slowest)}
+        longest: dict[str, float] = collections.defaultdict(float)
+        if scheduler := self._scheduler:
+            for batch in scheduler.plan:
+                seconds = sum(self._seconds.get(scheduler.collection[test], 0) for test in batch.tests)
+                longest[batch.name] = max(longest[batch.name], seconds)
         table = (
             f"{seconds:.0f} {name}\n"
             for name, seconds in sorted(longest.items())
@@ -213,12 +238,17 @@ def pytest_cmdline_main(config: pytest.Config) -> Any:
         layout = _layout()
         config.option.numprocesses = config.option.numprocesses or layout.workers
         config.option.reports.mkdir(parents=True, exist_ok=True)
+        (config.option.reports / _TIMED_DONE).unlink(missing_ok=True)
         config.pluginmanager.register(Controller(layout, config.option.reports))
     yield
 
 
 @pytest.hookimpl(hookwrapper=True)  # type: ignore[misc]
 def pytest_runtest_protocol(item: pytest.Item) -> Any:
+    if (worker := getattr(item.config, "workerinput", None)) and (
+        item.config.option.reports / _TIMED_DONE
+    ).exists():
+        os.sched_setaffinity(0, worker["all_cores"])
     test = item.session.items.index(item)
     cpu_account.mark_children(test)
     before = sum(os.times()[:4])  # This worker's, and that of the children that it has reaped.

@@ -15,7 +15,7 @@ CHECKOUT = Path(__file__).parents[2]
 PLENTY = 1 << 40
 
 
-@pytest.mark.parametrize("cores, workers, timed", [(1, 1, 0), (2, 1, 0), (4, 2, 0), (8, 8, 1), (32, 32, 4)])
+@pytest.mark.parametrize("cores, workers, timed", [(1, 1, 0), (2, 1, 0), (4, 2, 0), (8, 9, 1), (32, 36, 4)])
 def test_each_timed_worker_has_two_cores_that_no_other_uses(cores, workers, timed):
     layout = Layout.of(list(range(cores)), PLENTY)
     assert (layout.workers, layout.timed_workers, len(layout.timed_cores)) == (workers, timed, 2 * timed)
@@ -37,6 +37,25 @@ def test_the_longest_runs_first(tmp_path):
     run = run_pool(tmp_path, "def test_short(): pass\n@pytest.mark.long\ndef test_slow(): pass\n", workers=1)
     assert run.returncode == 0
     assert run.stdout.index("test_slow") < run.stdout.index("test_short")
+
+
+def test_the_cores_of_timed_tests_are_shared_only_once_those_are_done(tmp_path):
+    tests = """
+import time
+@pytest.mark.long
+@pytest.mark.timed
+def test_timed(request):
+    assert os.sched_getaffinity(0) == set(request.config.workerinput["cores"])
+@pytest.mark.parametrize("n", range(8))
+def test_other(n):
+    deadline = time.monotonic() + 60
+    while not os.path.exists("timed_done"):
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+    open(f"cores-{len(os.sched_getaffinity(0))}", "w").close()
+"""
+    assert run_pool(tmp_path, tests, workers=2).returncode == 0
+    assert (tmp_path / f"cores-{len(os.sched_getaffinity(0))}").exists()
 
 
 def test_a_crash_fails_one_test_and_every_other_runs_once(tmp_path):
