@@ -130,7 +130,8 @@ def main() -> int:
     pytest += [f"--reports={_REPORTS}", "--continue-on-collection-errors", *for_pytest]
     build = Stage("build", ["scripts/build", *(_QUICK_TARGETS.split() if arguments.quick else [])])
     first = [Stage("install", ["scripts/install", "test"], own_session=False), build]
-    second = [] if arguments.quick else [Stage("lint", ["scripts/lint"], _REPORTS / "lint.log")]
+    lint = ["scripts/lint"] if arguments.full else ["scripts/lint", "--spare-tests"]
+    second = [] if arguments.quick else [Stage("lint", lint, _REPORTS / "lint.log")]
     began = time.monotonic()
     try:
         run_side_by_side(first)

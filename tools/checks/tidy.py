@@ -25,7 +25,8 @@ _HEADER_LINE = re.compile(r"^\.+ (.*)\n", re.MULTILINE)  # As -H prints it.
 # What g++ needs for precompiled headers. They would hide a missing #include, and clang cannot read them.
 _PRECOMPILED = re.compile(r" -Winvalid-pch| -include \S+/cmake_pch\.hxx| --param=ggc-\S+")
 _STAND_INS = Path(__file__).resolve().with_name("tidy_include")  # For some third-party headers.
-_FINDING = re.compile(r": error: .* \[([\w.-]+)(?:,[\w.,-]+)?\]$", re.MULTILINE)
+_FINDING = re.compile(r"^(.*: error: .*) \[([\w.-]+)(?:,[\w.,-]+)?\]$", re.MULTILINE)
+_TEST_CODE = re.compile(r"^tests/|_(test|bench|fuzz)\.cc$")
 _NOISE = re.compile(r"^\d+ warnings? generated\.\n", re.MULTILINE)
 
 
@@ -43,7 +44,7 @@ def _file_digest(path: str) -> str | None:
 
 def _checks_to_confirm(run: subprocess.CompletedProcess[str]) -> list[str]:
     """The option that limits clang-tidy to the checks that failed in `run`, or no option if all must run."""
-    checks = set(_FINDING.findall(run.stdout))
+    checks = {check for _, check in _FINDING.findall(run.stdout)}
     # A crash or a compile error ends a run early. The analyser's checks have other names in other versions.
     if run.returncode != 1 or not checks or "clang-diagnostic-error" in checks:
         return []
@@ -56,8 +57,12 @@ def _checks_to_confirm(run: subprocess.CompletedProcess[str]) -> list[str]:
 class Tidy:
     """The working directory must be the checkout. `scratch` is an empty directory."""
 
-    def __init__(self, fast: str | None, build: Path, cache: Path, scratch: Path) -> None:
+    def __init__(
+        self, fast: str | None, build: Path, cache: Path, scratch: Path, analyse_tests: bool
+    ) -> None:
         self._began = time.time()
+        self._analyse_tests = analyse_tests
+        self._overruled: set[tuple[str, str]] = set()  # The newer one's findings that Debian's has let pass.
         self._fast = fast
         self._cache = cache
         self._scratch = scratch
@@ -78,17 +83,26 @@ class Tidy:
         file = self._relative(file)
         # For a file without a compile command, clang-tidy borrows that of another.
         flags = self._flags.get(file) or {each for listed in self._flags.values() for each in listed}
-        passes = self._cache / _digest(json.dumps([self._settings, sorted(flags), file, _file_digest(file)]))
+        options = [] if self._analyse_tests or not _TEST_CODE.search(file) else ["--checks=-clang-analyzer-*"]
+        key = [self._settings, options, sorted(flags), file, _file_digest(file)]
+        passes = self._cache / _digest(json.dumps(key))
         for earlier in passes.glob("*.json"):
             if all(_file_digest(path) == digest for path, digest in json.loads(earlier.read_text()).items()):
                 return None
 
-        run = self._run(self._fast or _DEBIANS, file)
+        run = self._run(self._fast or _DEBIANS, file, *options)
         headers = _HEADER_LINE.findall(run.stderr)
-        if self._fast and run.returncode != 0:
-            run = self._run(_DEBIANS, file, *_checks_to_confirm(run))
-            headers += _HEADER_LINE.findall(run.stderr)
-        if run.returncode != 0:
+        passed = run.returncode == 0
+        if self._fast and not passed:
+            findings, fewer = set(_FINDING.findall(run.stdout)), _checks_to_confirm(run)
+            # A finding in a header comes again with each file that includes it.
+            passed = bool(fewer) and findings <= self._overruled
+            if not passed:
+                run = self._run(_DEBIANS, file, *(fewer or options))
+                headers += _HEADER_LINE.findall(run.stderr)
+                if passed := run.returncode == 0:
+                    self._overruled |= findings
+        if not passed:
             said = run.stdout + _NOISE.sub("", _HEADER_LINE.sub("", run.stderr))
             return f"{said}clang-tidy failed on {file}"
         self._remember(passes, {file, *map(self._relative, headers)})
@@ -121,6 +135,7 @@ def main() -> int:
     parser.add_argument("--build", type=Path, required=True)
     parser.add_argument("--cache", type=Path, required=True)
     parser.add_argument("--jobs", type=int, required=True)
+    parser.add_argument("--spare-tests", action="store_true", help="run no analyser on the code of tests")
     parser.add_argument("files", nargs="+")
     arguments = parser.parse_args()
 
@@ -128,7 +143,9 @@ def main() -> int:
     os.environ["GLIBC_TUNABLES"] = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864"
     failed = False
     with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(arguments.jobs) as pool:
-        tidy = Tidy(arguments.fast, arguments.build, arguments.cache, Path(scratch))
+        tidy = Tidy(
+            arguments.fast, arguments.build, arguments.cache, Path(scratch), not arguments.spare_tests
+        )
         for complaint in filter(None, pool.map(tidy.check, arguments.files)):
             print(complaint, flush=True)
             failed = True

@@ -31,14 +31,16 @@ def project(tmp_path):
 
 
 def configure(project, flags):
-    source = str(project / "src/part.cc")
-    entry = {"directory": str(project), "file": source, "command": f"c++ -std=c++20 {flags} -c {source}"}
-    (project / "compile_commands.json").write_text(json.dumps([entry]))
+    entries = [
+        {"directory": str(project), "file": str(source), "command": f"c++ -std=c++20 {flags} -c {source}"}
+        for source in project.glob("src/*.cc")
+    ]
+    (project / "compile_commands.json").write_text(json.dumps(entries))
 
 
-def tidy(project):
+def tidy(project, *arguments):
     command = [sys.executable, CHECKOUT / "tools/checks/tidy.py", "--fast=./counted", "--build=."]
-    command += ["--cache=cache", "--jobs=1", "src/part.cc"]
+    command += ["--cache=cache", "--jobs=1", *arguments, "src/part.cc"]
     return subprocess.run(command, cwd=project, capture_output=True, text=True)
 
 
@@ -88,3 +90,27 @@ def test_the_analyser_reaches_the_end_of_a_long_test(project, fault):
     )
     (project / ".clang-tidy").write_text("{Checks: 'clang-analyzer-core.*', WarningsAsErrors: '*'}")
     assert "clang-analyzer-core.N" in tidy(project).stdout
+
+
+def test_only_the_analyser_spares_tests_and_only_when_asked(project):
+    fault = "int Read() { int* p = nullptr; return *p; }"
+    (project / "src/part_test.cc").write_text(fault)
+    configure(project, "")
+    assert tidy(project, "--spare-tests", "src/part_test.cc").returncode == 0
+    assert "core.NullDereference" in tidy(project, "src/part_test.cc").stdout
+    (project / "src/part_test.cc").write_text("int* Nothing() { return 0; }")
+    (project / "src/part.cc").write_text(fault)
+    said = tidy(project, "--spare-tests", "src/part_test.cc").stdout
+    assert "core.NullDereference" in said and "modernize-use-nullptr" in said
+
+
+def test_a_finding_that_has_been_overruled_excuses_no_other(project):
+    stricter = 'echo "part.h:1:1: error: new [modernize-use-nullptr]"; clang-tidy "$@"; [ "$1" = --version ]'
+    (project / "counted").write_text(f"#!/bin/sh\n{stricter}\n")
+    (project / "src/first.cc").write_text("int First() { return 1; }")
+    (project / "src/second.cc").write_text("int* Nothing() { return 0; }")
+    configure(project, "")
+    said = tidy(project, "src/first.cc", "src/second.cc").stdout
+    assert [line for line in said.splitlines() if "failed on" in line] == [
+        "clang-tidy failed on src/second.cc"
+    ]
