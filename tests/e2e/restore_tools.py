@@ -98,7 +98,10 @@ def answer(server, query, user="reader", password=None, database="postgres"):
             return connection.execute(query).fetchone()[0]
         except psycopg.errors.InsufficientPrivilege:
             return "denied"
-        except psycopg.errors.AdminShutdown:
+        except psycopg.OperationalError as error:
+            # If libpq sees the connection close in the same read, it keeps the text and not the code.
+            if "due to administrator command" not in str(error):
+                raise
             return "ended"
 
 
