@@ -44,6 +44,8 @@ So it is declared, and any scan that uses it fails. At first its type was `pgdio
 A table can be a partition on another plant, and no survey lists partitions, since they come and go daily. With `may_lack`, or after an upgrade, the hub took that plant to lack the table, found it at each query, and failed for good.
 The survey now asks for the partitions whose names some plants have as tables, and for no others.
 
+A table with over 1,600 column names among the plants is still left out, with a warning. No PostgreSQL can declare that union. Showing 1,600 of the columns was weighed, but `SELECT *` would then be short in silence, and a missing name could mean an outer table's column. Such a table can be read by a route.
+
 ## Historians' names
 
 The check is made before planning, on constants that are compared with a value which can only come from the column `historian`.
