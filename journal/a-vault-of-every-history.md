@@ -52,4 +52,18 @@ Sending the left-out pages from the corporate side would have spared that replay
 No restore gave wrong rows, also from a vault of 0.5.1, across four quick forks, and across patches. It found two faults:
 
 - A period that reached back before a fork took its first settings from the new copy, so a moment before that copy had a later time zone. A period now reaches back only if the copy has the settings with which the last period ended.
-- One is open. A patch that does not fit, because its gap hid a fork, still begins a stretch that `past` lists. One drill in six drew such a moment and failed.
+- A patch that did not fit, because its gap hid a fork, began a stretch that `past` listed. One drill in six drew such a moment and failed.
+
+| Option for such a patch | Verdict |
+|---|---|
+| Lay each patch over the earlier period as it is stored | A whole restore for each gap, inside the mirror |
+| Note the patches that the mirror has refused | A mirror that takes a whole copy or a sibling's never tries the patch |
+| **Note the patch that the mirror has taken, and list only that** | Chosen. A restore still tries the others, since their digests make that safe |
+
+## While the mirror is halted at a fork
+
+The first version read a new history only once a new database had opened. A mirror waits for its operator at a fork, so the vault lost whatever the receivers evicted over a weekend.
+It now goes on from the receivers as soon as it has all of the halted database's WAL.
+
+The halt alone is not enough to go by. After a restart, the old database opens about 0.1 s before the mirror has found the fork again, and would have begun a period of the old history.
+So a database begins no period while some period already holds its last byte.

@@ -66,6 +66,8 @@ class Replica {
   bool for_readers() const { return mark_.has_value(); }
   // Until then, its branch may be one that the plant has left.
   bool admitting() const { return standing_ == Standing::kInUse; }
+  // It is halted, since the plant has gone on with another history.
+  bool forked() const { return forked_; }
   Follower& follower() const { return *follower_; }
   Standby& standby() const { return *standby_; }
 
@@ -89,6 +91,7 @@ class Replica {
   DiskWatch disk_watch_;
   std::atomic<Standing> standing_ = Standing::kUnproven;
   std::atomic<bool> uncompared_;
+  std::atomic<bool> forked_ = false;
   bool overruled_ = false;  // Until the standby has been told.
   std::optional<Lsn> damaged_at_;
   // The last start of the standby after which its files still named this history. Start() vouches for the

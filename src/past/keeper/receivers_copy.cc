@@ -72,16 +72,21 @@ Result<vault::NewSnapshot> HeldCopy::Store(HeldFrames& frames, const vault::Peri
   return *writer.stored();
 }
 
-Result<std::vector<vault::Period>> FindPeriodsOf(const Branch& copy, const vault::Store& store) {
+Result<std::vector<vault::Period>> FindPeriodsWith(RunId run, const Interval& range,
+                                                   const vault::Store& store) {
   std::vector<vault::Period> found;
   for (const vault::Period& period : TRY(vault::Period::List(store))) {
     const auto wal = TRY(vault::PeriodWal::Open(period));
-    if (ReachFrom(wal->held(), copy.tip.point.lsn) < copy.pinned_until) continue;
-    const Result<bool> shares = wal->SharesHistory(copy.legs.front().run, copy.pinned_until);
+    if (ReachFrom(wal->held(), range.lower()) < range.upper()) continue;
+    const Result<bool> shares = wal->SharesHistory(run, range.upper());
     if (!shares && shares.error().code == kVaultDamaged) continue;
     if (TRY(shares)) found.push_back(period);
   }
   return found;
+}
+
+Result<std::vector<vault::Period>> FindPeriodsOf(const Branch& copy, const vault::Store& store) {
+  return FindPeriodsWith(copy.legs.front().run, Interval(copy.tip.point.lsn, copy.pinned_until), store);
 }
 
 }  // namespace pgdiode

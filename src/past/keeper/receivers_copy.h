@@ -43,6 +43,9 @@ struct HeldCopy {
                                    const vault::SnapshotWriter::Options& options) const;
 };
 
+// The periods that have that WAL, of the run's history.
+Result<std::vector<vault::Period>> FindPeriodsWith(RunId run, const Interval& range,
+                                                   const vault::Store& store);
 // The periods that have the WAL which makes a copy consistent. `copy` is from ReadBranch().
 Result<std::vector<vault::Period>> FindPeriodsOf(const Branch& copy, const vault::Store& store);
 

@@ -98,13 +98,12 @@ void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std:
   Threads watcher;
   watcher.Start("vault-doubts", [&](const std::stop_token& /*own*/) { WatchDoubts(replica, stop); });
   // Until then, its WAL may be of a history that the plant has left.
-  while (!replica.admitting()) {
+  while (!replica.admitting() && !replica.forked()) {
     if (!Sleep(50ms, stop)) return;
   }
   const std::lock_guard one_at_a_time(recorder_);
   state_.With([](State& state) { ++state.databases; });
   VaultRecorder recorder(config_, store_, inbox_, replica, stop);
-  const WalLayout layout = replica.follower().branch().layout;
   const auto step = [&]() -> Result<bool> {
     TRY(Open());
     TRY(space_.Check(kLeastRoom));
@@ -129,8 +128,9 @@ void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std:
       if (!caught_up && caught_up.error().code == kDiskFull) state.full = caught_up.error();
       const vault::WalWriter* writer = recorder.writer();
       if (writer == nullptr) return state.recording.reset();
-      if (!state.recording) changed_.Notify();
-      state.recording = {&replica, writer->period(), layout, writer->record_end(), writer->latest_time()};
+      if (!state.recording || state.recording->period.name() != writer->period().name()) changed_.Notify();
+      state.recording = {recorder.is_of_database() ? &replica : nullptr, writer->period(), writer->layout(),
+                         writer->record_end(), writer->latest_time()};
       state.caught_up = caught_up.value_or(false);
       if (state.caught_up) state.caught_up_at = began;
     });

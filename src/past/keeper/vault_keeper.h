@@ -38,7 +38,7 @@ class VaultKeeper {
  private:
   // The period that is being written.
   struct Recording {
-    const Replica* replica = nullptr;  // Only to be compared.
+    const Replica* replica = nullptr;  // Only to be compared. Null if no database has that history.
     vault::Period period;
     WalLayout layout;
     Lsn end = 0;  // Durable.

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kStep = 1s;
 // WAL that the sender cannot repair is given up soon only if every receiver says that it lacks it.
 constexpr Duration kPatience = 3s, kPatienceWithSilentReceivers = 10min;
+constexpr const char* kAfterGapOrFork = "a gap or a fork follows the last one";
 
 bool Follows(const Branch& branch, RunId run) {
   return std::ranges::count(branch.legs, run, &Branch::Leg::run) > 0;
@@ -90,6 +91,7 @@ Result<> VaultRecorder::Written(Result<> outcome) {
   if (!outcome) {
     writer_.reset();
     attached_ = false;
+    refuted_.clear();
   }
   return outcome;
 }
@@ -124,7 +126,51 @@ Result<bool> VaultRecorder::Step(const Outlook& outlook, const vault::KeeperTime
   if (writer_ && !store_.disk->Exists(writer_->period().PathOf("")))
     TRY(Written(Fail("its last period has been removed")));
   const bool busy = !attached_ && TRY(Attach(outlook, now));
-  return attached_ ? Copy(outlook, now) : !busy;
+  if (!attached_) return !busy;
+  const bool caught_up = TRY(Copy(outlook, now));
+  if (caught_up && attached_ && replica_.forked() && TRY(IsDoneWithDatabase())) {
+    attached_ = false;
+    ahead_ = true;
+  }
+  return caught_up;
+}
+
+bool VaultRecorder::is_of_database() const {
+  return attached_ || (replica_.admitting() && Follows(replica_.follower().branch(), writer_->run()));
+}
+
+// After a restart, the mirror may take a while to find the fork again. What the vault holds tells at once.
+Result<bool> VaultRecorder::IsDoneWithDatabase() {
+  const Branch branch = replica_.follower().branch();
+  const Lsn tip = branch.tip.point.lsn;
+  const bool forked = replica_.forked();
+  if (!replica_.admitting()) return forked;
+  const bool follows = Follows(branch, writer_->run());
+  if (follows && !forked) return false;
+  if (stored_tip_ == tip) return true;
+  // The database's own period may have expired.
+  if (!TRY(FindPeriodsWith(branch.legs.back().run, Interval(tip - 1, tip), store_)).empty() ||
+      (forked && !follows && TimeOfFirstFrame(writer_->period()).value_or(WallTime()) > branch.tip.time))
+    stored_tip_ = tip;
+  return stored_tip_ == tip;
+}
+
+Result<bool> VaultRecorder::FollowPlant(const Outlook& outlook, const vault::KeeperTime& now) {
+  if (outlook.plants == Plants::kTwo) return false;
+  const bool grew = TRY(ExtendByAnyRun(outlook, now));
+  NoteQuiet(outlook, now);
+  TRY(Written(writer_->Sync(now)));
+  if (grew) return true;
+  const std::optional<Beginning> beginning = TRY(FindCopy(outlook, 0, 0));
+  if (!beginning || ((IsOnItsWay(outlook) || !HasAllThatIsHeld(outlook)) && !GivesUp(outlook))) return false;
+  TRY(BeginPeriod(beginning, now, kAfterGapOrFork));
+  return true;
+}
+
+// A receiver that has the period's last byte would have any later one.
+bool VaultRecorder::HasAllThatIsHeld(const Outlook& outlook) const {
+  const RunSummary* own = outlook.catalog.Find(writer_->run());
+  return outlook.silent.empty() || (own != nullptr && Holds(own->held, writer_->end() - 1));
 }
 
 // A run is one history, so the branch continues the period if both have its last byte from the same run.
@@ -153,6 +199,7 @@ Result<bool> VaultRecorder::Extend(const Outlook& outlook, RunId run, const vaul
   const RunSummary* summary = outlook.catalog.Find(run);
   if (summary == nullptr || summary->facts.is_copy || outlook.shunned.contains(run)) return false;
   const Lsn from = writer_->end();
+  if (refuted_.contains(run) && refuted_.at(run) == from) return false;
   const Lsn goal = ReachFrom(summary->held, from);
   for (const Instant deadline = Now() + kStep; writer_->end() < goal && Now() < deadline;) {
     const Result<std::vector<Frame>> frames = held_.Fetch(run, writer_->end(), goal);
@@ -162,7 +209,11 @@ Result<bool> VaultRecorder::Extend(const Outlook& outlook, RunId run, const vaul
     }
     if (run != writer_->run()) {
       const auto last = PeriodEnd::Of(writer_->period(), from).value_or(std::nullopt);
-      if (!last || !TRY(last->LeadsTo(frames->front()))) return false;
+      if (!last) return false;
+      if (!TRY(last->LeadsTo(frames->front()))) {
+        refuted_[run] = from;
+        return false;
+      }
     }
     for (const Frame& frame : *frames) TRY(Written(writer_->Add(frame, now)));
     missing_since_.reset();
@@ -178,16 +229,19 @@ Result<bool> VaultRecorder::ExtendByAnyRun(const Outlook& outlook, const vault::
       runs, {}, [&](const RunSummary& run) { return std::pair(run.run != writer_->run(), run.facts.time); });
   for (const RunSummary& run : runs) {
     if (TRY(Extend(outlook, run.run, now))) return true;
+    if (ahead_ && outlook.heard && outlook.heard->beacon.run == writer_->run()) break;  // It has not ended.
   }
   return false;
 }
 
 Result<bool> VaultRecorder::Attach(const Outlook& outlook, const vault::KeeperTime& now) {
   const auto begin = [&](std::string_view why) -> Result<bool> {
+    if (!replica_.admitting()) return false;
     const uint32_t last = writer_ ? writer_->period().number() : 0;
-    TRY(BeginPeriod(outlook, 0, now, why));
+    TRY(BeginPeriod(TRY(FindBeginning(outlook, 0)), now, why));
     return writer_ && writer_->period().number() != last;
   };
+  ahead_ = false;
   if (!writer_) {
     const std::vector<vault::Period> periods = TRY(vault::Period::List(store_));
     if (periods.empty()) return begin("the vault is new");
@@ -195,6 +249,9 @@ Result<bool> VaultRecorder::Attach(const Outlook& outlook, const vault::KeeperTi
     if (!writer_ && TRY(periods.back().RemoveIfEmpty())) return true;
     if (!writer_) return begin("the end of the last one is damaged or missing");
   }
+  ahead_ = TRY(IsDoneWithDatabase());
+  if (ahead_) return FollowPlant(outlook, now);
+  if (!replica_.admitting()) return false;
   // The database may continue the period by another history than the one that it was recording.
   if (replica_.follower().branch().legs.back().run != writer_->run() &&
       TRY(Extend(outlook, writer_->run(), now)))
@@ -207,13 +264,10 @@ Result<bool> VaultRecorder::Attach(const Outlook& outlook, const vault::KeeperTi
   }
   if (outlook.plants == Plants::kTwo) return false;
   if (TRY(ExtendByAnyRun(outlook, now))) return true;
-  // A receiver that has the period's last byte would have any later one.
-  const RunSummary* own = outlook.catalog.Find(writer_->run());
-  const bool ends = outlook.silent.empty() || (own != nullptr && Holds(own->held, writer_->end() - 1));
   if (!continues && !GivesUp(outlook)) return Fail(continues.error());
-  if (continues && !ends && !GivesUp(outlook))
+  if (continues && !HasAllThatIsHeld(outlook) && !GivesUp(outlook))
     return Fail("a receiver that does not answer may have the end of the last period");
-  return begin("a gap or a fork follows the last one");
+  return begin(kAfterGapOrFork);
 }
 
 // Nothing if the vault has no use for the copy, or cannot have its WAL.
@@ -227,11 +281,16 @@ Result<std::optional<VaultRecorder::Beginning>> VaultRecorder::BeginningAt(const
   const RunId run = read->legs.front().run;
   const Lsn from = read->tip.point.lsn;
   const bool ours = Follows(branch, run);
-  if (from <= after || (!ours && copy.facts.time > branch.tip.time)) return std::nullopt;
+  if (from <= after || (ahead_ ? ours : !ours && copy.facts.time > branch.tip.time)) return std::nullopt;
   if (writer_) {
     // An older history has had its period, which may have expired.
-    const bool older = !ours && copy.facts.time < TimeOfFirstFrame(writer_->period()).value_or(WallTime());
-    if (older || !TRY(FindPeriodsOf(*read, store_)).empty()) return std::nullopt;
+    const bool present = ours || (ahead_ && outlook.heard && outlook.heard->beacon.run == run);
+    if (!present && copy.facts.time < TimeOfFirstFrame(writer_->period()).value_or(WallTime()))
+      return std::nullopt;
+    if (!TRY(FindPeriodsOf(*read, store_)).empty()) {
+      placed_.insert(copy.run);
+      return std::nullopt;
+    }
   } else if (read->layout != branch.layout ||
              !LeadsOn(outlook, branch.layout.system_id, from, standby_start)) {
     return std::nullopt;
@@ -252,27 +311,31 @@ Result<std::optional<VaultRecorder::Beginning>> VaultRecorder::BeginningAt(const
   vault::WalContext context{read->layout, served_from, 0, read->histories, read->inventory};
   if (ours) context.histories = branch.histories;
   if (const Result<std::vector<Frame>> frames = held_.Fetch(run, start, start + 1))
-    return Beginning{context, start, frames->front()};
+    return Beginning{context, start, frames->front(), false, copy.run, copy.facts.is_patch()};
   const std::optional<Frame> first = ours ? feed_.ReadFrame(start).value_or(std::nullopt) : std::nullopt;
-  return first ? std::optional(Beginning{context, start, *first, true}) : std::nullopt;
+  return first ? std::optional(Beginning{context, start, *first, true, copy.run, copy.facts.is_patch()})
+               : std::nullopt;
 }
 
-// It is at the oldest copy or patch that no period has, and otherwise where the standby's next snapshot can
-// start. The copy must start beyond `after`.
+// The oldest copy or patch that no period has. It must start beyond `after`.
+Result<std::optional<VaultRecorder::Beginning>> VaultRecorder::FindCopy(const Outlook& outlook, Lsn after,
+                                                                        Lsn standby_start) {
+  if (!writer_) placed_.clear();
+  for (const HeldCopy& copy : HeldCopy::All(outlook)) {
+    if (placed_.contains(copy.run)) continue;
+    if (std::optional<Beginning> found = TRY(BeginningAt(copy, outlook, after, standby_start))) return found;
+  }
+  return std::nullopt;
+}
+
+// It is at a copy, and otherwise where the standby's next snapshot can start.
 Result<std::optional<VaultRecorder::Beginning>> VaultRecorder::FindBeginning(const Outlook& outlook,
                                                                              Lsn after) {
   const Branch branch = replica_.follower().branch();
   const Lsn restartpoint = RestartPoint(PgdataOf(replica_.directory()));
   if (restartpoint == 0) return Fail("cannot read the standby's pg_control");
   const Lsn start = branch.layout.SegmentStart(restartpoint);
-  if (!writer_) begun_with_.clear();
-  for (const HeldCopy& copy : HeldCopy::All(outlook)) {
-    if (begun_with_.contains(copy.run)) continue;
-    if (std::optional<Beginning> found = TRY(BeginningAt(copy, outlook, after, start))) {
-      begun_with_.insert(copy.run);
-      return found;
-    }
-  }
+  if (std::optional<Beginning> found = TRY(FindCopy(outlook, after, start))) return found;
   const vault::WalContext context{branch.layout, branch.tip.point.lsn, 0, branch.histories, branch.inventory};
   // If the database left the last period at a fork, the WAL since can be replayed over that one's snapshots.
   if (const auto left = std::ranges::find(branch.legs, writer_ ? writer_->run() : 0, &Branch::Leg::run);
@@ -288,12 +351,14 @@ Result<std::optional<VaultRecorder::Beginning>> VaultRecorder::FindBeginning(con
   return first ? std::optional(Beginning{context, start, *first, true}) : std::nullopt;
 }
 
-Result<> VaultRecorder::BeginPeriod(const Outlook& outlook, Lsn after, const vault::KeeperTime& now,
+Result<> VaultRecorder::BeginPeriod(const std::optional<Beginning>& beginning, const vault::KeeperTime& now,
                                     std::string_view why) {
   attached_ = false;
-  const std::optional<Beginning> beginning = TRY(FindBeginning(outlook, after));
   if (!beginning) return {};
-  const auto& [context, start, first, of_the_branch] = *beginning;
+  const auto& [context, start, first, of_the_branch, copy, is_patch] = *beginning;
+  placed_.insert(copy);
+  beacon_.reset();
+  refuted_.clear();
 
   TRY(Close(now));
   const Lsn last_end = writer_ ? writer_->end() : start;
@@ -313,6 +378,8 @@ Result<> VaultRecorder::BeginPeriod(const Outlook& outlook, Lsn after, const vau
   const std::vector<vault::Period> periods = TRY(vault::Period::List(store_));
   if (periods.size() < 2) return {};
   TRY(period.WriteReceipt(vault::kEarlierPeriodReceipt));
+  if (is_patch && copy == replica_.follower().branch().copy)
+    TRY(period.WriteReceipt(vault::kPatchFitsReceipt));
   return periods[periods.size() - 2].WriteReceipt(vault::kLaterPeriodReceipt);
 }
 
@@ -327,20 +394,27 @@ Result<bool> VaultRecorder::Copy(const Outlook& outlook, const vault::KeeperTime
       const WalLayout layout = replica_.follower().branch().layout;
       if (writer_->end() >= layout.SegmentStart(RestartPoint(PgdataOf(replica_.directory()))))
         return Fail(frame.error());
-      TRY(BeginPeriod(outlook, writer_->end(), now, "nobody has the WAL after the last one any more"));
+      TRY(BeginPeriod(TRY(FindBeginning(outlook, writer_->end())), now,
+                      "nobody has the WAL after the last one any more"));
       return false;
     }
     missing_since_.reset();
     if (!*frame) break;
     TRY(Written(writer_->Add(**frame, now)));
   }
+  NoteQuiet(outlook, now);
+  TRY(Written(writer_->Sync(now)));
+  return writer_->end() >= std::min(goal, replica_.follower().Secure(0));
+}
 
-  // Only a beacon of this history can say that it has had no more commits.
+// Only a beacon of this history can say that it has had no more commits.
+void VaultRecorder::NoteQuiet(const Outlook& outlook, const vault::KeeperTime& now) {
   if (outlook.heard && (!beacon_ || beacon_->run != outlook.heard->beacon.run)) {
     const Beacon& beacon = outlook.heard->beacon;
-    const bool ours = beacon.plant && beacon.plant->clock != WallTime() && outlook.plants != Plants::kTwo &&
-                      (beacon.run == writer_->run() ||
-                       Compare(beacon.plant->cut, replica_.follower().view().tip.point) == Kinship::kSame);
+    const bool ours =
+        beacon.plant && beacon.plant->clock != WallTime() && outlook.plants != Plants::kTwo &&
+        (beacon.run == writer_->run() ||
+         (attached_ && Compare(beacon.plant->cut, replica_.follower().view().tip.point) == Kinship::kSame));
     beacon_ = ours ? std::optional(beacon) : std::nullopt;
   }
   if (beacon_ && beacon_->plant->committed <= writer_->end()) {
@@ -348,8 +422,6 @@ Result<bool> VaultRecorder::Copy(const Outlook& outlook, const vault::KeeperTime
     // An older word from the primary could pass for a step back of its clock.
     if (plant.silence <= 1s) writer_->NoteQuiet(plant.committed, plant.clock - plant.silence, now);
   }
-  TRY(Written(writer_->Sync(now)));
-  return writer_->end() >= std::min(goal, replica_.follower().Secure(0));
 }
 
 }  // namespace pgdiode

@@ -10,7 +10,8 @@ namespace pgdiode {
 
 // Copies the WAL of one of a mirror's databases into its vault. It goes on in the vault's last period if the
 // database is proven to continue that. Otherwise it finishes that period from the receivers, and does the
-// same for each later history that they hold, until one is the database's. For one thread.
+// same for each later history that they hold, until one is the database's. While the database is halted at a
+// fork, it goes on with the plant's new history from the receivers. For one thread.
 class VaultRecorder {
  public:
   VaultRecorder(const MirrorConfig& config, vault::Store store, const VaultInbox& inbox, Replica& replica,
@@ -20,14 +21,20 @@ class VaultRecorder {
   Result<bool> Step(const Outlook& outlook, const vault::KeeperTime& now);
   Result<> Close(const vault::KeeperTime& now) { return writer_ ? Written(writer_->Close(now)) : Result<>(); }
 
-  // Null until the period is known to be of this database's history.
-  const vault::WalWriter* writer() const { return attached_ ? writer_.get() : nullptr; }
+  // Null until the period is known to be of this database's history, or of one that has followed it.
+  const vault::WalWriter* writer() const { return attached_ || ahead_ ? writer_.get() : nullptr; }
+  // Whether that period may have snapshots of this database.
+  bool is_of_database() const;
 
  private:
   // Nothing until that can be told.
   Result<std::optional<bool>> ContinuesPeriod(const Outlook& outlook);
   // Returns whether there may be more to do at once.
   Result<bool> Attach(const Outlook& outlook, const vault::KeeperTime& now);
+  // Whether the vault has gone on beyond this database, or must do so.
+  Result<bool> IsDoneWithDatabase();
+  // As Attach(), but with no WAL or period that only the database could give.
+  Result<bool> FollowPlant(const Outlook& outlook, const vault::KeeperTime& now);
   // Adds what the receivers hold of a run that continues the period. False if that is nothing.
   Result<bool> Extend(const Outlook& outlook, RunId run, const vault::KeeperTime& now);
   Result<bool> ExtendByAnyRun(const Outlook& outlook, const vault::KeeperTime& now);
@@ -37,12 +44,19 @@ class VaultRecorder {
     Lsn start = 0;
     Frame first;
     bool of_the_branch = false;  // The database gave that frame, and is to give the next ones.
+    RunId copy = 0;
+    bool is_patch = false;
   };
   Result<std::optional<Beginning>> FindBeginning(const Outlook& outlook, Lsn after);
+  Result<std::optional<Beginning>> FindCopy(const Outlook& outlook, Lsn after, Lsn standby_start);
   Result<std::optional<Beginning>> BeginningAt(const HeldCopy& copy, const Outlook& outlook, Lsn after,
                                                Lsn standby_start);
-  Result<> BeginPeriod(const Outlook& outlook, Lsn after, const vault::KeeperTime& now, std::string_view why);
+  Result<> BeginPeriod(const std::optional<Beginning>& beginning, const vault::KeeperTime& now,
+                       std::string_view why);
   Result<bool> Copy(const Outlook& outlook, const vault::KeeperTime& now);
+  void NoteQuiet(const Outlook& outlook, const vault::KeeperTime& now);
+  // Whether no receiver that is silent can have more of the period.
+  bool HasAllThatIsHeld(const Outlook& outlook) const;
   // Whether the sender may yet give the receivers more of the WAL that follows the period.
   bool IsOnItsWay(const Outlook& outlook) const;
   // For WAL that could not be fetched: whether to stop waiting for it.
@@ -58,8 +72,11 @@ class VaultRecorder {
   HeldFrames held_;
   std::unique_ptr<vault::WalWriter> writer_;
   bool attached_ = false;
+  bool ahead_ = false;            // The last step was FollowPlant().
+  Lsn stored_tip_ = 0;            // A period was found to hold the database's WAL up to here.
+  std::map<RunId, Lsn> refuted_;  // These runs do not continue the period from there.
   std::optional<Instant> missing_since_;
-  std::set<RunId> begun_with_;  // No copy begins two periods.
+  std::set<RunId> placed_;  // Copies that have a period, and so begin no other.
   SenderRuns sender_runs_;
   std::optional<Beacon> beacon_;  // Whose WAL has not all been copied yet.
 };

@@ -122,10 +122,14 @@ Result<std::optional<Cover>> BeginAtPatch(Cover cover, const Cover& earlier, con
 // `cover` has all its WAL from `wal_from` on, and no snapshot until `consistent_at`. Damage to an earlier
 // period must not take this one with it.
 std::optional<Cover> BeginEarlier(const Cover& cover, const std::vector<Cover>& earlier,
-                                  const std::vector<SnapshotId>& stored) {
+                                  const std::vector<SnapshotId>& stored, Patches patches) {
+  const Period& period = cover.wal->period();
   for (const Cover& other : boost::adaptors::reverse(earlier)) {
     if (other.layout != cover.layout) continue;
     if (auto begun = BeginAtSharedCommit(cover, other).value_or(std::nullopt)) return begun;
+    if (patches == Patches::kKnownToFit &&
+        (other.span.period + 1 != period.number() || !period.disk().Exists(period.PathOf(kPatchFitsReceipt))))
+      continue;
     for (const SnapshotId& id : stored) {
       if (auto begun = id.patch ? BeginAtPatch(cover, other, id).value_or(std::nullopt) : std::nullopt)
         return begun;
@@ -152,7 +156,7 @@ bool SetTimes(Cover& cover, Lsn served_from, bool cut_short) {
 }  // namespace
 
 Result<std::vector<Cover>> FindCovers(const std::shared_ptr<PeriodWal>& wal, bool vouched, Trust trust,
-                                      const std::vector<Cover>& earlier) {
+                                      const std::vector<Cover>& earlier, Patches patches) {
   const Period& period = wal->period();
   const std::vector<SnapshotId> snapshots = TRY(period.SnapshotsAndPatches());
   std::vector<Cover> covers;
@@ -180,7 +184,7 @@ Result<std::vector<Cover>> FindCovers(const std::shared_ptr<PeriodWal>& wal, boo
                 .layout = layout,
                 .wal_from = layout.SegmentStart(range.lower() + layout.segment_bytes - 1),
                 .consistent_at = has_snapshot ? std::min(first->consistent_at, end + 1) : end + 1};
-    if (std::optional<Cover> begun = BeginEarlier(whole, earlier, snapshots)) {
+    if (std::optional<Cover> begun = BeginEarlier(whole, earlier, snapshots, patches)) {
       whole = std::move(*begun);
     } else if (has_snapshot) {
       whole.wal_from = layout.SegmentStart(first->start);

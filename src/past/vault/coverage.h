@@ -26,9 +26,13 @@ struct Cover {
   std::optional<Stem> stem;
 };
 
+// A gap can hide a fork. Only a patch's digests show that, once it is laid over the files.
+enum class Patches { kAny, kKnownToFit };
+
 // With `vouched`, only WAL that the keys vouch for counts. `earlier` are the covers of the periods before.
 Result<std::vector<Cover>> FindCovers(const std::shared_ptr<PeriodWal>& wal, bool vouched, Trust trust,
-                                      const std::vector<Cover>& earlier = {});
+                                      const std::vector<Cover>& earlier = {},
+                                      Patches patches = Patches::kAny);
 
 // A time that the plant's clock leapt over means the moment of the leap, unless the clock has been set back
 // since, so that the time may yet come. This takes the latter out. `covers` are those of all periods.

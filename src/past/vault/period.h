@@ -58,6 +58,8 @@ std::string DataName(DataId id);
 std::string KeyRecordName(Lsn end);
 // An empty file that says that the plant has run with full_page_writes off. See doubts.h.
 inline constexpr const char* kNoImagesReceipt = "receipts/no-page-images";
+// An empty file that says that the database of the period before has taken this one's patch.
+inline constexpr const char* kPatchFitsReceipt = "receipts/patch-fits";
 
 // The directory of one period. Its listings are in ascending order, and pass over names that are not ours.
 class Period {

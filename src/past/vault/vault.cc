@@ -123,13 +123,16 @@ class OpenVault final : public Vault {
   Result<> Load(const Store& store) {
     for (const Period& period : TRY(Period::List(store))) periods_.push_back(TRY(PeriodWal::Open(period)));
     covers_ = TRY(AllCovers(/*vouched=*/true, trust_));
+    const bool patched =
+        std::ranges::any_of(covers_, [](const Cover& cover) { return cover.stem && cover.stem->patch; });
+    promised_ = patched ? TRY(AllCovers(/*vouched=*/true, trust_, Patches::kKnownToFit)) : covers_;
     return {};
   }
 
   // A leap forward of the plant's clock does not end a span.
   Result<std::vector<VaultSpan>> Spans() override {
     std::vector<VaultSpan> spans;
-    for (const Cover& cover : covers_) {
+    for (const Cover& cover : promised_) {
       const VaultSpan& next = cover.span;
       if (spans.empty() || spans.back().period != next.period || spans.back().to + 1us != next.from)
         spans.push_back(next);
@@ -168,10 +171,10 @@ class OpenVault final : public Vault {
     return Fail(fmt::format("the vault has no period {}", period), "`pgdiode past` lists them");
   }
 
-  Result<std::vector<Cover>> AllCovers(bool vouched, Trust trust) const {
+  Result<std::vector<Cover>> AllCovers(bool vouched, Trust trust, Patches patches = Patches::kAny) const {
     std::vector<Cover> covers;
     for (const std::shared_ptr<PeriodWal>& wal : periods_) {
-      std::ranges::move(TRY(FindCovers(wal, vouched, trust, covers)), std::back_inserter(covers));
+      std::ranges::move(TRY(FindCovers(wal, vouched, trust, covers, patches)), std::back_inserter(covers));
     }
     ForgetUndoneLeaps(covers);
     return covers;
@@ -219,7 +222,8 @@ class OpenVault final : public Vault {
       };
       if (std::ranges::none_of(meanings, same)) meanings.emplace_back(cover, stop);
     }
-    if (meanings.empty()) return WithDamage(RefuseUncovered(covers, at, TRY(FindDistrust(at, period))));
+    if (meanings.empty())
+      return WithDamage(RefuseUncovered(Within(promised_, period), at, TRY(FindDistrust(at, period))));
     const Lsn limit = meanings.front().second.lsn;
     if constexpr (std::is_same_v<At, WallTime>) {
       for (auto& [cover, stop] : meanings) stop.lsn = TRY(EndOfLastTransaction(*cover, at, stop.lsn));
@@ -248,6 +252,7 @@ class OpenVault final : public Vault {
   const Trust trust_;
   std::vector<std::shared_ptr<PeriodWal>> periods_;
   std::vector<Cover> covers_;
+  std::vector<Cover> promised_;  // These are listed. A restore also tries the others.
 };
 
 }  // namespace

@@ -35,6 +35,7 @@ class WalWriter {
   Result<> Close(const KeeperTime& now);
 
   const Period& period() const { return period_; }
+  const WalLayout& layout() const { return context_.layout; }
   Lsn end() const { return block_.summary.end; }
   Lsn record_end() const { return block_.summary.record_end; }
   RunId run() const { return context_id_.run; }  // Of the last frame.

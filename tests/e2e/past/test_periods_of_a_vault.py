@@ -1,12 +1,12 @@
 """A vault has the moments of every history, from its first to its last."""
 
-from kits.vaults import periods, verify
-from restore_tools import now, past_answer, restored_answers, wait_until_kept
+from kits.vaults import periods, spans, store_wal_after_a_backup, verify, wait_until_stored
+from restore_tools import KEEPS_PAST, now, past_answer, restored_answers, wait_until_kept
 from small_labs import FOR_READERS, bring_up
-from steps import noise, serving
+from steps import lsn_number, noise, serving
 from story import LOSSLESS, commit, send_a_copy, wait_for_cause
 
-from lab import plant, wait_for
+from lab import copies, plant, wait_for
 from lab.disk import Snapshot
 from lab.plant import PATIENCE
 
@@ -82,3 +82,55 @@ def test_no_moment_after_a_fork_gets_the_later_settings_of_the_new_copy(new_lab)
     _, before_the_copy, after_it = moments
     assert past_answer(h, after_it, "SHOW timezone") == "Asia/Tokyo"
     assert past_answer(h, before_the_copy, "SHOW timezone") in ("UTC", "refused")
+
+
+def test_a_mirror_that_is_halted_at_a_fork_stores_the_new_history(start_lab):
+    lab = start_lab(commit, config=KEEPS_PAST, diode_args=LOSSLESS)
+    h, mirror, moments = lab.historian, lab.historian.mirrors[0], {}
+    for _ in range(2):
+        _, backup = store_wal_after_a_backup(h)
+        note(h, moments)
+        wait_until_kept(h)
+        h.primary.stop()
+        backup.restore()
+        plant.start(h.primary)
+        commit(h, 500)
+        wait_for_cause(mirror, "halted", "fork", PATIENCE)
+        wait_until_stored(h)
+        mirror.stop()
+        mirror.start()
+    note(h, moments)
+    last = wait_until_kept(h)
+    assert {moment: past_answer(h, moment, COUNT) for moment in moments} == moments
+    assert [each["snapshots"] for each in periods(mirror)][1:] == [0, 0], "they would be of the old history"
+
+    mirror.run("reseed")
+    wait_for(lambda: serving(mirror), "the mirror to be live", PATIENCE)
+    stored = wait_until_stored(h)
+    assert len(periods(mirror)) == 3 and stored in spans(mirror)[-1]
+    assert past_answer(h, last, COUNT) == h.primary.value(COUNT) - 1
+    assert verify(lab, mirror.home / "data/vault") == []
+
+
+def test_no_moment_is_listed_that_needs_a_patch_of_another_history(start_lab):
+    lab = start_lab(commit, config={**KEEPS_PAST, "sender": {"copy.patch_from_mb": 0}})
+    h, mirror = lab.historian, lab.historian.mirrors[0]
+    h.primary.sql("CREATE TABLE marks AS SELECT generate_series(1, 100) n")
+    _, backup = store_wal_after_a_backup(h)
+    h.primary.sql("DELETE FROM marks")
+    copies.stop_shipping(h)
+    h.primary.stop()
+    backup.restore()
+    plant.start(h.primary)
+    plant.drop_slot(h.primary)
+    plant.recycle_wal(h.primary)
+    copies.open_gap(h)
+    mirror.run("reseed")
+    commit(h)
+    behind_the_patch = lsn_number(h.primary.lsn())
+    commit(h)
+    h.sender.run("resend", "--copy")
+    wait_for(lambda: serving(mirror), "the mirror to be live", PATIENCE)
+    stored = wait_until_stored(h)
+    wait_for(lambda: periods(mirror)[-1]["patches"], "the patch", PATIENCE, 0.5)
+    assert stored in spans(mirror)[-1] and behind_the_patch not in spans(mirror)[-1]

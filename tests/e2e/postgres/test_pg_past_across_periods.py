@@ -43,6 +43,7 @@ def test_patches_lead_a_restore_and_a_rebuild_over_two_gaps(start_lab, add_table
     for snapshot in list(vault.glob("*/*/*.snapshot")):  # As if they had not been taken yet.
         snapshot.unlink()
     assert verify(lab, vault, gaps_before=[2, 3]) == []
+    assert all(each["spans"] for each in periods(mirror))
     assert restored_answers(h, moment, query) == [rows, rows]
     assert "passed" in mirror.run("drill", f"--at={moment}").stdout
 
