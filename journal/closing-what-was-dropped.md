@@ -27,4 +27,7 @@ A dropped object fails on the plant too, so this ends no audit that the plant wo
 - **A table that is swapped each night.** The plant never lacks it, so failing it would be a false alarm. It is compared with the table that now has its name, and a drop is reported 3 s late so that the grants can follow.
 - **A function that runs as its caller.** It shows no row by itself, and the planner may inline it past our hook, so it is not closed. But a policy can call it by name, so one that is made again counts as replaced.
 - **Large objects.** Closing all of them at any change of `pg_largeobject_metadata` needs the WAL, which a backlog withholds. The sender now reports the ends of each range of OIDs with one owner, in blocks of 4,096.
-  A million objects of one owner make 245 entries. Owners that alternate cost 9 bytes an object before packing. An object in the middle of a range that gets a new owner and is unlinked at once is still missed.
+  A million objects of one owner make 245 entries. Owners that alternate cost 9 bytes an object before packing.
+- **An unlinked large object within a range.** The sender first ended a range at each missing OID, but only if a member of `pgdiode_readers` could read by owning. A mirror with another group of readers missed the object.
+  A count or a digest of each block costs least, but cannot tell a new object from a lost one, so every append would close up to 4,096 objects during an audit.
+  The report now has a bit for each object whose owner has a member that can log in. That is 9 bytes for each 32 OIDs that hold any, before packing, against 18 for each hole.

@@ -84,6 +84,8 @@ struct Right {
     kViewName = 'v',    // `part` is a hash of a view's schema and name.
     // The same for any other relation or a function, but not from 0.5.1. `role` is 1 for SECURITY DEFINER.
     kObjectName = 'N',
+    kPresent = 'e',  // `role` has a bit for each large object among the 32 OIDs from `part` on, if it can be
+                     // read by owning.
     kDropped = 'd',  // The column `part` is reported as open to all only because it has been dropped.
   };
 

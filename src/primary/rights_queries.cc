@@ -90,21 +90,21 @@ constexpr const char* kObjects = R"(
 
 constexpr const char* kWorthReporting = "acl IS NOT NULL OR kind <> 'L' AND oid >= 16384";
 
-// Large objects can be millions, but have few owners. Where a reader is a member of the owner, a range also
-// ends at each OID that no object has, so that a mirror sees which are gone.
+// Large objects can be millions, but have few owners. Where anybody who can log in is a member of the owner,
+// a mirror must also see which are gone. The plant cannot know which of those roles a mirror admits.
 constexpr const char* kLargeObjectOwners = R"(
-  SELECT {}, 'O', block, string_agg(concat(' o ', oid, ' ', lomowner,
-    CASE WHEN gap_after AND NOT ends_block THEN concat(' o ', oid + 1, ' 0') END), '') FROM (
-    SELECT oid, lomowner, oid & -4096 block, oid & 4095 < oid - coalesce(lag(oid) OVER w, 0) begins_block,
-      oid | 4095 < coalesce(lead(oid) OVER w, 4294967296) ends_block,
-      (lomowner = lag(lomowner) OVER w AND lomowner = lead(lomowner) OVER w) IS NOT TRUE by_other_owner,
-      is_readers AND lag(oid) OVER w < oid - 1 gap_before, is_readers AND lead(oid) OVER w > oid + 1 gap_after
-    FROM (SELECT oid id, oid::int8, lomowner, lomowner = ANY (ARRAY(
-        SELECT owner FROM (SELECT DISTINCT lomowner FROM pg_largeobject_metadata OFFSET 0) owners (owner) WHERE EXISTS (
-          SELECT FROM pg_roles r WHERE rolcanlogin AND NOT rolsuper AND pg_has_role(r.oid, owner, 'MEMBER')
-            AND pg_has_role(r.oid, to_regrole('pgdiode_readers')::oid, 'MEMBER') IS NOT FALSE))) is_readers
-      FROM pg_largeobject_metadata WHERE oid BETWEEN '{}' AND '{}') numbered WINDOW w AS (ORDER BY id)) objects
-  WHERE begins_block OR ends_block OR by_other_owner OR gap_before OR gap_after GROUP BY block)";
+  WITH objects AS NOT MATERIALIZED (
+    SELECT oid id, oid::int8, lomowner FROM pg_largeobject_metadata WHERE oid BETWEEN '{1}' AND '{2}')
+  SELECT {0}, 'O', block, string_agg(words, '') FROM (
+    SELECT oid & -4096 block, concat(' o ', oid, ' ', lomowner) words FROM (
+      SELECT oid, lomowner, (lomowner = lag(lomowner) OVER w AND lomowner = lead(lomowner) OVER w
+        AND lag(oid) OVER w >> 12 = lead(oid) OVER w >> 12) IS NOT TRUE is_end
+      FROM objects WINDOW w AS (ORDER BY id)) ranges WHERE is_end
+    UNION ALL SELECT (oid & -32) & -4096, concat(' e ', oid & -32, ' ', bit_or(1::int8 << (oid & 31)::int)) FROM objects
+    WHERE lomowner = ANY (ARRAY(
+      SELECT lomowner FROM (SELECT DISTINCT lomowner FROM objects OFFSET 0) owners WHERE EXISTS (
+        SELECT FROM pg_roles r WHERE rolcanlogin AND NOT rolsuper AND pg_has_role(r.oid, lomowner, 'MEMBER'))))
+    GROUP BY oid & -32) parts GROUP BY block)";
 
 // As IsListed() and Listing() say.
 constexpr const char* kListed = R"(

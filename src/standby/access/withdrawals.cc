@@ -1,5 +1,7 @@
 #include "standby/access/withdrawals.h"
 
+#include <bit>
+
 #include "standby/access/losses.h"
 
 namespace pgdiode {
@@ -23,23 +25,31 @@ std::map<Oid, std::set<Oid>> Reaches(const Roles& roles) {
   return reaches;
 }
 
-// A range of large objects with one owner, which is kPublic where there are none.
+// A range of large objects with one owner.
 struct Owned {
   Oid first = 0;
   Oid last = 0;
   Oid owner = 0;
 };
 
+// Those of the objects that somebody can read as their owner. They have no holes.
 std::vector<Owned> Ranges(const Holders& block) {
   std::vector<Owned> ranges;
-  for (const Right& end : block.rights) {
-    if (ranges.empty() || ranges.back().owner != end.role) ranges.push_back({end.part, 0, end.role});
-    ranges.back().last = end.part;
+  for (const Right& word : block.rights) {
+    for (uint32_t bits = word.kind == Right::kPresent ? word.role : 0; bits != 0; bits &= bits - 1) {
+      const Oid object = word.part + std::countr_zero(bits);
+      const auto end = block.rights.lower_bound({Right::kOwn, object});
+      if (end == block.rights.end()) continue;
+      if (ranges.empty() || ranges.back().owner != end->role || ranges.back().last + 1 != object)
+        ranges.push_back({object, 0, end->role});
+      ranges.back().last = object;
+    }
   }
   return ranges;
 }
 
-// The parts of `range` that lie in none of `plant`, or in one with another owner. That owner comes with each.
+// The parts of `range` that lie in none of `plant`, or in one with another owner. That owner, or kPublic,
+// comes with each.
 std::vector<Owned> Lost(const Owned& range, const std::vector<Owned>& plant) {
   std::vector<Owned> lost;
   uint64_t next = range.first;
@@ -114,7 +124,6 @@ Withdrawals CloseParts(const Roles& roles, const RightsReport& standby, const Ri
     if (securable.kind == Securable::kLargeObjectOwners && before.rights != after.rights) {
       const std::vector<Owned> now = Ranges(after);
       for (const Owned& range : Ranges(before)) {
-        if (range.owner == kPublic) continue;
         for (const Owned& lost : Lost(range, now)) {
           close({{securable.database, Securable::kLargeObject, lost.first}, lost.last}, range.owner,
                 lost.owner == kPublic ? std::set<Oid>() : std::set{lost.owner});

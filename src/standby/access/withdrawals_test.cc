@@ -43,16 +43,21 @@ TEST(WithdrawalsTest, AListOfObjectsSaysNothingOfALaterOne) {
 TEST(WithdrawalsTest, OnlyTheLargeObjectsThatHaveLeftTheirOwnerAreClosed) {
   const Securable block{kDatabase, Securable::kLargeObjectOwners, 0};
   const auto own = [](Oid object, Oid owner) { return Right{Right::kOwn, object, owner}; };
+  const auto present = [](Oid first, Oid last, uint32_t except = 0) {
+    return Right{Right::kPresent, 0, ((2U << last) - (1U << first)) & ~except};
+  };
   const auto closed = [](Oid first, Oid last) {
     return Withdrawal{{kDatabase, Securable::kLargeObject, first}, last, kAlice};
   };
-  const RightsReport standby = {{block, {0, {own(10, kAlice), own(20, kAlice)}}}};
-  EXPECT_EQ(CloseParts(TwoReaders(), standby, {{block, {9, {own(10, kAlice), own(30, kAlice)}}}}),
-            Withdrawals());
-  EXPECT_EQ(CloseParts(
-                TwoReaders(), standby,
-                {{block,
-                  {9, {own(12, kAlice), own(14, kAlice), own(15, kBob), own(16, kAlice), own(20, kAlice)}}}}),
+  const RightsReport standby = {{block, {0, {own(10, kAlice), own(20, kAlice), present(10, 20)}}}};
+  const auto closed_by = [&](const std::set<Right>& plant) {
+    return CloseParts(TwoReaders(), standby, {{block, {9, plant}}});
+  };
+  EXPECT_EQ(closed_by({own(10, kAlice), own(30, kAlice), present(10, 30, 1 << 25)}), Withdrawals());
+  EXPECT_EQ(closed_by({own(10, kAlice), own(30, kAlice), present(10, 30, 1 << 17)}),
+            Withdrawals({closed(17, 17)}));
+  EXPECT_EQ(closed_by({own(12, kAlice), own(14, kAlice), own(15, kBob), own(16, kAlice), own(20, kAlice),
+                       present(12, 20)}),
             Withdrawals({closed(10, 11), closed(15, 15)}));
 }
 

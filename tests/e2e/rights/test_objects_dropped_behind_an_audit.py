@@ -125,3 +125,13 @@ def test_what_the_plant_has_dropped_cannot_be_opened_and_no_session_ends(held, c
     # A report may have come between a REVOKE and its drop.
     lost_nothing = set(setups) - {"dropped"}
     assert not ended(audit) and not [name for name in lost_nothing if ended(sessions[name])]
+
+
+def test_an_unlinked_large_object_is_closed_in_any_group_of_readers(held):
+    outsider = "CREATE ROLE auditors ROLE reader, @; GRANT CONNECT ON DATABASE postgres TO auditors"
+    setup = f"{OWNED.format('9000, 9099, 3')}; {outsider}; REVOKE pgdiode_readers FROM @"
+    h, mirror, _ = held({"ann": setup}, config={"h1-audit-mirror-1": {"postgres.reader_group": "auditors"}})
+    assert sees(mirror, "ann", large_object(9048))
+    run(h, "ann", "ALTER LARGE OBJECT 9048 OWNER TO postgres; SELECT lo_unlink(9048)")
+    wait_for(lambda: not sees(mirror, "ann", large_object(9048)), "the object to close", PATIENCE)
+    assert all(sees(mirror, "ann", large_object(oid)) for oid in range(9000, 9100, 3) if oid != 9048)
