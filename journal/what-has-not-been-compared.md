@@ -28,13 +28,21 @@ Each case below gave a wrong answer on 0.5.1, in a test that now passes. The rul
 
 A worker that fails on a row is started again every 5 s, and looks sound for a moment. So a subscription counts as running only once two looks have seen the same process.
 
-## What was left
+## A locale that is edited on the mirror's machine
 
-A locale that somebody edits on the mirror's own machine is still noticed only after about two minutes. A check at each login would have to know which files the C library will open
-for each locale's name. A stock standby never notices such an edit.
+Each database was inspected once a minute, and each digest was kept for a minute, so an edit was used for about two. These options were weighed by reading. Only the last was built.
+
+| Option | Outcome |
+|---|---|
+| Have the mirror watch the files | Queries would use the edit until it had compared them |
+| Load each locale in the postmaster, so that sessions inherit it | glibc maps the files, so an edit in place reaches every session all the same |
+| Refuse a locale whose files have changed, until a restart | An update of the package writes the same bytes again, and would close all mirrors at once |
+| **Each session takes a stamp of the files, and waits until the mirror has compared that stamp** | Chosen |
+
+The session posts the stamp itself, so the mirror needs no view of the standby's root, and an idle one does no work. A session looks at its login, and before and after a statement, but at most once a millisecond and for 2% of its time.
+A plant with only the C locale has no file to look at. The paths follow glibc's rules for a name, and leave out `locale.alias`, which glibc calls obsolete.
 
 ## A wrong guess
 
-A restore closes a table whose policy reads a column, also if the policy was only made again with other spacing. That looked like a digest that depends on the text.
-But the digests are equal, and the table is closed just the same if the policy is never touched. The cause is the rule that [a server of the past](a-server-of-the-past.md) cannot tell which old values were rights:
-a row that has since been marked secret would show. To open such a table safely, a restore would have to prove that no row has changed since, which takes a scan of today's table and holds for no table of readings.
+A restore closed a table whose policy reads a column, also if the policy was only made again with other spacing. That looked like a digest that depends on the text.
+But the digests are equal, and 0.5.1 closed the table just the same if the policy was never touched. The cause was the rule that [a server of the past](a-server-of-the-past.md#a-row-that-carries-its-own-mark) cannot tell which old values were rights.

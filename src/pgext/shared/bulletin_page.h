@@ -127,6 +127,10 @@ struct BulletinPage {
   // Of UptimeNs(): see pgext/strict_sessions.h. It is 0 until the mirror has been live.
   std::atomic<int64_t> strict_until;
   Posted<Databases> closed;  // No reader may begin a transaction there.
+  // Stamps of the locales' files: see pgext/unlike_locales.h. Any session writes the first.
+  std::atomic<uint64_t> seen_locales;
+  std::atomic<uint64_t> compared_locales;
+  Posted<Databases> unlike_locales;  // As of that comparison.
   Posted<HubAccess> hub_access;
   Posted<State> state;
   Posted<ServedHistory::Text> history;

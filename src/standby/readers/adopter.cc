@@ -9,6 +9,7 @@
 #include "primary/zone_survey.h"
 #include "standby/access/settings_choice.h"
 #include "standby/readers/fitness.h"
+#include "standby/readers/locale_paths.h"
 
 namespace pgdiode {
 namespace {
@@ -54,11 +55,13 @@ Result<> Adopter::Adopt(const Inventory& inventory, std::set<std::string> unlike
   removed_ = custom_;
   std::erase_if(removed_, [&](const std::string& name) { return choice.values.contains(name); });
   if (!removed_.empty()) choice.values["jit"] = "off";  // Compiled expressions would bypass the library.
-  unlike_formats_ = TRY(FindUnlikeFormats(session, inventory.format_digests));
   unlike_providers_ = std::move(unlike_providers);
   inventory_ = inventory;
   older_release_ = WarningOfOlderRelease(inventory, session.server_version());
+  const char* const locpath = secure_getenv("LOCPATH");
+  locale_paths_ = LocalePaths(inventory, locpath != nullptr ? locpath : "");
   TRY(Shade(session));
+  TRY(CompareFormats(session));
   if (!choice.objection) choice.objection = unshaded_;
   if (choice.objection || choice.values == adopted_) {
     objection_ = choice.objection;
@@ -94,6 +97,19 @@ Result<> Adopter::Adopt(const Inventory& inventory, std::set<std::string> unlike
   if (objection) return {};
   adopted_ = choice.values;
   spdlog::info("the standby has adopted {} of the plant's settings", taken.size());
+  return {};
+}
+
+// A session keeps the locales that it has loaded. That of ReadBack() has posted the stamp of a new list.
+Result<> Adopter::CompareFormats(Connection& session) {
+  const uint64_t stamp = directory_.bulletin().page().seen_locales;
+  std::vector<std::string> unlike;
+  if (!inventory_->format_digests.empty()) {
+    Connection fresh = TRY(connect_());
+    unlike = TRY(FindUnlikeFormats(fresh, inventory_->format_digests));
+  }
+  if (std::exchange(unlike_formats_, unlike) != unlike) TRY(Shade(session));
+  locales_ = stamp;
   return {};
 }
 
@@ -162,6 +178,7 @@ Result<> Adopter::Shade(Connection& session) {
   add_list("list/removed", removed_);
   add_list("list/providers", unlike_providers_);
   add_list("list/formats", unlike_formats_);
+  add_list("list/locales", locale_paths_);
   if (choice == shaded_) return {};
   shaded_.reset();
   TRY(directory_.WriteShadows(choice.files));

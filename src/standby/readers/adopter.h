@@ -26,6 +26,9 @@ class Adopter {
 
   const std::optional<Error>& objection() const { return objection_; }
   std::optional<std::string> warning() const;
+  // The stamp of the locales' files whose formats it has compared, and whether a session has seen another.
+  uint64_t locales() const { return locales_; }
+  bool locales_changed() const { return directory_.bulletin().page().seen_locales != locales_; }
   // Whether the postmaster has cached a time zone's old rules, which only a restart cures.
   bool stale_zone() const { return stale_zone_; }
   // Custom settings that the plant has no more. A reload leaves them empty, so until a restart the library in
@@ -35,6 +38,7 @@ class Adopter {
  private:
   // Returns whether the postmaster has taken every setting.
   Result<bool> Reload();
+  Result<> CompareFormats(Connection& session);
   Result<> Shade(Connection& session);
   Result<std::optional<Error>> ReadBack(const Shadows::Choice& choice, Connection& session);
 
@@ -47,6 +51,8 @@ class Adopter {
   std::set<std::string> removed_;
   std::set<std::string> unlike_providers_;
   std::vector<std::string> unlike_formats_;  // Keys of Inventory::format_digests.
+  std::set<std::string> locale_paths_;
+  uint64_t locales_ = 0;
   std::optional<Inventory> inventory_;
   std::optional<Shadows> shadows_;
   std::optional<Shadows::Choice> shaded_;    // If the server has been seen to read them.

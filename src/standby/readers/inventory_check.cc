@@ -8,7 +8,8 @@ Result<> InventoryCheck::Check(const std::shared_ptr<const Inventory>& inventory
   // The operator may install what is missing.
   const bool lacking =
       objection_ || adopter_.objection() || !unfit_.empty() || !preloaded_.unloadable.empty();
-  if (inventory == checked_ && (!lacking || Now() < next_check_)) return {};
+  const bool edited = !objection_ && adopter_.locales_changed();
+  if (inventory == checked_ && !edited && (!lacking || Now() < next_check_)) return {};
   libc_version_ = TRY(libc_.Version());
   std::optional<Error> objection = ObjectionOfSystem(*inventory, major_version_, libc_);
   if (!objection) {
@@ -73,6 +74,7 @@ void InventoryCheck::Describe(LoginProbe::Orders& orders) const {
   orders.awaited = awaited_;
   orders.unfit = unfit_;
   orders.libc_version = libc_version_;
+  orders.locales = adopter_.locales();
   orders.plant = checked_;
   orders.changes += inventories_;
 }

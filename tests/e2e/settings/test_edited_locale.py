@@ -1,7 +1,9 @@
 """A locale differs between the two machines, though its version is the same."""
 
+import contextlib
 import shutil
 
+import psycopg
 import pytest
 from kits.rights import postgres_from
 from kits.zone_files import LOCALES, own_directory
@@ -92,3 +94,47 @@ def test_only_the_queries_that_need_another_format_fail(create_lab, monkeypatch,
     query = FORMATS[edited][0].replace("1::", "n::").replace("1234.5", "n").replace("-01'", "-01' + n")
     assert "formats of" in ask(mirror, f"SELECT {query} FROM generate_series(1, 2) n", options=compiled)[1]
     assert f"{edited}=en_US.UTF-8" in str(mirror.status()["warnings"])
+
+
+@pytest.mark.parametrize("in_place", [False, True], ids=["replaced", "in_place"])
+def test_a_locale_that_is_edited_under_a_running_mirror_is_never_used(create_lab, monkeypatch, in_place):
+    lab = create_lab(receivers=1)
+    primary, mirror = lab.historian.primary, lab.historian.mirrors[0]
+    primary.sql("CREATE DATABASE german TEMPLATE template0")
+    primary.sql("GRANT CONNECT ON DATABASE german TO reader")
+    primary.sql("ALTER DATABASE postgres SET lc_numeric = 'de_DE.UTF-8'")
+    with primary.connect(dbname="german") as session:
+        session.execute(
+            """CREATE COLLATION de (locale = 'de_DE.UTF-8'); CREATE TABLE tags (name text COLLATE de);
+            INSERT INTO tags VALUES ('ch'), ('d'); GRANT SELECT ON tags TO PUBLIC"""
+        )
+    own = own_directory(mirror, LOCALES, monkeypatch)
+    for name in "C.utf8", "en_US.utf8", "de_DE.utf8":
+        shutil.copytree(LOCALES / name, own / name)
+    bring_up(lab)
+    number = "SELECT to_char(1.5, 'FM9D9')"
+
+    def install(locale, file):
+        shutil.copy(LOCALES / locale / file, own / ("de_DE.utf8" if in_place else ""))
+        if not in_place:
+            (own / file).rename(own / "de_DE.utf8" / file)
+
+    def answers():
+        return ask(mirror, ORDER, dbname="german")[0], ask(mirror, number)[0]
+
+    wait_for(lambda: answers() == ("ch d", "1,5"), "both to answer", PATIENCE)
+    with contextlib.closing(mirror.connect(dbname="german")) as session:
+        install("de_DE.utf8", "LC_COLLATE")  # As an update of the package does.
+        assert answers() == ("ch d", "1,5")
+        assert session.execute("SELECT 1").fetchone() == (1,)
+
+        install("cs_CZ.utf8", "LC_COLLATE")
+        with pytest.raises(psycopg.Error, match="terminating connection"):
+            session.execute(ORDER)
+    assert answers() == (None, "1,5")
+    install("en_US.utf8", "LC_NUMERIC")
+    assert "formats of lc_numeric" in ask(mirror, number)[1]
+
+    install("de_DE.utf8", "LC_COLLATE")
+    install("de_DE.utf8", "LC_NUMERIC")
+    wait_for(lambda: answers() == ("ch d", "1,5"), "both to answer again", PATIENCE)
