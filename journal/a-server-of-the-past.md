@@ -67,7 +67,18 @@ Reads are counted, and not tables, since one table can be its own list. Dynamic 
 In a privileged function or a materialized view they run with the owner's, so nobody is safe to admit. An extension's `IMMUTABLE` function in C is believed, or `time_bucket` and `citext` would close most views.
 A table with row security is never readable in full, which also closes a policy with a subquery, and replaced a rule of its own. A grant to a group is handed to those members that qualify.
 
-What remains is a row that carries its own mark, as in `WHERE public`. It shows as it was marked then, like its other columns.
+### A row that carries its own mark
+
+A policy such as `USING (NOT secret)` would show a row that has since been marked, so [such tables were closed](bugs/the-past-showed-rows-that-were-hidden-since.md). That also closed a small table in which nothing had changed, and with it every report that joins it.
+
+| Option | Outcome |
+|---|---|
+| Open it if its policy is unchanged | It leaks after a plain `UPDATE`, which `own_row` in `test_pg_closed_in_the_past.py` shows |
+| Search the WAL since for an update or a delete | Weeks of WAL before the first login |
+| Compare each row's place and `xmin` | After a fork, another row can have both |
+| **Compare the old rows with the mirror's, as text** | Chosen. A row that is the same, under the same policy, shows to the same readers. Later rows do not count, since such a policy reads no other row |
+
+The comparison is repeated with each reading of today's rights, so it covers only 4 MB in each database. Larger tables stay closed.
 
 ## Wrong guesses
 

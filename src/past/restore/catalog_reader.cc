@@ -72,8 +72,9 @@ constexpr const char* kTrees = R"(
 //
 // `pure` has the functions that read no table and no setting of the plant's own. An extension is believed if
 // it says IMMUTABLE. A tree is `plain` if it passes on columns of one relation as they are, and if no value
-// of a row decides whether a row is shown. A function has only its caller's rights if its language is
-// trusted, or its extension. A child counts as a part of its parent if it has no column of its own.
+// of a row decides whether a row is shown. It is `by_row` if only that row's own values do. A function has
+// only its caller's rights if its language is trusted, or its extension. A child counts as a part of its
+// parent if it has no column of its own.
 constexpr const char* kTraits = R"(,
   members AS (
     SELECT objid AS oid, extname IN (
@@ -95,12 +96,16 @@ constexpr const char* kTraits = R"(,
       bool_and(replace(tree, '{TARGETENTRY :expr {VAR ', '') !~ (
         '(?<!\\)\{(?!(QUERY|RTE|RANGETBLENTRY|RTEPERMISSIONINFO|ALIAS|COMMONTABLEEXPR|FROMEXPR|RANGETBLREF|'
         'TARGETENTRY|CONST|SQLVALUEFUNCTION|FUNCEXPR|OPEXPR|BOOLEXPR|RELABELTYPE|SCALARARRAYOPEXPR|ARRAY|ARRAYEXPR) )'
-        '|\} \{RANGETBLREF | :limit(Offset|Count) \{')) AS plain
+        '|\} \{RANGETBLREF | :limit(Offset|Count) \{')) AS plain,
+      bool_and(tree !~ (
+        '(?<!\\)\{(?!(VAR|CONST|SQLVALUEFUNCTION|FUNCEXPR|OPEXPR|BOOLEXPR|RELABELTYPE|SCALARARRAYOPEXPR|ARRAY|ARRAYEXPR|'
+        'NULLTEST|BOOLEANTEST|DISTINCTEXPR|COALESCE|COALESCEEXPR) )| :varattno -')) AS by_row
     FROM trees GROUP BY 1)
   SELECT 'r', c.oid,
     CASE WHEN (SELECT option_value FROM pg_options_to_table(reloptions) WHERE option_name = 'security_invoker')::bool
         THEN 'c'
       WHEN relkind IN ('r', 'p', 'S', 'v') AND coalesce(pure AND plain, true) THEN 'p'
+      WHEN relkind = 'r' AND NOT relhassubclass AND pure AND by_row THEN 'o'
       WHEN relkind IN ('v', 'm') THEN 't' ELSE 'n' END,
     relkind,
     coalesce((SELECT inhparent FROM pg_inherits WHERE inhrelid = c.oid AND inhseqno = 1 AND NOT relrowsecurity

@@ -65,7 +65,9 @@ Result<bool> PastRights::Update(Connection& session, const Connect& connect, con
 
 bool PastRights::SpeaksFor(const TodaysRights& today, const std::string& database) const {
   const auto then = originals_.find(database);
-  return then != originals_.end() && std::ranges::none_of(today.database_oids, [&](const auto& other) {
+  return then != originals_.end() &&
+         (then->second.rows.empty() || today.unchanged_tables.contains(database)) &&
+         std::ranges::none_of(today.database_oids, [&](const auto& other) {
            return other.second == then->second.oid && other.first != database;
          });
 }
@@ -81,18 +83,26 @@ Result<> PastRights::Write(const TodaysRights& today, Connection& session, const
       Original original{oid, TRY(ReadObjects(inside))};
       TRY(ReadQueryTraits(inside, original.objects));
       original.dependents = TRY(ReadDependents(inside));
+      original.rows = TRY(DigestRows(inside, original.objects));
+      if (!original.rows.empty()) poller_.Watch(database, original.rows);
       originals_[database] = std::move(original);
     }
-    const Original& then = originals_[database];
+    Original& then = originals_[database];
+    for (const auto& [id, object] : then.objects) {
+      if (id.kind == ObjectId::kRelation || id.kind == ObjectId::kFunction) unknown.erase(object.name);
+    }
+    if (!then.rows.empty() && !today.unchanged_tables.contains(database)) continue;
+    for (const RowsDigest& rows : then.rows) {
+      then.objects.at({ObjectId::kRelation, rows.table}).proof =
+          today.unchanged_tables.at(database).contains(rows.table) ? CatalogObject::kPlain
+                                                                   : CatalogObject::kItsRows;
+    }
     PrivilegePlan plan = PlanPrivileges(then.objects, then.dependents, today.databases.at(database),
                                         today.roles, allowed_, renamed);
     TRY(WritePrivileges(inside, plan));
     std::set<std::string>& named = named_[database];
     std::erase_if(plan.closed, [&](const std::string& name) { return !named.insert(name).second; });
     if (!plan.closed.empty()) Warn(ClosedWarning(database, plan.closed));
-    for (const auto& [id, object] : then.objects) {
-      if (id.kind == ObjectId::kRelation || id.kind == ObjectId::kFunction) unknown.erase(object.name);
-    }
   }
   for (const std::string& name : unknown)
     Warn(

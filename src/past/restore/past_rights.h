@@ -8,7 +8,7 @@ namespace pgdiode {
 class PastRights final : public RightsOverride {
  public:
   // `allowed` is as for PlanPrivileges(). `poller` must outlive this.
-  PastRights(const RightsPoller& poller, std::set<std::string> allowed)
+  PastRights(RightsPoller& poller, std::set<std::string> allowed)
       : poller_(poller), allowed_(std::move(allowed)) {}
 
   Result<bool> Update(Connection& session, const Connect& connect, const AdmitOnly& admit_only) override;
@@ -20,14 +20,16 @@ class PastRights final : public RightsOverride {
     Oid oid = 0;
     CatalogObjects objects;
     Dependents dependents;
+    std::vector<RowsDigest> rows;
   };
 
-  // Whether today's database of that name speaks for the past's. It does not if that one has been renamed.
+  // Whether today's database of that name speaks for the past's. It does not if that one has been renamed,
+  // nor until its rows have been compared.
   bool SpeaksFor(const TodaysRights& today, const std::string& database) const;
   Result<> Write(const TodaysRights& today, Connection& session, const Connect& connect);
   void Warn(const std::string& warning);
 
-  const RightsPoller& poller_;
+  RightsPoller& poller_;
   const std::set<std::string> allowed_;
   std::map<std::string, Original> originals_;
   std::shared_ptr<const TodaysRights> written_;  // Null unless the catalogs have all of it.

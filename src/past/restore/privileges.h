@@ -77,6 +77,7 @@ struct CatalogObject {
     kCallersRights = 'c',  // Nothing that its user could not read without it.
     kPlain = 'p',          // Columns of one table or view, and all of their rows or none.
     kItsTables = 't',      // Only what its tables hold, and what its functions return.
+    kItsRows = 'o',        // Rows of its own, each by its own values. See unchanged_rows.h.
     kNone = 'n',
   };
   Proof proof = kPlain;

@@ -64,6 +64,11 @@ Result<std::shared_ptr<const TodaysRights>> RightsPoller::Latest() const {
               "readers can log in once the mirror is open");
 }
 
+void RightsPoller::Watch(const std::string& database, std::vector<RowsDigest> digests) {
+  watched_.With([&](auto& watched) { watched[database] = std::move(digests); });
+  watches_more_ = true;
+}
+
 void RightsPoller::Poll() {
   const Result<> asked = Ask();
   if (!asked) mirror_.reset();
@@ -75,11 +80,15 @@ Result<> RightsPoller::Ask() {
   const Instant began = Now();
   std::shared_ptr<const TodaysRights> known = answer_.Get().rights;
   TodaysRights rights = TRY(ReadLoginsAndRoles(mirror_->session));
+  if (watches_more_.exchange(false)) objects_due_ = {};
   if (!known || rights.logins != known->logins || rights.roles != known->roles || began >= objects_due_) {
     for (const auto& [role, database] : rights.logins) rights.databases[database];
+    const auto watched = watched_.Get();
     for (auto& [database, objects] : rights.databases) {
       Connection session = TRY(mirror_->connect(database));
       objects = TRY(ReadObjects(session));
+      if (watched.contains(database))
+        rights.unchanged_tables[database] = FindUnchanged(session, watched.at(database));
     }
     // An old membership and a new grant could add up to a right that nobody ever had.
     const TodaysRights again = TRY(ReadLoginsAndRoles(mirror_->session));

@@ -3,6 +3,7 @@
 #include "base/disk.h"
 #include "base/thread.h"
 #include "past/restore/catalog_reader.h"
+#include "past/restore/unchanged_rows.h"
 #include "standby/access/past_instance.h"
 
 namespace pgdiode {
@@ -14,6 +15,7 @@ struct TodaysRights {
   std::map<std::string, CatalogObjects> databases;  // Those in `logins`.
   std::map<std::string, Oid> database_oids;         // Of all.
   std::map<std::string, Oid> role_oids;
+  std::map<std::string, std::set<Oid>> unchanged_tables;  // For each database that is watched.
 
   bool operator==(const TodaysRights&) const = default;
 };
@@ -29,6 +31,8 @@ class RightsPoller {
   // The same object for as long as nothing changes, and null while the first answer is awaited. Fails if the
   // mirror has not lately said what they are.
   Result<std::shared_ptr<const TodaysRights>> Latest() const;
+  // Later answers say which of these tables still have those rows.
+  void Watch(const std::string& database, std::vector<RowsDigest> digests);
 
  private:
   struct Answer {
@@ -49,6 +53,8 @@ class RightsPoller {
   const Path data_dir_;
   const Instant first_answer_due_ = Now() + 3s;  // One try may fail by chance.
   Guarded<Answer> answer_;
+  Guarded<std::map<std::string, std::vector<RowsDigest>>> watched_;
+  std::atomic<bool> watches_more_ = false;
   std::optional<Mirror> mirror_;
   Instant objects_due_;
   Duration objects_take_{};

@@ -53,6 +53,19 @@ _LEAKS = {
     "masked": _view("SELECT CASE WHEN level < 9 THEN note END FROM t_@", _RAISE),
     "nested": _view("TABLE w_@", _RAISE, "CREATE VIEW w_@ AS SELECT note FROM t_@ WHERE level < 9"),
     "own_row": _policy("level < 9", _RAISE),
+    "own_row_again": _policy(
+        "level < 9", "DELETE FROM t_@ WHERE id = 2; INSERT INTO t_@ VALUES (2, 2, 9, 'SECRET')"
+    ),
+    "other_row": _policy(
+        "id NOT IN (SELECT n FROM hidden)",
+        "INSERT INTO hidden VALUES (2)",
+        "CREATE TABLE hidden (n int); GRANT SELECT ON hidden TO ann",
+    ),
+    "as_text": _policy(
+        "concat(crew) = 'crew'",
+        "ALTER ROLE crew RENAME TO first_crew",
+        "CREATE ROLE crew; ALTER TABLE t_@ ADD crew regrole; UPDATE t_@ SET crew = 'crew'",
+    ),
     "default": _policy("f_@(level)", "CREATE " + _LIMIT % 1, "CREATE " + _LIMIT % 3),
     "setting": _policy(
         "current_setting('app.shown') = 'yes'",
@@ -137,6 +150,19 @@ def test_the_past_shows_nothing_that_the_plant_has_since_hidden(start_lab):
             wait_for_answer(True, past, f"SELECT count(*) > 0 FROM v_{name}")
         for name in "f_dropped()", "v_grouped", "t_own_row", "v_stored", "t_sample":
             assert f"public.{name}" in past.log()
+
+
+def test_row_security_leaves_a_small_table_open_until_one_of_its_rows_changes(start_lab):
+    alarms = """CREATE TABLE alarms AS SELECT n id, n > 90 secret, now() FROM generate_series(1, 100) n;
+        ALTER TABLE alarms ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON alarms USING (NOT secret AND id > 0)"""
+    h = start_lab(lambda h: h.primary.sql(alarms), config=KEEPS_PAST).historian
+    then, count = wait_until_kept(h), "SELECT count(*) FROM alarms"
+    h.primary.sql("INSERT INTO alarms VALUES (101, false); ALTER DATABASE postgres SET timezone = 'Asia/Tokyo'")
+    h.sync()
+    with restore(h, then) as past:
+        wait_for_answer(90, past, count)
+        h.primary.sql("UPDATE alarms SET secret = true WHERE id = 7")
+        wait_for_answer("denied", past, count)
 
 
 _MONTHS = """
