@@ -43,6 +43,20 @@ The mirror no longer empties these files.
 A manifest has no field for the release that made it. But 0.1.0 left none, and only 0.2.0 kept small files as a CRC. Both traces are gone once a release from 0.3.0 to 0.5.1 has run the database, except
 for the flag of a 0.1.0 database without checksums. Rebuilding every database from before this change would have covered those, at the price of a base copy for every mirror of every site.
 
+A second attempt looked beyond the manifest. It built 0.2.0 from its commit, let 0.5.1 run that mirror, and compared its `data_dir` with that of a mirror which 0.5.1 had built from the same base copy.
+
+| Evidence | Outcome |
+|---|---|
+| `pgdiode.origin`, `pgdiode.history` and `backup_label.old` | The same in both |
+| The logbook | It has the time of each build, in the same words in every release, and never names a release |
+| The birth times of files | The page map is younger than the database, but so it is after 0.4.0. A copy of the disk loses those times |
+| A comparison of content | Tables and indexes are already compared with siblings and with each base copy. Sequences and GiST pages differ between sound machines, which is why they have seals |
+| **`pgdiode/state.conf` in the `pgdata`** | Chosen. 0.1.0 to 0.3.0 wrote it at each start. 0.4.0 moved the state into shared memory, and no release removes the file |
+
+That file also marks a database that 0.3.0 built, which is then built again once for nothing. By the sources of both releases, 0.3.0 writes every file that 0.2.0 does.
+
+One case is left. A sibling's copy does not carry that file, so a database that a release from 0.4.0 to 0.5.1 copied from such a sibling has no trace. It names the same base copy as its source, but nothing says which release first unpacked that.
+
 ## Wrong guesses
 
 - That a GiST page with a true LSN is compared. Replay gives a built page its record's LSN, where the plant keeps 1. So all GiST pages get seals.

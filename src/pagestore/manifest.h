@@ -25,7 +25,7 @@ class Manifest {
   struct Head {
     uint64_t system_id = 0;
     Lsn position = 0;       // The end of the last record applied.
-    bool unproven = false;  // Release 0.1.0 or 0.2.0 built it, so some files were learned from its disk.
+    bool unproven = false;  // It is from before 0.4.0, so some files may have been learned from its disk.
     bool full_page_writes = true;          // By the plant's last word of it.
     std::optional<Lsn> commit_times_from;  // While the plant keeps them. 0 if it did so before the copy.
   };
@@ -70,6 +70,7 @@ class Manifest {
   void Unlearn(const std::string& path, uint32_t file_pages);
   // Sets Head::unproven if release 0.2.0 has stored this, which knew small files only by their CRC.
   void NoteIfUnproven();
+  void MarkUnproven() { head_.unproven = true; }
   std::vector<std::string> Paths() const;
   PreparedTransactions& prepared() { return prepared_; }
 

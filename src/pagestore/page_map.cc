@@ -9,12 +9,15 @@ constexpr int kRestPerSave = 50;
 // After a kill, a start from a stand-in traces the WAL since the last save: 5 s of it at 50 MB/s.
 constexpr Lsn kMostUnsavedWal = 256 << 20;
 constexpr size_t kMostUndoSavedWhileRunning = 100'000;  // 1.4 MB.
+// Releases up to 0.3.0 wrote this at each start of a standby. No later one writes, removes or copies it.
+constexpr const char* kLeftByEarlyReleases = "pgdiode/state.conf";
 
 }  // namespace
 
 Result<> PageMap::Load() {
   manifest_ = TRY(file_.Load());
   manifest_->NoteIfUnproven();
+  if (RealDisk().Exists(pgdata_ / kLeftByEarlyReleases)) manifest_->MarkUnproven();
   LoadTagUndo(pgdata_, *manifest_);
   saved_position_ = manifest_->position();
   return {};

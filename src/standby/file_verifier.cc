@@ -285,7 +285,7 @@ void FileVerifier::Describe(StandbyStatus& status) const {
     }
     if (summary.unproven) {
       status.warnings.emplace_back(
-          "release 0.1.0 or 0.2.0 built its database, which cannot be proven sound. It seeds no sibling, and "
+          "a release before 0.4.0 built its database, which cannot be proven sound. It seeds no sibling, and "
           "serves until a new one is built. Hint: if none is being built, run `pgdiode resend --copy` on the "
           "plant");
     }

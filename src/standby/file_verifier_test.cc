@@ -57,6 +57,16 @@ TEST_F(FileVerifierTest, AnOlderReleasesDatabaseIsUnprovenEvenWithSoundChecksums
   EXPECT_FALSE(standby_->ExportManifest({}));
 }
 
+TEST_F(FileVerifierTest, AnOlderReleasesDatabaseIsUnprovenThoughLaterOnesHaveRunIt) {
+  ASSERT_TRUE(Opens());
+  EXPECT_FALSE(standby_->Status().unproven);
+  standby_.reset();
+  ASSERT_TRUE(RealDisk().ReplaceFile(config_.pgdata / "pgdiode/state.conf", "pgdiode.state = 'live'\n"));
+  ASSERT_TRUE(Opens());
+  EXPECT_TRUE(standby_->Status().unproven);
+  EXPECT_FALSE(standby_->ExportManifest({}));
+}
+
 TEST_F(FileVerifierTest, AnOlderReleasesBadPageIsNotGivenAFreshChecksum) {
   ForgetTheManifest();
   Overwrite(kPageBytes - 8, AsBytes("rot"));

@@ -229,7 +229,7 @@ Result<> NarrowToUndamaged(PagesRequest& request, Replica& replica) {
   if (!IsProvable(path) || control.within_copy || control.redo < notes.settled ||
       !TRY(replica.follower().Owns()))
     return Fail("its own damage may reach to any page");
-  if (replica.standby().Status().unproven) return Fail("release 0.1.0 or 0.2.0 built its database");
+  if (replica.standby().Status().unproven) return Fail("a release before 0.4.0 built its database");
   // The asker relies on the branch to cover all that the pages hold.
   const LogView log = replica.follower().view();
   if (log.pinned || log.tip.point.lsn < std::max(control.reach, notes.open_from))
