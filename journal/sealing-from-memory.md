@@ -53,6 +53,7 @@ A second attempt looked beyond the manifest. It built 0.2.0 from its commit, let
 | A comparison of content | Tables and indexes are already compared with siblings and with each base copy. Sequences and GiST pages differ between sound machines, which is why they have seals |
 | **`pgdiode/state.conf` in the `pgdata`** | Chosen. 0.1.0 to 0.3.0 wrote it at each start. 0.4.0 moved the state into shared memory, and no release removes the file |
 
+Real mirrors of 0.1.0 and of 0.2.0 were then run by 0.5.1 and by this release. Each built a new database by itself, and its sibling of 0.5.1 did not.
 That file also marks a database that 0.3.0 built, which is then built again once for nothing. By the sources of both releases, 0.3.0 writes every file that 0.2.0 does.
 
 One case is left. A sibling's copy does not carry that file, so a database that a release from 0.4.0 to 0.5.1 copied from such a sibling has no trace. It names the same base copy as its source, but nothing says which release first unpacked that.
