@@ -19,6 +19,10 @@ extern "C" {
 namespace pgdiode {
 namespace {
 
+constexpr int64_t kLeastRestNs = 1'000'000;  // Between a session's stamps.
+constexpr int kRestShare = 50;
+constexpr int64_t kPatienceNs = 30'000'000'000;
+
 // A column of the type name or text, which depends on the version.
 const char* LocaleIn(SysCacheIdentifier cache, HeapTuple row, AttrNumber column) {
   bool is_null = false;
@@ -122,7 +126,6 @@ void EndForLocale(const char* why) {
 }  // namespace
 
 void AwaitComparedLocales() {
-  constexpr int64_t kLeastRestNs = 1'000'000, kRestShare = 50, kPatienceNs = 30'000'000'000;
   static int64_t due = 0;
   static uint64_t last_stamp = 0;
   static bool had_unlike_formats = false;

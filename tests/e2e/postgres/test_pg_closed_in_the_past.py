@@ -154,10 +154,12 @@ def test_the_past_shows_nothing_that_the_plant_has_since_hidden(start_lab):
 
 def test_row_security_leaves_a_small_table_open_until_one_of_its_rows_changes(start_lab):
     alarms = """CREATE TABLE alarms AS SELECT n id, n > 90 secret, now() FROM generate_series(1, 100) n;
-        ALTER TABLE alarms ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON alarms USING (NOT secret AND id > 0)"""
+        ALTER TABLE alarms ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY p ON alarms USING (NOT secret AND id > 0)"""
     h = start_lab(lambda h: h.primary.sql(alarms), config=KEEPS_PAST).historian
     then, count = wait_until_kept(h), "SELECT count(*) FROM alarms"
-    h.primary.sql("INSERT INTO alarms VALUES (101, false); ALTER DATABASE postgres SET timezone = 'Asia/Tokyo'")
+    h.primary.sql("INSERT INTO alarms VALUES (101, false)")
+    h.primary.sql("ALTER DATABASE postgres SET timezone = 'Asia/Tokyo'")
     h.sync()
     with restore(h, then) as past:
         wait_for_answer(90, past, count)
