@@ -64,12 +64,16 @@ def store_wal_after_a_backup(h):
     return wait_until_stored(h), backup
 
 
-def fork_and_reseed(h, backup):
+def fork(h, backup):
     h.primary.stop()
     backup.restore()
     plant.start(h.primary)
     commit(h, 500)
     wait_for_cause(h.mirrors[0], "halted", "fork", 120)
+
+
+def fork_and_reseed(h, backup):
+    fork(h, backup)
     h.mirrors[0].run("reseed")
     h.mirrors[0].wait_for_state("live", timeout=120)
 

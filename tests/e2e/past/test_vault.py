@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from kits.vaults import (
+    fork,
     fork_and_reseed,
     periods,
     spans,
@@ -87,11 +88,15 @@ def test_a_mirror_that_has_long_been_running_begins_a_vault(start_lab, copy_is_h
 def test_a_fork_begins_a_period_and_the_abandoned_history_stays(start_lab):
     lab, h, mirror = start_with_a_vault(start_lab)
     abandoned, backup = store_wal_after_a_backup(h)
-    fork_and_reseed(h, backup)
+    fork(h, backup)
+    # The period's first moments need no copy of its own, and a reseed can take the old one.
+    wait_for(lambda: sum(period["signed_copies"] for period in periods(mirror)) > 1, "the copy", 120, 0.5)
+    mirror.run("reseed")
+    mirror.wait_for_state("live", timeout=120)
     last = wait_until_stored(h)
     old, new = spans(mirror)
     assert abandoned in old and last in new
-    wait_for(lambda: all(period["signed_copies"] for period in periods(mirror)), "the copy", interval=0.5)
+    assert [period["signed_copies"] for period in periods(mirror)] == [1, 1]
     assert "period 2 of the vault begins" in (mirror.data_dir / "logbook").read_text()
 
 
