@@ -80,6 +80,9 @@ A policy such as `USING (NOT secret)` would show a row that has since been marke
 
 The comparison is repeated with each reading of today's rights, so it covers only 4 MB in each database. Larger tables stay closed.
 
+Equal text was not enough at first. A table was moved to an archive's schema, and its successor hid a row: the archived rows were unchanged, so the past showed it.
+Dropping one column and adding another can also move a value out of the policy's column, and `to_jsonb` of a row or a composite value sees a renamed field. So the digest includes the schema and the columns' numbers, and a policy that reads a composite value keeps its table closed.
+
 ## Wrong guesses
 
 - The first edits crashed 15.20 alone. That release marks a new tuple as a datum, in bits that `heap_insert` clears. Its inline `heap_getattr` also calls a new function, so the extension would not have loaded in an older minor release.

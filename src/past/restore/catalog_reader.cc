@@ -72,9 +72,10 @@ constexpr const char* kTrees = R"(
 //
 // `pure` has the functions that read no table and no setting of the plant's own. An extension is believed if
 // it says IMMUTABLE. A tree is `plain` if it passes on columns of one relation as they are, and if no value
-// of a row decides whether a row is shown. It is `by_row` if only that row's own values do. A function has
-// only its caller's rights if its language is trusted, or its extension. A child counts as a part of its
-// parent if it has no column of its own.
+// of a row decides whether a row is shown. It is `by_row` if only that row's own values do, and none
+// is composite, since a row's text lacks the names of fields. A function has only its caller's rights if its
+// language is trusted, or its extension. A child counts as a part of its parent if it has no column of its
+// own.
 constexpr const char* kTraits = R"(,
   members AS (
     SELECT objid AS oid, extname IN (
@@ -99,7 +100,10 @@ constexpr const char* kTraits = R"(,
         '|\} \{RANGETBLREF | :limit(Offset|Count) \{')) AS plain,
       bool_and(tree !~ (
         '(?<!\\)\{(?!(VAR|CONST|SQLVALUEFUNCTION|FUNCEXPR|OPEXPR|BOOLEXPR|RELABELTYPE|SCALARARRAYOPEXPR|ARRAY|ARRAYEXPR|'
-        'NULLTEST|BOOLEANTEST|DISTINCTEXPR|COALESCE|COALESCEEXPR) )| :varattno -')) AS by_row
+        'NULLTEST|BOOLEANTEST|DISTINCTEXPR|COALESCE|COALESCEEXPR) )| :varattno -') AND NOT EXISTS (
+        SELECT FROM regexp_matches(tree, ' :vartype (\d+)', 'g') used JOIN pg_type t ON t.oid = used[1]::oid
+          LEFT JOIN pg_type element ON element.oid = t.typelem
+        WHERE 'C' IN (t.typcategory, element.typcategory))) AS by_row
     FROM trees GROUP BY 1)
   SELECT 'r', c.oid,
     CASE WHEN (SELECT option_value FROM pg_options_to_table(reloptions) WHERE option_name = 'security_invoker')::bool

@@ -26,8 +26,12 @@ constexpr const char* kBegin = R"(
 
 // A cast or a view could run a function of the plant's as the superuser.
 constexpr const char* kName = "SELECT oid::regclass FROM pg_class WHERE oid = $1 AND relkind = 'r'";
+// A table that has left its schema no longer speaks for its old name. A policy knows columns by their
+// numbers.
 constexpr const char* kDigest = R"(
-  SELECT coalesce(max(t.ctid), '(0,0)'), sha256(string_agg(sha256(textsend(textin(record_out(t.*)))), '' ORDER BY t.ctid))
+  SELECT coalesce(max(t.ctid), '(0,0)'), concat((SELECT relnamespace FROM pg_class WHERE oid = $2),
+    ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = $2 AND NOT attisdropped ORDER BY 1),
+    sha256(string_agg(sha256(textsend(textin(record_out(t.*)))), '' ORDER BY t.ctid)))
   FROM ONLY {} t WHERE t.ctid <= $1::tid)";
 
 Result<RowsDigest> Digest(Connection& session, Oid table, const std::string& until) {
@@ -36,7 +40,8 @@ Result<RowsDigest> Digest(Connection& session, Oid table, const std::string& unt
     const std::string name = TRY(session.QueryValue(kName, {std::to_string(table)}));
     TRY(session.Query(fmt::format("LOCK ONLY {} IN ACCESS SHARE MODE", name)));
     if (TRY(session.QueryValue(kName, {std::to_string(table)})) != name) return Fail("it has been renamed");
-    const Row row = TRY(OnlyRow(TRY(session.Query(fmt::format(kDigest, name), {until})), 2));
+    const Row row =
+        TRY(OnlyRow(TRY(session.Query(fmt::format(kDigest, name), {until, std::to_string(table)})), 2));
     return RowsDigest{table, row[0], row[1]};
   };
   Result<RowsDigest> digest = read();

@@ -56,6 +56,23 @@ _LEAKS = {
     "own_row_again": _policy(
         "level < 9", "DELETE FROM t_@ WHERE id = 2; INSERT INTO t_@ VALUES (2, 2, 9, 'SECRET')"
     ),
+    "own_row_swapped": _policy(
+        "level < 9",
+        f"""CREATE SCHEMA archive; ALTER TABLE t_@ SET SCHEMA archive; CREATE TABLE t_@ AS TABLE archive.t_@;
+        {_RAISE}; {_policy("level < 9", "")[0]}""",
+    ),
+    "own_row_shifted": _policy(
+        "shown",
+        """ALTER TABLE t_@ DROP spare, ADD extra bool; CREATE TABLE old_@ AS TABLE t_@; TRUNCATE t_@;
+        INSERT INTO t_@ SELECT id, at, level, note, false, true FROM old_@""",
+        "ALTER TABLE t_@ ADD spare bool DEFAULT false, ADD shown bool DEFAULT true",
+    ),
+    "whole_row": _policy("to_jsonb(t_@) ->> 'hidden' IS NULL", "ALTER TABLE t_@ RENAME at TO hidden"),
+    "field": _policy(
+        "to_jsonb(mark) ->> 'hidden' IS NULL",
+        "ALTER TYPE m_@ RENAME ATTRIBUTE spare TO hidden",
+        "CREATE TYPE m_@ AS (spare int); ALTER TABLE t_@ ADD mark m_@ DEFAULT '(1)'",
+    ),
     "other_row": _policy(
         "id NOT IN (SELECT n FROM hidden)",
         "INSERT INTO hidden VALUES (2)",
