@@ -103,7 +103,7 @@ Intervals Repairable(const Situation& situation, const SenderRuns& runs) {
   const Lsn own = situation.CanUse(present) ? 0 : catalog.EvictedOf(situation.log.run);
   const Lsn earlier = std::max(catalog.EvictedOf(situation.log.run), catalog.EvictedOf(0));
   const Interval evicted(0, std::max({own, catalog.EvictedOf(present), std::min(earlier, plant.run_start)}));
-  return (plant.held & runs.Usable(situation)) - evicted;
+  return (plant.held & runs.Usable(situation)) - (Intervals(evicted) - runs.Backfilled(situation));
 }
 
 Halt ForkHalt(const std::string& how) {

@@ -1,5 +1,7 @@
 #include "mirror/sender_runs.h"
 
+#include "link/spool/backfill_run.h"
+
 namespace pgdiode {
 
 void SenderRuns::Note(const Beacon& beacon) {
@@ -15,6 +17,7 @@ void SenderRuns::Note(const Beacon& beacon) {
       live_lost_ += Intervals(Interval(0, sample.held.rbegin()->upper())) - sample.held;
     return;
   }
+  if (IsBackfillRun(sample.run)) held_.erase(sample.run);
   // Each description may close other gaps to fit.
   held_.try_emplace(sample.run, sample.held).first->second &= sample.held;
 }
@@ -31,6 +34,15 @@ Intervals SenderRuns::Usable(const Situation& situation) const {
     if (situation.CanUse(run) && !doubted) usable += held;
   }
   return usable;
+}
+
+Intervals SenderRuns::Backfilled(const Situation& situation) const {
+  Intervals wal;
+  for (const auto& [run, held] : held_) {
+    if (IsBackfillRun(run) && situation.CanUse(run))
+      wal += held - Interval(0, situation.outlook.catalog.EvictedOf(run));
+  }
+  return wal;
 }
 
 }  // namespace pgdiode

@@ -17,9 +17,11 @@ class SenderRuns {
   // The WAL in the runs that could continue the branch. It may overstate, but never understates: until every
   // such run has been described, it is all WAL.
   Intervals Usable(const Situation& situation) const;
+  // The WAL that a backfill brings, and that no receiver has evicted of that run.
+  Intervals Backfilled(const Situation& situation) const;
 
  private:
-  // While one run is live, no other is added and no other grows.
+  // While one run is live, only a backfill is added or grows.
   RunId live_ = 0;
   Lsn live_start_ = 0;
   Intervals live_lost_;

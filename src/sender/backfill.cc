@@ -10,6 +10,10 @@ namespace {
 
 // What awaits repair cannot be evicted, so it may take only this part of the quota.
 constexpr uint64_t kQuotaPerUnrepaired = 8;
+// WAL that is sent again may take three times that part, up to this much. A visit lasts for seconds, so a
+// small spool would otherwise leave the link idle.
+constexpr uint64_t kBytesToFillTheLink = 256 << 20;
+constexpr Duration kHastenInterval = 50ms;
 
 tl::unexpected<Error> Unusable(const Error& error) {
   return Fail(Error{error.message, {}, Backfill::kUnusable});
@@ -39,14 +43,16 @@ Backfill::~Backfill() {
 // The live log's digest begins a segment before its first frame, so a commit there is proof too.
 bool Backfill::AllCut() const {
   const LogHasher& hasher = cutter_.hasher();
-  return hasher.position() >= live_from_ && (hasher.point(timeline_).anchor.here ||
-                                             hasher.anchor_segment() >= live_from_ - layout_.segment_bytes);
+  return hasher.position() >= live_from_ &&
+         (hasher.point(timeline_).anchor.here ||
+          hasher.anchor_segment() >= layout_.SegmentStart(live_from_) - layout_.segment_bytes);
 }
 
 bool Backfill::WantsWal() const {
   const FrameLimits& limits = yard_.transmitter.limits();
-  const uint64_t most =
-      yard_.quota / kQuotaPerUnrepaired / (uint64_t{limits.segment_symbols} * limits.symbol_size);
+  const uint64_t part = yard_.quota / kQuotaPerUnrepaired;
+  const uint64_t bytes = again_ ? std::clamp(kBytesToFillTheLink, part, 3 * part) : part;
+  const uint64_t most = bytes / (uint64_t{limits.segment_symbols} * limits.symbol_size);
   // The newest segment is still being written, so there must be room for one more.
   return !AllCut() && unrepaired_.size() <= std::max<uint64_t>(most, 1) && yard_.frame_fits();
 }
@@ -92,15 +98,32 @@ Result<> Backfill::CutFrames(bool everything, Instant now, WallTime wall) {
   return {};
 }
 
-bool Backfill::Settle(Instant now) {
+bool Backfill::HasCrossed(const Transmitter& transmitter, const SegmentId& id, bool again, Instant now) {
+  return again ? transmitter.Visited(id) : transmitter.Repaired(id, now);
+}
+
+bool Backfill::Settle(bool again, Instant now) {
+  again_ = again;
+  live_from_ = yard_.board.With([](const Board& board) { return board.ledger.backfill->upper(); });
   const size_t unfinished = AllCut() ? 0 : 1;
-  for (; unrepaired_.size() > unfinished && yard_.transmitter.Repaired(unrepaired_.front().id, now);
-       unrepaired_.pop_front()) {
-    const Lsn from = std::min(unrepaired_.front().resume_from, live_from_ - 2 * layout_.segment_bytes) +
-                     layout_.segment_bytes;
-    yard_.board.With([&](Board& board) { board.ledger.backfill = Interval(from, live_from_); });
+  if (again && now >= hasten_at_) {
+    for (size_t i = 0; i + unfinished < unrepaired_.size(); ++i)
+      yard_.transmitter.HastenFirstVisit(unrepaired_[i].id);
+    hasten_at_ = now + kHastenInterval;
   }
-  return AllCut() && unrepaired_.empty();
+  Lsn from = 0;
+  for (; unrepaired_.size() > unfinished && HasCrossed(yard_.transmitter, unrepaired_.front().id, again, now);
+       unrepaired_.pop_front()) {
+    from = std::min(unrepaired_.front().resume_from,
+                    layout_.SegmentStart(live_from_) - 2 * layout_.segment_bytes) +
+           layout_.segment_bytes;
+  }
+  return yard_.board.With([&](Board& board) {
+    std::optional<Interval>& wal = board.ledger.backfill;
+    wal = Interval(std::max(wal->lower(), from), wal->upper());
+    if (AllCut() && unrepaired_.empty() && wal->upper() == live_from_) wal.reset();
+    return !wal;
+  });
 }
 
 }  // namespace pgdiode

@@ -8,7 +8,8 @@
 
 namespace pgdiode {
 
-// Ships Ledger::backfill, the WAL from before the live log began, in a run of its own over one connection.
+// Ships Ledger::backfill in a run of its own over one connection. That is the WAL from before the live log
+// began, or WAL that the spool has evicted with no repair. Its end may move on meanwhile.
 //
 // No mirror may need that WAL, so its frames have no live waves. They cross as repair does, in what the live
 // log and base copies leave of the link. The ledger moves on only as they have been repaired, and the run
@@ -27,13 +28,17 @@ class Backfill {
   ~Backfill();
 
   Lsn received() const { return cutter_.received(); }
+  bool AllCut() const;
   // Whether there is more to read, and room for it in the spool.
   bool WantsWal() const;
   // Turns the connection to this WAL. Its events then belong to Take().
   Result<> Stream(LogSource& source);
   Result<> Take(LogSource& source, const StreamEvent& event, Instant now, WallTime wall);
-  // Enters in the ledger what has been repaired. Returns whether that is all.
-  bool Settle(Instant now);
+  // Enters in the ledger what has been repaired. Returns whether that is all. WAL that is sent `again` goes
+  // ahead of other repair, since the slot waits for it.
+  bool Settle(bool again, Instant now);
+  // Whether a segment of a backfill's run has had enough repair. WAL that is sent again needs only one visit.
+  static bool HasCrossed(const Transmitter& transmitter, const SegmentId& id, bool again, Instant now);
 
  private:
   // A segment of the spool that awaits repair, and where to read from once it has had that.
@@ -42,13 +47,12 @@ class Backfill {
     Lsn resume_from = 0;
   };
 
-  bool AllCut() const;
   Result<> CutFrames(bool everything, Instant now, WallTime wall);
 
   const Shipyard& yard_;
   const WalLayout layout_;
   const Timelines& timelines_;
-  const Lsn live_from_;
+  Lsn live_from_;
   RunWriter writer_;
   LogCutter cutter_;
   Timeline timeline_;
@@ -56,6 +60,8 @@ class Backfill {
   std::string noted_inventory_;
   Lsn stream_end_ = 0;
   std::deque<Unrepaired> unrepaired_;
+  bool again_ = false;
+  Instant hasten_at_;
 };
 
 }  // namespace pgdiode

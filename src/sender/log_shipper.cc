@@ -31,7 +31,7 @@ bool IsPlaced(const WalLayout& layout, const Slot& slot) {
 
 }  // namespace
 
-LogShipper::LogShipper(const Shipyard& yard) : yard_(yard) { EndRun(); }
+LogShipper::LogShipper(const Shipyard& yard) : yard_(yard), unrepaired_(yard.board) { EndRun(); }
 
 void LogShipper::EndRun() {
   writer_.reset();
@@ -49,7 +49,7 @@ void LogShipper::EndRun() {
 tl::unexpected<Error> LogShipper::Break(const std::string& reason, WallTime wall,
                                         std::optional<Lsn> forked_by) {
   EndRun();
-  EndBackfill();
+  backfill_.reset();
   cutter_.reset();
   checks_.clear();
   reach_ = Reach::kAnchor;
@@ -59,6 +59,7 @@ tl::unexpected<Error> LogShipper::Break(const std::string& reason, WallTime wall
     Ledger& ledger = board.ledger;
     if (forked_by && ledger.log) ledger.left = {ledger.log->furthest_run, *forked_by};
     ledger.log.reset();
+    ledger.backfill.reset();
     ledger.last_break = reason;
     ledger.last_break_time = wall;
     if (forked_by) ledger.last_fork_time = wall;
@@ -229,6 +230,7 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
 
   const Slot slot = TRY(source.EnsureSlot());
   slot_moved_by_ = slot.moved_by;
+  unrepaired_.NoteSlot(layout_, slot.restart_lsn);
   // The restore made this slot before it promoted the primary, and no sender has moved it since.
   const bool rebuilt = !IsPlaced(layout_, slot) && slot.restart_lsn < timelines_.spans.back().begin;
   if (const auto handover = Handover::In(history);
@@ -245,7 +247,8 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
     backfill = Interval(std::max(backfill->lower(), backfill_from_), backfill->upper());
     if (backfill_from_ >= backfill->upper()) backfill.reset();
   }
-  const Lsn read_from = backfill ? std::min(plan.from, backfill_from_) : plan.from;
+  const Lsn read_from =
+      std::min({plan.from, layout_.SegmentStart(slot.restart_lsn), backfill ? backfill_from_ : plan.from});
   timelines_.histories.clear();
   for (const TimelineSpan& span : timelines_.spans) {
     if (span.end > std::max(span.begin, read_from))
@@ -287,16 +290,20 @@ Result<> LogShipper::Stream(LogSource& source) {
 Result<> LogShipper::OfferBackfillTurn(LogSource& source, Instant now, WallTime wall) {
   const auto [wal, spare] =
       yard_.board.With([](const Board& board) { return std::pair(board.ledger.backfill, board.spare); });
-  if (spare) backfill_.reset();  // A spare's repair goes nowhere.
-  if (!wal || spare) return {};
+  // A spare's repair goes nowhere. And a slot that overflows would leave each new beginning behind.
+  if (backfill_ && (!wal || spare || backfill_->received() + layout_.segment_bytes < wal->lower()))
+    backfill_.reset();
   const bool first = !backfill_;
+  if (!wal || spare || (first && unrepaired_.Overflows(now))) return {};
   if (first)
     backfill_.emplace(yard_, layout_, timelines_, *wal,
                       std::max(backfill_from_, wal->lower() - layout_.segment_bytes));
   if (!checks_.empty()) return {};
-  if (backfill_->Settle(now)) {
+  const bool shipped = backfill_->Settle(unrepaired_.owed(), now);
+  unrepaired_.NoteCaughtUp(backfill_->AllCut());
+  if (shipped) {
     spdlog::info("the earlier WAL has been shipped");
-    return EndBackfill(), Result<>();
+    return backfill_.reset(), Result<>();
   }
   if ((!first && now < turn_ends_) || !backfill_->WantsWal()) return {};
   TRY(CutFrames(true, SIZE_MAX, now, wall));
@@ -314,11 +321,6 @@ Result<> LogShipper::TakeBackfill(LogSource& source, const StreamEvent& event, I
   backfills_turn_ = false;
   turn_ends_ = now + kTurn;
   return Stream(source);
-}
-
-void LogShipper::EndBackfill() {
-  backfill_.reset();
-  yard_.board.With([](Board& board) { board.ledger.backfill.reset(); });
 }
 
 // Runs before the cutter sees the same bytes, so nothing is added to a run until its end has been confirmed.
@@ -542,7 +544,10 @@ Result<> LogShipper::MoveSlot(LogSource& source, Lsn server_end, Instant now) {
         crowded || (slot_moved_by_ != 0 && sent.lsn <= anchorless_until_) ? writer_->run() : 0;
     if (mover != slot_moved_by_) TRY(source.NoteMover(mover));
     slot_moved_by_ = mover;
-    source.Keep(crowded ? DigestStart(layout_, sent.lsn) : sent.proof_from);
+    const Lsn wanted = crowded ? DigestStart(layout_, sent.lsn) : sent.proof_from;
+    const Lsn keep = unrepaired_.Release(sent.lsn, wanted, server_end, now);
+    source.Keep(keep);
+    if (keep < wanted) break;
   }
   return {};
 }

@@ -6,6 +6,7 @@
 #include "base/allowance.h"
 #include "sender/backfill.h"
 #include "sender/reissue.h"
+#include "sender/unrepaired_wal.h"
 
 namespace pgdiode {
 
@@ -44,6 +45,8 @@ class LogShipper {
   }
   // Signals when there is a run for a beacon to name. Mirrors follow none before that.
   const Signal& news() const { return news_; }
+  UnrepairedWal& unrepaired() { return unrepaired_; }  // For any thread.
+  const UnrepairedWal& unrepaired() const { return unrepaired_; }
   // When Take() should be called even if nothing arrives.
   Instant deadline() const;
 
@@ -64,7 +67,6 @@ class LogShipper {
   Result<> TakeWal(LogSource& source, const StreamEvent& event, Instant now, WallTime wall);
   Result<> OfferBackfillTurn(LogSource& source, Instant now, WallTime wall);
   Result<> TakeBackfill(LogSource& source, const StreamEvent& event, Instant now, WallTime wall);
-  void EndBackfill();
   Result<> Check(ByteView wal, WallTime wall);
   Instant CutDue() const;
   // Waits for up to `waits` frames that are still being packed.
@@ -81,6 +83,7 @@ class LogShipper {
 
   const Shipyard& yard_;
   Signal news_;
+  UnrepairedWal unrepaired_;
 
   // The run.
   std::optional<RunWriter> writer_;

@@ -74,8 +74,6 @@ class Planner {
   EarlyWaves Early(uint32_t source_symbols, const Waves& live, uint32_t count) const;
   // The fewest symbols that still meet the loss budget: for base copies and repair.
   Waves Cheapest(uint32_t symbols_needed) const { return CheapestOf(symbols_needed, kMaxWaves); }
-  // The same for a live frame, as far as the window allows.
-  Waves CheapestLive(uint32_t source_symbols) const { return CheapestOf(source_symbols, MostLiveWaves()); }
   Duration gap() const { return gap_; }  // Between waves.
   // Waves that span no more than this meet one burst at most.
   Duration one_burst_span() const { return (kMaxWaves - 1) * gap_ + gap_ / 3; }

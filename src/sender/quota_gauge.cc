@@ -14,7 +14,7 @@ constexpr Duration kMemory = 24h;
 void QuotaGauge::Note(const Reading& reading, Instant now) {
   sent_.emplace_back(now, reading.sent_bytes);
   while (now - sent_.front().first > Repairer::kLeastSpoolLife) sent_.pop_front();
-  if (reading.awaits_repair) return;
+  if (reading.slot_has_room) return;
 
   // The slot's WAL is taken to pack as the queue's did.
   const double packed =

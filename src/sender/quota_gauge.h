@@ -10,10 +10,10 @@ namespace pgdiode {
 
 // Tells when the sender's quota is too small for what the plant writes, or has left in the slot.
 //
-// WAL that cannot wait for repair is safe only if the spool holds it for Repairer::kLeastSpoolLife after it
-// was sent. So what was sent in that time, and all the WAL that follows, must fit in the part of the spool
-// that blends reach. This judges the WAL that there is, and not the slot's limit, since only real WAL shows
-// how well it packs.
+// WAL that the slot cannot keep until its repair is safe only if the spool holds it for
+// Repairer::kLeastSpoolLife after it was sent. So what was sent in that time, and all the WAL that follows,
+// must fit in the part of the spool that blends reach. This judges the WAL that there is, and not the slot's
+// limit, since only real WAL shows how well it packs.
 class QuotaGauge {
  public:
   struct Reading {
@@ -21,7 +21,7 @@ class QuotaGauge {
     uint64_t queued_bytes = 0;  // Of frames that wait for the link,
     uint64_t queued_wal = 0;    // and the WAL in them.
     uint64_t slot_wal = 0;      // What waits in the slot for room in the spool.
-    bool awaits_repair = true;  // New WAL would wait in the slot, rather than push out WAL that lacks repair.
+    bool slot_has_room = true;  // For the WAL that has had no repair.
   };
 
   explicit QuotaGauge(uint64_t quota) : quota_(quota) {}

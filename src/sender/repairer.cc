@@ -18,7 +18,6 @@ constexpr double kCreditBytes = 400e6;
 constexpr double kMostCreditSeconds = 16;  // Of the link.
 // No outage that is shorter than this part of a segment's life takes both its live waves and its last repair.
 constexpr int kLifePerOutage = 8;
-constexpr Duration kAwaitedFor = 2s;
 
 Duration LastRepairAge(Duration life) { return std::max(Repairer::kLeastRepairAge, life / kLifePerOutage); }
 
@@ -131,7 +130,6 @@ std::optional<WaveBlock> Repairer::Encode(Instant now, bool copy_waits, bool sta
   if (!std::exchange(started_, !muted) && !muted) spare_visits_.schedule.Start(now);
   const bool spare_due = !muted && spare_visits_.due() <= now;
   lock.unlock();
-  if (Awaited(now) && !Expedited()) return std::nullopt;
   // When the link is short, only blends can keep up with the log, so they go first. But they can fill it, and
   // what is in no blend has only its visits, so those take turns with them.
   if (spare_due && blends_ahead_ > 0 && !Expedited()) {
@@ -230,7 +228,10 @@ bool Repairer::Done(const SegmentId& id, Instant now) const {
          Of(id).schedule.RepairedAt(id, age);
 }
 
-void Repairer::NoteAwaited(Instant now) { awaited_until_ = now + kAwaitedFor; }
+void Repairer::HastenFirstVisit(const SegmentId& id) {
+  const std::lock_guard lock(mutex_);
+  Of(id).schedule.Hasten(id, 0s);
+}
 
 void Repairer::Hasten(const SegmentId& id, Instant now) {
   const Duration life = now - clock_origin_ - spool_.Index(id).stamps.sent;

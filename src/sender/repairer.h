@@ -63,9 +63,8 @@ class Repairer {
   bool Done(const SegmentId& id, Instant now) const;
   // Orders the visit that it lacks for that, if it is old enough.
   void Hasten(const SegmentId& id, Instant now);
-  // New frames wait for those visits, so for a while it makes no other repair.
-  void NoteAwaited(Instant now);
-  bool Awaited(Instant now) const { return now < awaited_until_.load(); }
+  // Orders a visit to each of its ranges that has had none.
+  void HastenFirstVisit(const SegmentId& id);
 
  private:
   struct Visits {
@@ -94,8 +93,7 @@ class Repairer {
   std::mt19937_64 random_;
   std::atomic<bool> muted_ = false;
   SymbolRange unreadable_;  // That of the last visit, if it was.
-  std::atomic<Instant> awaited_until_;
-  bool started_ = false;  // Whether visits have begun since it was last muted.
+  bool started_ = false;    // Whether visits have begun since it was last muted.
   // While a spare's runs or a backfill are due, by how many bytes blends are ahead of their visits.
   int64_t blends_ahead_ = 0;
 

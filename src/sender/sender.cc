@@ -11,10 +11,8 @@ namespace {
 constexpr const char* kSentFilesName = "sent-files";
 constexpr const char* kOverflowName = "overflow";
 constexpr const char* kWavesName = "waves";
-// Last repairs begin this much of the link's time before eviction, so that new frames rarely wait for them.
+// Last repairs begin this much of the link's time before eviction.
 constexpr double kLastRepairSeconds = 4;
-// A link with this many times the log's rate can send all of it a second time, and still drain a backlog.
-constexpr double kLinkPerCalmLog = 6;
 constexpr WallTime kAfterAnyCopy{std::chrono::seconds(UINT32_MAX)};  // A SenderNotice holds no later time.
 
 SessionId DrawSession(const std::function<uint64_t()>& random) {
@@ -55,6 +53,15 @@ void PromiseBackfill(const Board& board, std::vector<RunSummary>& runs) {
     if (IsBackfillRun(run.run) && (!of_earlier_wal || run.run == board.backfill_run))
       run.held += run.run == BackfillRun(0) ? uncut : Intervals(*board.ledger.backfill);
   }
+}
+
+// The live run claims this WAL too. A mirror would halt if it heard of the eviction before the backfill.
+Intervals SentAgain(const std::vector<RunSummary>& runs) {
+  Intervals wal;
+  for (const RunSummary& run : runs) {
+    if (IsBackfillRun(run.run)) wal += run.held;
+  }
+  return wal;
 }
 
 }  // namespace
@@ -105,14 +112,12 @@ Sender::Sender(Disk& disk, SenderSettings settings, std::unique_ptr<Spool> spool
             settings_.quota,
             [random] { return std::max<RunId>(random(), 1); },
             [this](size_t bytes) {
-              if (spool_->bytes() + bytes > space_.ceiling()) Trim(space_.target() - bytes, false);
+              if (spool_->bytes() + bytes > space_.ceiling()) Trim(space_.target() - bytes);
             },
             [this] { return FrameFits(); },
             Overflow(disk_, settings_.data_dir / kOverflowName)},
       log_(yard_),
       space_(settings_.quota),
-      link_load_(settings_.budget.bytes_per_second / static_cast<double>(settings_.budget.historians) /
-                 kLinkPerCalmLog),
       quota_gauge_(settings_.quota),
       maintained_at_(now),
       scrub_at_(now + Spool::kScrubInterval) {
@@ -249,7 +254,8 @@ Beacon Sender::Describe(Instant now, WallTime wall) {
           std::tie(runs[turn].run, runs[turn].held);
     // A small spool evicts frames whose later waves have yet to leave.
     if (beacon.plant->sample.run == board.log_run)
-      beacon.plant->sample.held.add(Interval(unsent, runs[turn].held.begin()->lower()));
+      beacon.plant->sample.held +=
+          Intervals(Interval(unsent, runs[turn].held.begin()->lower())) + SentAgain(runs);
   }
   const Ledger::Copies& copies = board.ledger.copies;
   const bool paused = copies.resumable && !copies.passes.empty();
@@ -278,13 +284,9 @@ void Sender::Maintain(Instant now) {
   disk_watch_.Begin(now);
   troubles_.Note("old copies", DropOldCopies());
   maintained_at_ = now;
-  board_.With([&](const Board& board) {
-    if (board.plant) link_load_.Note(board.plant->flushed, now);
-  });
-  link_busy_ = link_load_.Busy(now);
-  if (const auto squeezed = space_.Squeeze(spool_->bytes(), now)) Trim(*squeezed, false);
-  Trim(space_.ceiling(), false);  // A power cut can undo evictions.
-  Trim(space_.target(), true);
+  if (const auto squeezed = space_.Squeeze(spool_->bytes(), now)) Trim(*squeezed);
+  Trim(space_.target());
+  log_.unrepaired().NoteOldest(OldestUnrepaired(now));
   HastenLastRepairs(now);
   JudgeQuota(now);
   if (spool_->damage() > 0)
@@ -374,23 +376,37 @@ uint64_t Sender::FrameLimit() const {
 bool Sender::FrameFits() {
   const uint64_t limit = FrameLimit();
   // To wait for the link is work, but to wait for a disk that will not let go is not.
-  if (spool_->bytes() > limit && !Trim(limit, true)) transmitter_.Break(Lane::kLog, board_.Get().log_run);
+  if (spool_->bytes() > limit && !Trim(limit)) transmitter_.Break(Lane::kLog, board_.Get().log_run);
   if (spool_->bytes() <= limit) return true;
-  // A run's first frame waits for no repair, since until it is cut beacons cannot tell of the primary.
+  // A run's first frame makes do with less room, since until it is cut beacons cannot tell of the primary.
   if (!spool_->Held(board_.Get().log_run).empty()) return false;
   const FrameLimits& limits = transmitter_.limits();
   const uint64_t frame = uint64_t{limits.max_symbols} * limits.symbol_size;
   const uint64_t tight = std::max(limit, space_.ceiling() - std::min(frame, space_.ceiling()));
-  return Trim(tight, false) && spool_->bytes() <= tight;
+  return Trim(tight) && spool_->bytes() <= tight;
 }
 
-// To lose the slot would cost every mirror a gap, whereas WAL that was sent once has most likely arrived.
-// And while the plant is busy, a backlog that waited for repair would never drain.
-bool Sender::MayAwaitRepair() {
-  if (link_busy_) return false;
-  return board_.With([](const Board& board) {
-    return board.slot_limit_bytes == 0 || board.slot_bytes < board.slot_limit_bytes / 2;
-  });
+// Among what the slot keeps. The segment that is being written counts only while the link is behind.
+Lsn Sender::OldestUnrepaired(Instant now) const {
+  const Lsn kept_from = log_.unrepaired().kept_from();
+  const auto being_written =
+      transmitter_.progress(Lane::kLog).queued == 0 ? spool_->Newest(board_.Get().log_run) : std::nullopt;
+  Lsn oldest = UnrepairedWal::kNone;
+  for (const RunSummary& run : spool_->Runs()) {
+    if (run.facts.is_copy || IsBackfillRun(run.run) || oversize_.contains(run.run) || run.held.empty() ||
+        run.held.rbegin()->upper() <= kept_from)
+      continue;
+    const auto first = spool_->Oldest(run.run);
+    for (auto id = spool_->Newest(run.run); id && first; --id->number) {
+      if (const SegmentIndex index = spool_->Index(*id); !index.stretches.empty()) {
+        if (index.stop() <= kept_from) break;
+        if (id != being_written && !transmitter_.Repaired(*id, now))
+          oldest = std::min(oldest, index.stretches.front().start);
+      }
+      if (id <= first) break;
+    }
+  }
+  return oldest;
 }
 
 void Sender::HastenLastRepairs(Instant now) {
@@ -398,7 +414,8 @@ void Sender::HastenLastRepairs(Instant now) {
       settings_.quota / 2, static_cast<uint64_t>(kLastRepairSeconds * settings_.budget.bytes_per_second) +
                                (settings_.quota - std::min(space_.target(), FrameLimit())));
   uint64_t bytes = spool_->bytes() + ahead;
-  if (bytes <= settings_.quota || !MayAwaitRepair()) return;
+  // While WAL is to be sent again, so is all that is evicted after it.
+  if (bytes <= settings_.quota || log_.unrepaired().owed()) return;
   std::set<std::pair<Duration, SegmentId>> oldest;  // Of each run, as NextToEvict() ranks them.
   for (const RunSummary& run : spool_->Runs()) {
     const auto id = run.facts.is_copy ? std::nullopt : spool_->Oldest(run.run);
@@ -425,22 +442,21 @@ void Sender::JudgeQuota(Instant now) {
                        .queued_bytes = progress.queued,
                        .queued_wal = cut - std::min(cut, sent),
                        .slot_wal = log_.waiting() ? std::max(board.plant->flushed, cut) - cut : 0,
-                       .awaits_repair = MayAwaitRepair()},
+                       .slot_has_room = !log_.unrepaired().Overflows(now)},
                       now);
   }
   const auto trouble = quota_gauge_.Trouble(now);
   troubles_.Set("quota", trouble ? trouble->Text() : "");
 }
 
-bool Sender::Trim(uint64_t limit, bool patient) {
+bool Sender::Trim(uint64_t limit) {
   const std::lock_guard lock(trim_mutex_);
   while (spool_->bytes() > limit) {
     const auto victim = NextToEvict();
     if (!victim) break;
-    if (patient && MayAwaitRepair() && !transmitter_.Repaired(*victim, maintained_at_)) {
-      transmitter_.NoteAwaited(maintained_at_);
-      break;
-    }
+    const SegmentIndex index = spool_->Index(*victim);
+    if (!index.facts.is_copy && !IsBackfillRun(victim->run) && !index.stretches.empty())
+      log_.unrepaired().NoteEviction(index.stop(), transmitter_.Repaired(*victim, maintained_at_));
     if (!troubles_.Note("eviction", transmitter_.Evict(*victim))) return false;
   }
   return true;
@@ -452,6 +468,7 @@ std::optional<SegmentId> Sender::NextToEvict() const {
   std::pair<bool, Duration> victim_rank;
   const Board board = board_.Get();
   const std::vector<RunSummary> runs = spool_->Runs();
+  const bool again = log_.unrepaired().owed();
   uint64_t copies_bytes = 0;
   for (const RunSummary& run : runs) copies_bytes += run.facts.is_copy ? spool_->RunBytes(run.run) : 0;
   for (const RunSummary& run : runs) {
@@ -461,8 +478,9 @@ std::optional<SegmentId> Sender::NextToEvict() const {
     const bool being_written = run.run == board.log_run && oldest == spool_->Newest(run.run);
     const bool superseded = run.facts.is_copy && board.copy.run != 0 && !IsUnderWay(board, run.run);
     // A backfill has no live waves, so only repair sends it.
-    const bool unsent = run.run == board.backfill_run && (oldest == spool_->Newest(run.run) ||
-                                                          !transmitter_.Repaired(*oldest, maintained_at_));
+    const bool unsent = run.run == board.backfill_run &&
+                        (oldest == spool_->Newest(run.run) ||
+                         !Backfill::HasCrossed(transmitter_, *oldest, again, maintained_at_));
     if (being_written || unsent || (!superseded && !transmitter_.Evictable(LaneOf(run), *oldest))) continue;
     const std::pair rank(!crowding, spool_->Index(*oldest).stamps.sent);
     if (!victim || rank < victim_rank) std::tie(victim, victim_rank) = std::pair(oldest, rank);

@@ -8,7 +8,6 @@
 #include "sender/copy_pass.h"
 #include "sender/copy_schedule.h"
 #include "sender/log_shipper.h"
-#include "sender/plant_load.h"
 #include "sender/quota_gauge.h"
 
 namespace pgdiode {
@@ -82,11 +81,11 @@ class Sender {
   Result<> DropOldCopies();
   uint64_t FrameLimit() const;
   bool FrameFits();
-  bool MayAwaitRepair();
+  Lsn OldestUnrepaired(Instant now) const;
   void HastenLastRepairs(Instant now);
   void JudgeQuota(Instant now);
-  // If `patient`, it stops at log that still awaits repair. Returns false if the disk fails.
-  bool Trim(uint64_t limit, bool patient);
+  // Returns false if the disk fails.
+  bool Trim(uint64_t limit);
   std::optional<SegmentId> NextToEvict() const;
 
   Disk& disk_;
@@ -104,9 +103,7 @@ class Sender {
   std::mutex save_mutex_;
   std::mutex trim_mutex_;
   std::atomic<uint64_t> beacons_ = 0;
-  PlantLoad link_load_;  // Against the rate that the link can send twice.
   QuotaGauge quota_gauge_;
-  std::atomic<bool> link_busy_ = false;
   std::atomic<Instant> maintained_at_;
   DiskWatch disk_watch_;
   Instant scrub_at_;

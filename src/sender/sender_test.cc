@@ -31,6 +31,18 @@ class SenderTest : public ::testing::Test {
     link.emplace(settings.budget).Attach(sender->transmitter());
   }
 
+  // A first installation, with a small spool on a slow link.
+  void InstallAnew(const std::string& directory) {
+    plant.DropSlot();
+    plant.SwitchSegment();
+    plant.Checkpoint();
+    settings = {directory, {.bytes_per_second = 1e6}, 4 << 20};
+    Restart();
+    plant.SwitchSegment();
+    plant.Commit();
+    Run(10s);
+  }
+
   Result<> Stream() {
     if (log_stalls) return {};
     if (!source) {
@@ -499,37 +511,45 @@ TEST_F(SenderTest, TheQuotaCostsTheOldestWalAndTheBeaconSaysSo) {
   EXPECT_EQ(Describe().plant->held, Intervals(Interval(oldest, UINT64_MAX)));
 }
 
-TEST_F(SenderTest, ABacklogPushesOutNoWalThatHasHadNoRepairWhileTheSlotHasRoom) {
-  for (const bool slot_has_room : {true, false}) {
-    settings = {slot_has_room ? "/room" : "/none", {.bytes_per_second = 1e6}, 4 << 20};
-    Restart();
-    Run(1s);
-    const Lsn end = plant.Fill(3 * settings.quota, 2000, 1);
-    Restart();
-    sender->NotePlant("{}", slot_has_room ? 400 : 600, 1000);
+TEST_F(SenderTest, WalThatAFloodEvictsWithNoRepairIsSentAgainFromUpToHalfTheSlot) {
+  for (const uint64_t limit : {100 << 20, 16 << 20}) {
+    InstallAnew(fmt::format("/limit-{}", limit));
+    sender->NotePlant("{}", 0, limit);
+    const Lsn begin = plant.flushed();
     const Spool& spool = sender->yard().spool;
-    std::map<SegmentId, Stamps> stamps;
-    for (const Instant limit = now + 60s; !Holds(Spooled(), end - 1); Run(10ms)) {
-      ASSERT_LT(now, limit);
-      for (const SegmentId& id : spool.Segments(Describe().run)) stamps[id] = spool.Index(id).stamps;
+    Intervals repaired;
+    const auto step = [&] {
+      Run(100ms);
+      plant.Checkpoint();
+      for (const RunSummary& run : spool.Runs()) {
+        for (const SegmentId& id : spool.Segments(run.run)) {
+          if (const SegmentIndex index = spool.Index(id);
+              Backfill::HasCrossed(sender->transmitter(), id, IsBackfillRun(run.run), now))
+            repaired.add(Interval(index.stretches.front().start, index.stop()));
+        }
+      }
+    };
+    for (int tenth = 0; tenth < 200; ++tenth, step()) {
+      plant.Fill(80'000, 2000, 1);
+      ASSERT_LT(plant.flushed() - *plant.slot(), std::max<uint64_t>(limit / 2, 10 << 20));
     }
-    size_t evicted = 0;
-    size_t repaired = 0;
-    for (const auto& [id, stamp] : stamps) {
-      if (id >= spool.Oldest(id.run)) continue;
-      ++evicted;
-      repaired += visited.contains(id) || stamp.repaired >= stamp.sent + 2s;
+    const Lsn end = plant.flushed();
+    const Lsn kept = std::max(begin, end - std::min(end, limit / 3));
+    EXPECT_TRUE(ledger().backfill);
+    EXPECT_EQ(ReachFrom(repaired + Describe().plant->held, kept), UINT64_MAX);
+    for (const Instant deadline = now + 2min; ledger().backfill || *plant.slot() < end - 2 * kWalSegment;
+         step()) {
+      ASSERT_LT(now, deadline);
+      plant.Commit();
     }
-    EXPECT_GT(evicted, 20);
-    EXPECT_EQ(repaired == evicted, slot_has_room) << repaired << " of " << evicted;
+    EXPECT_GT(ReachFrom(repaired, kept), end - settings.quota / 8);
+    EXPECT_EQ(ledger().last_break, "");
   }
 }
 
 TEST_F(SenderTest, ALogOfOverHalfTheLinkWaitsForNoRepairThoughTheSpoolIsFull) {
   for (const int period : {1, 10}) {  // Of the plant's batches, in seconds.
-    settings = {fmt::format("/every-{}", period), {.bytes_per_second = 1e6}, 4 << 20};
-    Restart();
-    Run(1s);
+    InstallAnew(fmt::format("/every-{}", period));
     for (int second = 0; second < 60; second += period) {
       const Lsn end = plant.Fill(period * 550'000, 2000, 1);
       Run(period * 1s);
@@ -538,36 +558,32 @@ TEST_F(SenderTest, ALogOfOverHalfTheLinkWaitsForNoRepairThoughTheSpoolIsFull) {
   }
 }
 
-// The slot has room for ten times the spool in each case, which is no trouble by itself.
-TEST_F(SenderTest, ItSaysThatItsQuotaIsTooSmallOnlyForWalThatCannotWaitForRepair) {
+TEST_F(SenderTest, ItSaysThatItsQuotaIsTooSmallOnlyForWalThatTheSlotCannotKeep) {
   const auto complains = [&] { return Describe().trouble.find("quota: ") != std::string::npos; };
-  const auto begin = [&](const char* directory) {
-    settings = {directory, {.bytes_per_second = 1e6}, 4 << 20};
-    Restart();
-    Run(1s);
-  };
-  const auto write = [&](uint64_t bytes_per_second, double noise) {
-    sender->NotePlant("{}", 0, 10 * settings.quota);
+  const auto write = [&](uint64_t bytes_per_second, double noise, uint64_t quotas_in_slot) {
+    sender->NotePlant("{}", 0, quotas_in_slot * settings.quota);
     for (int tenth = 0; tenth < 200; ++tenth, Run(100ms)) plant.Fill(bytes_per_second / 10, 2000, noise);
     return complains();
   };
-  const auto catch_up = [&](uint64_t slot_bytes) {
+  const auto catch_up = [&](uint64_t quotas_in_slot) {
     const Lsn end = plant.Fill(2 * settings.quota, 2000, 1);
     Restart();
-    sender->NotePlant("{}", slot_bytes, 10 * settings.quota);
+    sender->NotePlant("{}", 0, quotas_in_slot * settings.quota);
     while (!Holds(Spooled(), end - 1)) Run(100ms);
     return complains();
   };
-  begin("/load");
-  EXPECT_FALSE(write(200'000, 1));
-  EXPECT_FALSE(write(600'000, 0.02));
-  EXPECT_TRUE(write(600'000, 1));
+  InstallAnew("/load");
+  EXPECT_FALSE(write(200'000, 1, 3));
+  EXPECT_FALSE(write(600'000, 0.02, 3));
+  InstallAnew("/flood");
+  EXPECT_FALSE(write(600'000, 1, 100));
+  EXPECT_TRUE(write(600'000, 1, 3));
   Run(1min);
   EXPECT_THAT(Describe().trouble, HasSubstr("set spool.quota_mb to 16"));
 
-  begin("/slot");
-  EXPECT_FALSE(catch_up(4 * settings.quota));
-  EXPECT_TRUE(catch_up(6 * settings.quota));
+  InstallAnew("/slot");
+  EXPECT_FALSE(catch_up(20));
+  EXPECT_TRUE(catch_up(3));
 }
 
 TEST_F(SenderTest, AfterThePayloadIsLoweredOldWalIsRepairedInSmallerPacketsAndTheCopyIsOwed) {

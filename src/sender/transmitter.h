@@ -61,7 +61,8 @@ class Transmitter {
   // As in Repairer, for a segment of the log that has been sent.
   bool Repaired(const SegmentId& id, Instant now) const { return Of(Lane::kLog).repairer.Done(id, now); }
   void Hasten(const SegmentId& id, Instant now) { Of(Lane::kLog).repairer.Hasten(id, now); }
-  void NoteAwaited(Instant now) { Of(Lane::kLog).repairer.NoteAwaited(now); }
+  bool Visited(const SegmentId& id) const { return Of(Lane::kLog).repairer.RepairedAt(id, 0s); }
+  void HastenFirstVisit(const SegmentId& id) { Of(Lane::kLog).repairer.HastenFirstVisit(id); }
   void SetCopyWaitsForRepair(bool waits);
   Result<> Evict(const SegmentId& id);
   void Expedite(Lane lane, const SegmentId& id) { Of(lane).repairer.Expedite(id); }

@@ -1,5 +1,5 @@
 // Spools that hold only a few seconds of the link, under the same checkers as the seeds.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "tests/sim/simulation.h"
 
@@ -51,16 +51,9 @@ class SmallSpoolsScenarioTest : public ::testing::Test {
   std::optional<Simulation> simulation;
 };
 
-TEST_F(SmallSpoolsScenarioTest, ALogThatTurnsThemOverInTwoSecondsCrossesInTime) { ExpectLagWithin(2, 28); }
+TEST_F(SmallSpoolsScenarioTest, ALogThatTurnsThemOverInTwoSecondsNeverWaits) { ExpectLagWithin(1, 28); }
 
-// The README's known issues have these two: the sender stops reading while its spool awaits repair.
-TEST_F(SmallSpoolsScenarioTest, ThatSuchALogNeverWaitsIsExpectedToFail) {
-  EXPECT_NONFATAL_FAILURE(ExpectLagWithin(1, 28), "is late");
-}
-
-TEST_F(SmallSpoolsScenarioTest, ThatASlowerLogNeverWaitsIsExpectedToFail) {
-  EXPECT_NONFATAL_FAILURE(ExpectLagWithin(1, 15), "is late");
-}
+TEST_F(SmallSpoolsScenarioTest, ALogThatTurnsThemOverInFourSecondsNeverWaits) { ExpectLagWithin(1, 15); }
 
 TEST_F(SmallSpoolsScenarioTest, AFloodOfThreeTimesTheirSizeCrossesThroughABurst) {
   Write(200 * kMegabyte);
@@ -72,13 +65,29 @@ TEST_F(SmallSpoolsScenarioTest, AFloodOfThreeTimesTheirSizeCrossesThroughABurst)
 class SmallSpoolsOnASlowLinkScenarioTest : public SmallSpoolsScenarioTest {
  protected:
   SmallSpoolsOnASlowLinkScenarioTest() : SmallSpoolsScenarioTest(100) {}
+
+  void ExpectToHealWithNoHalt() {
+    const auto& mirror = *simulation->site.mirrors[0];
+    const auto halted = [&] { return mirror.current()->health.state == State::kHalted; };
+    EXPECT_TRUE(simulation->RunUntil([&] { return simulation->CaughtUp() || halted(); }, 150s));
+    EXPECT_FALSE(halted()) << mirror.current()->health.reason;
+  }
 };
 
-TEST_F(SmallSpoolsOnASlowLinkScenarioTest, AFloodThatHasEndedWaitsForRepairThroughACut) {
+TEST_F(SmallSpoolsOnASlowLinkScenarioTest, AFloodThatHasEndedIsSentAgainAfterACut) {
   Write(250 * kMegabyte);
   simulation->RunFor(7s);
   simulation->site.fibre.link().BurstNow(simulation->world.now(), 1s);
-  EXPECT_TRUE(CatchesUp(150s)) << simulation->site.mirrors[0]->current()->health.reason;
+  ExpectToHealWithNoHalt();
+}
+
+TEST_F(SmallSpoolsOnASlowLinkScenarioTest, AFloodThatGoesOnLongAfterACutIsSentAgain) {
+  for (int tenth = 0; tenth < 150; ++tenth) {
+    if (tenth == 40) simulation->site.fibre.link().BurstNow(simulation->world.now(), 1s);
+    Write(kMegabyte);
+    simulation->RunFor(100ms);
+  }
+  ExpectToHealWithNoHalt();
 }
 
 class SmallestSenderScenarioTest : public SmallSpoolsScenarioTest, public ::testing::WithParamInterface<int> {
@@ -86,7 +95,7 @@ class SmallestSenderScenarioTest : public SmallSpoolsScenarioTest, public ::test
   SmallestSenderScenarioTest() : SmallSpoolsScenarioTest(800, 16, 256) {}
 };
 
-TEST_P(SmallestSenderScenarioTest, ABatchOfOverTwiceTheQuotaWaitsForRepairThroughACut) {
+TEST_P(SmallestSenderScenarioTest, ABatchOfOverTwiceTheQuotaIsSentAgainAfterACut) {
   Write(40 * kMegabyte);
   simulation->RunFor(GetParam() * 1ms);
   simulation->site.fibre.link().BurstNow(simulation->world.now(), 1s);

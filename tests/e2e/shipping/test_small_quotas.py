@@ -82,10 +82,12 @@ def test_a_takeover_by_a_spare_with_a_larger_quota_stops_no_receiver(new_lab):
     promise(not stopped and follows(h, 120), h.receivers[0].log_tail(3))
 
 
-def test_a_sender_says_that_a_flood_outgrows_its_spool_before_it_evicts_any_of_that(new_lab):
-    """The plant writes 75 MB at once, which a link of 100 Mbit/s cannot send twice. The spool holds 96."""
+def test_a_sender_says_that_a_flood_outgrows_its_spool_and_slot_before_it_evicts_any_of_that(new_lab):
+    """The plant writes 75 MB at once, which a link of 100 Mbit/s cannot send twice. The spool holds 96,
+    and the slot keeps 56 for repair."""
     config = {"sender": {"spool.quota_mb": 96}}
-    lab = new_lab(FOR_LINK, link_mbit=100, config=config, diode_args=NO_CHANCE_BURSTS)
+    limit = {"max_slot_wal_keep_size": "128MB"}
+    lab = new_lab(FOR_LINK, link_mbit=100, config=config, diode_args=NO_CHANCE_BURSTS, primary_settings=limit)
     h = lab.historian
     bring_up(lab)
     wait_for_row(h.mirrors[0], commit(h))
@@ -97,8 +99,8 @@ def test_a_sender_says_that_a_flood_outgrows_its_spool_before_it_evicts_any_of_t
 
 
 @pytest.mark.long
-def test_a_cut_in_a_flood_that_goes_on_is_repaired_or_was_warned_of(new_lab):
-    """The plant writes faster than the link until after the cut, so no WAL can be sent twice."""
+def test_a_cut_in_a_flood_that_goes_on_is_repaired_from_the_slot(new_lab):
+    """The plant writes faster than the link until after the cut, and the slot has room for all of it."""
     config = {"sender": {"spool.quota_mb": 96}}
     lab = new_lab(FOR_LINK, link_mbit=100, spool_mb=1024, config=config, diode_args=NO_CHANCE_BURSTS)
     h = lab.historian
@@ -107,15 +109,14 @@ def test_a_cut_in_a_flood_that_goes_on_is_repaired_or_was_warned_of(new_lab):
     wait_for_row(mirror, commit(h))
     first = lsn_number(h.primary.lsn())
     with repeating(lambda: noise(h, 2), 0.1):
-        status = mirror.wait_until(lambda s: lsn_number(s["replayed_lsn"]) > first + 60e6, "replay 60 MB")
+        mirror.wait_until(lambda s: lsn_number(s["replayed_lsn"]) > first + 60e6, "replay 60 MB")
         h.proxy.cut()
         time.sleep(1)
         h.proxy.mend()
         within(15, lambda: state(mirror).startswith("halted"))
     row = commit(h)
-    settled = within(150, lambda: shows(mirror, row) or state(mirror) == "halted/gap")
-    said = status["plant"]["trouble"]
-    promise(settled and "quota: " in said, f"the mirror is {state(mirror)}; before the cut: {said!r}")
+    within(150, lambda: shows(mirror, row) or state(mirror).startswith("halted"))
+    promise(shows(mirror, row) and "halted at" not in mirror.log(), f"the mirror is {state(mirror)}")
 
 
 @pytest.mark.long

@@ -1,17 +1,16 @@
-"""A sender whose quota holds 2 s of WAL falls ever further behind, on a link with ten times the room."""
+"""A sender whose quota holds 2 s of WAL keeps up, on a link with ten times the room."""
 
 import time
 
 import pytest
 from small_labs import FOR_LINK, bring_up
 from steps import noise
-from verdict import open_bug, promise
+from verdict import promise
 
 MB_PER_S = 8
 
 
 @pytest.mark.long
-@open_bug("the sender stops reading while half of its quota awaits later waves", race=True)
 def test_a_small_spool_keeps_up_with_what_the_link_can_carry(new_lab):
     lab = new_lab(FOR_LINK, config={"sender": {"spool.quota_mb": 16}})
     h = lab.historian
