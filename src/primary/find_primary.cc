@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "primary/roster.h"
+
 namespace pgdiode {
 namespace {
 
@@ -13,6 +15,8 @@ constexpr Duration kStragglersTime = 1s;
 // ends no doubt.
 constexpr Duration kRestartTime = 15s;
 constexpr Duration kRebootTime = 1min;  // The same, if its machine answers nothing.
+// A partner that has just started may be about to go to another server than we would.
+constexpr Duration kPartnersTime = 5s;
 
 tl::unexpected<Error> Stopped() { return Fail(Error{"stopped while looking for the primary", "", kStopped}); }
 
@@ -70,29 +74,35 @@ std::string Describe(const std::vector<Contender>& contenders, const ServerLife&
 
 class RealServers final : public ListedServers {
  public:
-  explicit RealServers(std::string conninfo) : conninfo_(std::move(conninfo)) {}
+  explicit RealServers(PrimaryConfig config) : config_(std::move(config)) {}
 
   Instant now() const override { return Now(); }
   Result<std::vector<ServerAddress>> List(const std::stop_token& stop) override {
-    return ListAddresses(conninfo_, stop);
+    return ListAddresses(config_.conninfo, stop);
   }
   std::vector<ServerProbe> Probe(const std::vector<ServerAddress>& addresses,
                                  const std::function<bool(const Sighting&)>& suffices, Duration grace,
                                  const std::stop_token& stop) override {
-    return ProbeServers(conninfo_, addresses, suffices, grace, stop);
+    return ProbeServers(config_.conninfo, addresses, suffices, grace, stop);
   }
   Result<ServerHistory> History(const ServerAddress& address, const std::stop_token& stop) override {
-    return ReadHistory(conninfo_, address, stop);
+    return ReadHistory(config_.conninfo, address, stop);
   }
   Result<bool> StoppedAt(const ServerAddress& address, Lsn lsn, const std::stop_token& stop) override {
-    return pgdiode::StoppedAt(conninfo_, address, lsn, stop);
+    return pgdiode::StoppedAt(config_.conninfo, address, lsn, stop);
   }
   bool MayCommit(const ServerLife& server, const std::stop_token& stop) override {
-    return pgdiode::MayCommit(conninfo_, server, stop);
+    return pgdiode::MayCommit(config_.conninfo, server, stop);
+  }
+  bool HasSender(const ServerLife& server, const std::stop_token& stop) override {
+    PrimaryConfig there = config_;
+    there.server = server;
+    Result<Roster> roster = Roster::Connect(there, stop);
+    return roster && roster->InUse().value_or(false);
   }
 
  private:
-  const std::string conninfo_;
+  const PrimaryConfig config_;
 };
 
 }  // namespace
@@ -104,8 +114,9 @@ Error DoubtTrouble(const std::string& text) {
       "it out of primary.conninfo and reload"};
 }
 
-PrimaryFinder::PrimaryFinder(std::string conninfo, Contest contest, bool has_partner)
-    : PrimaryFinder(std::make_shared<RealServers>(std::move(conninfo)), std::move(contest), has_partner) {}
+PrimaryFinder::PrimaryFinder(const PrimaryConfig& config, Contest contest)
+    : PrimaryFinder(std::make_shared<RealServers>(config), std::move(contest), !config.partner_slot.empty()) {
+}
 
 // A server that takes writes keeps its timeline until it stops.
 Result<ServerHistory> PrimaryFinder::HistoryOf(const ServerLife& writable, const std::stop_token& stop) {
@@ -174,8 +185,8 @@ void PrimaryFinder::SuspectSilentServers(const std::vector<ServerProbe>& probes,
 }
 
 // Nobody on the corporate side can tell the sender which to ship, so it goes on with one, and an operator
-// there accepts that or not. It is the oldest that continues the log, or another once that has been unfit for
-// long.
+// there accepts that or not. It is its partner's or the oldest that continues the log, or another once that
+// has been unfit for long.
 std::optional<ServerLife> PrimaryFinder::Prefer(std::vector<Contender> left,
                                                 const std::vector<ServerProbe>& probes,
                                                 const Shipped& shipped, const std::stop_token& stop) {
@@ -192,14 +203,21 @@ std::optional<ServerLife> PrimaryFinder::Prefer(std::vector<Contender> left,
     return now - fit_at_[each.server.address] >
            (IsSilent(ProbeOf(each.server, probes)) ? kRebootTime : kRestartTime);
   });
+  const auto is_ours = [&](const Contender& each) { return each.server.address == chosen_.address; };
+  if (has_partner_ && std::ranges::none_of(left, is_ours)) {
+    for (const Contender& each : left) {
+      if (fit.contains(each.server.address) && servers_->HasSender(each.server, stop)) return each.server;
+    }
+  }
   const bool continued = std::ranges::any_of(left, continues);
   if (continued) std::erase_if(left, std::not_fn(continues));
   if (left.empty()) return std::nullopt;
-  const auto ours =
-      std::ranges::find(left, chosen_.address, [](const Contender& each) { return each.server.address; });
+  const auto ours = std::ranges::find_if(left, is_ours);
   const bool guesses = left.size() > 1 && ours == left.end();
-  if (guesses && (has_partner_ || !continued || shipped.lsn == 0 ||
-                  !std::ranges::all_of(left, [](const Contender& each) { return each.history.has_value(); })))
+  if (guesses && !guessing_since_) guessing_since_ = now;
+  if (guesses &&
+      ((has_partner_ && now < *guessing_since_ + kPartnersTime) || !continued || shipped.lsn == 0 ||
+       !std::ranges::all_of(left, [](const Contender& each) { return each.history.has_value(); })))
     return std::nullopt;
   const Contender& best =
       ours != left.end() ? *ours : *std::ranges::min_element(left, &Contender::IsOlderThan);
@@ -271,6 +289,7 @@ Result<ServerLife> PrimaryFinder::Find(const Shipped& shipped, const std::stop_t
   // What was shipped in doubt does not depose a rival.
   if (!Lists(rivals, server)) TRY(CheckGoingBack(server, probes, shipped, stop));
   going_back_ = GoingBack::kNotAsked;
+  guessing_since_.reset();
   direct_ = std::ranges::any_of(probes, [&](const ServerProbe& probe) {
     return probe.answer && probe.answer->server == server && probe.answer->direct;
   });
@@ -338,7 +357,7 @@ Result<> PrimaryFinder::Review(const Shipped& shipped, const std::stop_token& st
 
 Result<ServerLife> FindPrimary(const std::string& conninfo, const std::stop_token& stop,
                                const Shipped& shipped) {
-  PrimaryFinder finder(conninfo);
+  PrimaryFinder finder({.conninfo = conninfo});
   const ServerLife server = TRY(finder.Find(shipped, stop));
   if (finder.contest().id != 0) return Fail(DoubtTrouble(finder.contest().text));
   return server;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "primary/contenders.h"
+#include "primary/plant_config.h"
 
 namespace pgdiode {
 
@@ -20,6 +21,8 @@ class ListedServers {
   virtual Result<ServerHistory> History(const ServerAddress& address, const std::stop_token& stop) = 0;
   virtual Result<bool> StoppedAt(const ServerAddress& address, Lsn lsn, const std::stop_token& stop) = 0;
   virtual bool MayCommit(const ServerLife& server, const std::stop_token& stop) = 0;
+  // Whether a sender of this historian stands on that server's Roster.
+  virtual bool HasSender(const ServerLife& server, const std::stop_token& stop) = 0;
 };
 
 // Tells which of the servers that a connection string names is the plant. docs/plant.md has the rules. For
@@ -28,9 +31,9 @@ class PrimaryFinder {
  public:
   static constexpr Duration kReviewInterval = 1s;
 
-  // `contest` is what an earlier finder had. A sender that `has_partner` never guesses between two servers
-  // that both continue the log, since the two senders could then work from one each.
-  explicit PrimaryFinder(std::string conninfo, Contest contest = {}, bool has_partner = false);
+  // `contest` is what an earlier finder had. In doubt, a sender that has a partner goes to the server which
+  // that works from, since the two could otherwise work from one each.
+  explicit PrimaryFinder(const PrimaryConfig& config, Contest contest = {});
   explicit PrimaryFinder(std::shared_ptr<ListedServers> servers, Contest contest = {},
                          bool has_partner = false)
       : servers_(std::move(servers)), has_partner_(has_partner), contest_(std::move(contest)) {}
@@ -76,7 +79,8 @@ class PrimaryFinder {
   bool direct_ = false;  // As in its Sighting.
   Contest contest_;
   bool two_writable_ = false;
-  bool tied_ = false;  // More than one of the rivals continues the log.
+  bool tied_ = false;                      // More than one of the rivals continues the log.
+  std::optional<Instant> guessing_since_;  // It has had to choose among those, and has found no partner.
   std::optional<Error> suspicion_;
   std::vector<Rival> suspects_;              // Those that it is about.
   std::map<ServerAddress, Instant> fit_at_;  // When each rival could last be shipped.

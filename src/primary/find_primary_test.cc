@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "primary/roster.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode {
@@ -37,7 +38,8 @@ class FindPrimaryTest : public ::testing::Test {
   PostgresServer heir{StandbyOf(old)};
   const std::string both =
       fmt::format("host=127.0.0.1,127.0.0.1 port={},{} user=pgdiode", old.port(), heir.port());
-  PrimaryFinder finder{both};
+  PrimaryFinder finder{{both}};
+  const PrimaryConfig paired{.conninfo = both, .slot = "one", .partner_slot = "other"};
   Shipped shared;
 };
 
@@ -63,7 +65,7 @@ TEST_F(FindPrimaryTest, OneThatBootsAgainIsPassedOverUntilItCommits) {
 }
 
 TEST_F(FindPrimaryTest, OneServerAtTwoAddressesIsNoRivalOfItself) {
-  PrimaryFinder twice(fmt::format("host=127.0.0.1,localhost port={} user=pgdiode", old.port()));
+  PrimaryFinder twice({fmt::format("host=127.0.0.1,localhost port={} user=pgdiode", old.port())});
   EXPECT_EQ(Name(twice.Find(shared, {})), "old");
   EXPECT_TRUE(twice.Review(shared, {}));
   EXPECT_EQ(twice.contest().id, 0);
@@ -94,16 +96,16 @@ TEST_F(FindPrimaryTest, ThePlantIsShippedInDoubtBesideADrill) {
 
   // Another sender draws the same name, and a later one keeps it while the drill's server is off.
   const uint32_t id = finder.contest().id;
-  PrimaryFinder spare(both);
+  PrimaryFinder spare(PrimaryConfig{both});
   EXPECT_EQ(Name(spare.Find(AllOfWal(old, 1), {})), "old");
   EXPECT_EQ(spare.contest().id, id);
   heir.Stop();
-  PrimaryFinder restarted(both, finder.contest());
+  PrimaryFinder restarted(PrimaryConfig{both}, finder.contest());
   EXPECT_EQ(Name(restarted.Find(AllOfWal(old, 1), {})), "old");
   EXPECT_EQ(restarted.contest().id, id);
   EXPECT_NE(id, 0);
 
-  PrimaryFinder unlisted(fmt::format("host=127.0.0.1 port={} user=pgdiode", old.port()), finder.contest());
+  PrimaryFinder unlisted({fmt::format("host=127.0.0.1 port={} user=pgdiode", old.port())}, finder.contest());
   EXPECT_EQ(Name(unlisted.Find(AllOfWal(old, 1), {})), "old");
   EXPECT_EQ(unlisted.contest().id, 0);
 }
@@ -116,11 +118,27 @@ TEST_F(FindPrimaryTest, WhileBothContinueTheLogTheOlderIsShippedButNotInTheSameS
   EXPECT_TRUE(suspected);
   EXPECT_EQ(Name(finder.Find(shared, {})), "old");
   EXPECT_TRUE(finder.Review(shared, {}));
-  EXPECT_THAT(Name(PrimaryFinder(both, {}, /*has_partner=*/true).Find(shared, {})), NamesBoth());
+  EXPECT_THAT(Name(PrimaryFinder(paired).Find(shared, {})), NamesBoth());
 
   // WAL that was shipped in doubt deposes nobody.
   EXPECT_EQ(Name(finder.Find(AllOfWal(heir, 2), {})), "heir");
   EXPECT_NE(finder.contest().id, 0);
+}
+
+TEST_F(FindPrimaryTest, ASpareThatStartsInADrillJoinsItsPartnerOrElseTakesTheOlder) {
+  heir.Sql("SELECT pg_promote()");
+  PrimaryFinder alone(paired);
+  EXPECT_TRUE(Eventually([&] { return Name(alone.Find(shared, {})) == "old"; }));
+  EXPECT_NE(alone.contest().id, 0);
+
+  PrimaryConfig partner = paired;
+  partner.server = finder.Find(AllOfWal(heir, 2), {}).value();
+  std::swap(partner.slot, partner.partner_slot);
+  // A notice comes down after a second.
+  EXPECT_TRUE(Eventually([&] {
+    Roster roster = Roster::Connect(partner, {}).value();
+    return roster.Post(AsBytes("notice")) && Name(PrimaryFinder(paired).Find(shared, {})) == "heir";
+  }));
 }
 
 TEST_F(FindPrimaryTest, AnOldPrimaryThatHasGoneBeforeItsStreamEndsLeavesNoDoubt) {

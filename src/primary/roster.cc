@@ -17,15 +17,22 @@ Result<Roster> Roster::Connect(const PrimaryConfig& config, const std::stop_toke
                 fmt::format("{}{:06x}", kApplicationName, Crc32c(AsBytes(pair)) >> 8));
 }
 
+// A WAL sender takes no parameters. All that goes into the text of its queries is hexadecimal.
+std::string Roster::OthersQuery() const {
+  return fmt::format(
+      "SELECT pid, substr(application_name, {1}) FROM pg_stat_replication"
+      " WHERE application_name ~ '^{0}([0-9A-F][0-9A-F])+$' AND pid <> pg_backend_pid()",
+      heading_, heading_.size() + 1);
+}
+
+Result<bool> Roster::InUse() { return !TRY(sql_.Query(OthersQuery())).empty(); }
+
 Result<Roster::Reading> Roster::Post(ByteView notice) {
   CHECK(notice.size() <= kMaxNoticeBytes);
   const Instant before = std::exchange(posted_at_, Now()).value_or(Now());
-  // A WAL sender takes no parameters. All that goes into the text here is hexadecimal.
-  const Rows rows = TRY(sql_.Query(
-      fmt::format("SELECT set_config('application_name', '{0}{1}', false);"
-                  "SELECT pid, substr(application_name, {2}) FROM pg_stat_replication"
-                  " WHERE application_name ~ '^{0}([0-9A-F][0-9A-F])+$' AND pid <> pg_backend_pid()",
-                  heading_, boost::algorithm::hex(std::string(AsText(notice))), heading_.size() + 1)));
+  const Rows rows =
+      TRY(sql_.Query(fmt::format("SELECT set_config('application_name', '{0}{1}', false); {2}", heading_,
+                                 boost::algorithm::hex(std::string(AsText(notice))), OthersQuery())));
   if (Now() - before > kGiveUpAfter)
     return sql_.Abandon({"this sender was silent for too long to keep its place"});
   Reading reading{.own_pid = sql_.server_pid()};

@@ -27,11 +27,15 @@ class Roster {
   // Senders share a board if they name the same two slots, in either order.
   static Result<Roster> Connect(const PrimaryConfig& config, const std::stop_token& stop);
 
+  // Whether any other session has a notice here.
+  Result<bool> InUse();
   // Replaces our notice, and then reads the others. After an error, connect anew.
   Result<Reading> Post(ByteView notice);
 
  private:
   Roster(Connection sql, std::string heading) : sql_(std::move(sql)), heading_(std::move(heading)) {}
+
+  std::string OthersQuery() const;
 
   Connection sql_;
   std::string heading_;  // What all its notices begin with.

@@ -6,6 +6,8 @@ namespace pgdiode {
 namespace {
 
 constexpr const char* kLedgerName = "ledger";
+// Which of the last fields are there.
+constexpr uint8_t kOrdered = 1, kEarlierDoubts = 2;
 
 void WriteRuns(ByteWriter& out, const std::vector<RunId>& runs) {
   out.U16(runs.size());
@@ -57,6 +59,15 @@ Contest ReadContest(ByteReader& in) {
 
 }  // namespace
 
+bool Ledger::NoteContest(const Contest& next) {
+  const uint32_t before = std::exchange(contest, next).id;
+  if (before == next.id) return false;
+  std::erase(earlier_doubts, next.id);
+  if (before != 0) earlier_doubts.push_back(before);
+  if (earlier_doubts.size() > Beacon::Doubt::kMostEarlier) earlier_doubts.erase(earlier_doubts.begin());
+  return true;
+}
+
 Bytes Ledger::Encode() const {
   Bytes bytes;
   ByteWriter out(bytes);
@@ -91,14 +102,16 @@ Bytes Ledger::Encode() const {
   out.U64(copies.redo);
   out.U64(life);
   out.U64(skipped_to);
-  const bool contested = !contest.rivals.empty();
+  const bool contested = !contest.rivals.empty() || !earlier_doubts.empty();
   if (backfill || ordered_after || contested) {
     out.U64(backfill ? backfill->lower() : 0);
     out.U64(backfill ? backfill->upper() : 0);
   }
   if (ordered_after || contested) out.Time(ordered_after.value_or(WallTime()));
   if (contested) {
-    out.U8(ordered_after.has_value());
+    out.U8((ordered_after ? kOrdered : 0) | (earlier_doubts.empty() ? 0 : kEarlierDoubts));
+    if (!earlier_doubts.empty()) out.U8(earlier_doubts.size());
+    for (const uint32_t id : earlier_doubts) out.U32(id);
     WriteContest(out, contest);
   }
   return bytes;
@@ -126,7 +139,10 @@ std::optional<Ledger> Ledger::Parse(ByteView bytes) {
   if (ledger.backfill && ledger.backfill->upper() == 0) ledger.backfill.reset();
   if (!in.rest().empty()) ledger.ordered_after = in.Time();
   if (!in.rest().empty()) {
-    if (in.U8() == 0) ledger.ordered_after.reset();
+    const uint8_t fields = in.U8();
+    if ((fields & kOrdered) == 0) ledger.ordered_after.reset();
+    ledger.earlier_doubts.resize((fields & kEarlierDoubts) != 0 ? in.U8() : 0);
+    for (uint32_t& id : ledger.earlier_doubts) id = in.U32();
     ledger.contest = ReadContest(in);
   }
   return in.ok() ? std::optional(std::move(ledger)) : std::nullopt;

@@ -56,6 +56,10 @@ struct Ledger {
   // Set while the copy that is owed was ordered. A partner's copy meets the order only if its time is later.
   std::optional<WallTime> ordered_after;
   Contest contest;
+  std::vector<uint32_t> earlier_doubts;  // As in Beacon::Doubt.
+
+  // Returns whether its id has changed.
+  bool NoteContest(const Contest& next);
 
   Shipped shipped() const {
     return log ? Shipped{log->system_id, log->furthest.timeline, log->furthest.lsn} : Shipped{};

@@ -194,7 +194,7 @@ void Sender::NoteFindings(const PrimaryFinder& finder) {
   troubles_.Set("failover", finder.suspicion().value_or(Error{}).Text());
   const auto [changed, run] = board_.With([&](Board& board) {
     if (!finder.suspicion()) board.doubted_since.reset();
-    const bool another = std::exchange(board.ledger.contest, contest).id != contest.id;
+    const bool another = board.ledger.NoteContest(contest);
     return std::pair(another && contest.id != 0 && !board.plant, board.log_run);
   });
   if (!changed) return;
@@ -222,7 +222,7 @@ Beacon Sender::Describe(Instant now, WallTime wall) {
                            settings_.budget.burst, settings_.quota},
                 .backlog_bytes = transmitter_.progress(Lane::kLog).queued,
                 .spare_machine = board.spare_machine,
-                .doubt = {board.ledger.contest.id, board.ledger.contest.text}};
+                .doubt = {board.ledger.contest.id, board.ledger.contest.text, board.ledger.earlier_doubts}};
   if (board.ledger.copy_owed && board.ledger.last_break_time > board.ledger.last_copy_time)
     beacon.trouble = board.ledger.last_break + (beacon.trouble.empty() ? "" : "; ") + beacon.trouble;
   std::vector<RunSummary> runs = spool_->Runs();

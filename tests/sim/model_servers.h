@@ -30,6 +30,7 @@ class ModelServers final : public ListedServers {
     return false;
   }
   bool MayCommit(const ServerLife& /*server*/, const std::stop_token& /*stop*/) override { return true; }
+  bool HasSender(const ServerLife& /*server*/, const std::stop_token& /*stop*/) override { return false; }
 
  private:
   bool IsPlant(const ServerAddress& address) const;

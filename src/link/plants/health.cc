@@ -54,6 +54,10 @@ std::optional<Error> PlantsTrouble(const HeardBeacon& heard) {
       return Error{"two servers have taken writes, and " + heard.beacon.doubt.text,
                    "if the one that is shipped is the plant, " + command + ". Otherwise have it stopped"};
     }
+    if (heard.unproven == Unproven::kOpenDoubt) {
+      return Error{"two servers have taken writes, and the sender that now ships has not seen both",
+                   "if the server that it ships is the plant, " + command + ". Otherwise have it stopped"};
+    }
     return Error{"the sender is on a new machine, and its primary has restarted, so this may be a clone",
                  "if the plant was moved or its machine replaced, " + command + ". Otherwise stop the clone"};
   }

@@ -202,6 +202,8 @@ void Rivalry::Note(const Beacon& beacon, Instant at, Duration held_up, bool time
     other.interrupted |= in_step || (first_hand && !Precedes(voice, other));
     if (Together(voice, other)) roll_.NoteTogether(voice.speaker, other.speaker);
   }
+  // One late beacon may be a recording, of a doubt that is long over.
+  if (timely || voice.alone >= kBeaconsAlone) roll_.NoteDoubt(beacon);
   if (roll_.contested()) {
     if (in_step) roll_.NoteRival(voice.speaker);
   } else if (roll_.Doubts(beacon) != Unproven::kNo) {

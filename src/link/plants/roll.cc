@@ -7,7 +7,12 @@ constexpr size_t kMaxRuns = 256;  // Rivals, barred or doubted. And as many mach
 
 // These stand in the list of vouched runs, as vouchers that no run can be. A node of release 0.5.1 passes
 // them on unread.
-enum Note : RunId { kMachine = UINT64_MAX, kDoubted = kMachine - 1, kSettled = kMachine - 2 };
+enum Note : RunId {
+  kMachine = UINT64_MAX,
+  kDoubted = kMachine - 1,
+  kSettled = kMachine - 2,
+  kOpen = kMachine - 3
+};
 
 void WriteLives(ByteWriter& out, const std::map<RunId, Life>& lives) {
   out.U32(lives.size());
@@ -46,10 +51,29 @@ void Roll::KeepVouched(const std::function<bool(RunId)>& needed) {
 }
 
 // A sender that names no machine is of release 0.5.1, or cannot tell. The first that does is believed.
+bool Roll::IsNewMachine(const Beacon& beacon) const {
+  const bool known = beacon.machine == 0 || machines_.empty() || machines_.contains(beacon.machine);
+  return !known && !KnowsLife({beacon.run, beacon.life()});
+}
+
+std::map<uint32_t, Life> Roll::OpenAfter(const Beacon& beacon) const {
+  std::map<uint32_t, Life> open = open_.shipped;
+  for (const uint32_t id : beacon.doubt.earlier) open.erase(id);
+  if (const uint32_t id = beacon.doubt.id; id != 0 && id != settled_ && open.size() < kMaxRuns)
+    open[id] = std::max(open[id], beacon.life());
+  return open;
+}
+
 Unproven Roll::Doubts(const Beacon& beacon) const {
   if (beacon.doubt.id != 0 && beacon.doubt.id != settled_) return Unproven::kTwoPrimaries;
-  const bool known = beacon.machine == 0 || machines_.empty() || machines_.contains(beacon.machine);
-  return known || KnowsLife({beacon.run, beacon.life()}) ? Unproven::kNo : Unproven::kNewMachine;
+  if (!OpenAfter(beacon).empty()) return Unproven::kOpenDoubt;
+  return IsNewMachine(beacon) ? Unproven::kNewMachine : Unproven::kNo;
+}
+
+// A clone's doubt is not the plant's, and nor is its end.
+void Roll::NoteDoubt(const Beacon& beacon) {
+  if (IsNewMachine(beacon)) return;
+  if (auto open = OpenAfter(beacon); open != open_.shipped) open_ = {open_.changes + 1, std::move(open)};
 }
 
 void Roll::NoteMachines(const Beacon& beacon) {
@@ -122,6 +146,10 @@ Roll Roll::Naming(const Speaker& plant, const std::vector<Speaker>& others, Wall
   next.Vouch(plant.run, plant);
   next.doubted_ = doubted_;
   next.settled_ = named.doubt.id;
+  // The sender that has the doubt may take over again, and ship the same primary.
+  for (const auto& [id, life] : open_.shipped) {
+    if (next.settled_ == 0 && plant.SharesLife({0, life})) next.settled_ = id;
+  }
   // A machine that has been replaced would be a clone if it came back.
   if (!contested() && machines_.contains(named.machine)) next.machines_ = machines_;
   next.NoteMachines(named);
@@ -151,6 +179,7 @@ bool Roll::Merge(const Roll& other) {
   for (const auto& [run, by] : other.vouched_) Vouch(run, by);
   for (const auto& [run, life] : other.doubted_) NoteDoubted({run, life});
   for (const MachineId machine : other.machines_) NoteMachines({.machine = machine});
+  open_ = std::max(open_, other.open_);
   settled_ = std::max(settled_, other.settled_);
   for (const auto& [run, life] : other.rivals_) NoteRival({run, life});
   twins_ |= other.twins_;
@@ -167,6 +196,9 @@ void Roll::Write(ByteWriter& out) const {
   for (const MachineId machine : machines_) entries[machine] = {kMachine};
   for (const auto& [run, life] : doubted_) entries[~run] = {kDoubted, life};
   if (settled_ != 0) entries[RunId{settled_} << 32] = {kSettled, named_};
+  const RunId changes = RunId{open_.changes} << 32;
+  if (changes != 0) entries[changes] = {kOpen};
+  for (const auto& [id, life] : open_.shipped) entries[changes | id] = {kOpen, life};
   out.U32(entries.size());
   for (const auto& [run, by] : entries) {
     for (const uint64_t number : {run, by.run, by.life}) out.U64(number);
@@ -187,6 +219,12 @@ Roll Roll::Read(ByteReader& in) {
       roll.machines_.insert(static_cast<MachineId>(key));
     } else if (by.run == kDoubted) {
       roll.doubted_.emplace(~key, by.life);
+    } else if (by.run == kOpen) {
+      // An older node keeps the entries of every change.
+      const auto changes = static_cast<uint32_t>(key >> 32);
+      const auto id = static_cast<uint32_t>(key);
+      if (changes > roll.open_.changes) roll.open_ = {changes};
+      if (changes == roll.open_.changes && changes != 0 && id != 0) roll.open_.shipped[id] = by.life;
     } else if (by.run != kSettled) {
       roll.vouched_.emplace(key, by);
     } else if (by.life == roll.named_) {

@@ -24,6 +24,7 @@ enum class Unproven {
   kNo,
   kNewMachine,    // Both its machine and its primary's life are new, as a clone's are.
   kTwoPrimaries,  // Its beacon has a doubt.
+  kOpenDoubt,     // Another sender's had, or its own before its disk was lost, and it does not know of that.
 };
 
 // What the corporate side holds about who the plant is. Every node keeps one on disk. They pass it to each
@@ -41,6 +42,9 @@ class Roll {
   Unproven Doubts(const Beacon& beacon) const;
   // The beacon is the plant's, and so are the machines that it names.
   void NoteMachines(const Beacon& beacon);
+  // A doubt stays open until a sender that had it says that it has ended, or an operator names the plant. The
+  // beacon must tell of a streaming primary.
+  void NoteDoubt(const Beacon& beacon);
   // The run has streamed in doubt, so it may be a drill's, even once its sender is back on the plant.
   void NoteDoubted(const Speaker& speaker);
   // Those of them for which the word of `by` does not count.
@@ -75,6 +79,17 @@ class Roll {
   bool operator==(const Roll&) const = default;
 
  private:
+  // Of two nodes' accounts, that with more changes counts. The next beacon corrects it if it is wrong.
+  struct OpenDoubts {
+    uint32_t changes = 0;
+    std::map<uint32_t, Life> shipped;  // By the doubt's id: the primary that was shipped in it.
+
+    auto operator<=>(const OpenDoubts&) const = default;
+  };
+
+  bool IsNewMachine(const Beacon& beacon) const;
+  std::map<uint32_t, Life> OpenAfter(const Beacon& beacon) const;
+
   WallTime named_at_;
   RunId named_ = 0;
   std::map<RunId, Speaker> vouched_;
@@ -83,6 +98,7 @@ class Roll {
   std::map<RunId, Life> barred_;  // With no life if the plant has the same.
   std::set<MachineId> machines_;
   std::map<RunId, Life> doubted_;
+  OpenDoubts open_;
   uint32_t settled_ = 0;  // The doubt that the plant had when it was named.
 };
 

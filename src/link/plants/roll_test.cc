@@ -98,6 +98,45 @@ TEST(RollTest, AnOperatorSettlesOneDoubtAtATime) {
   EXPECT_EQ(roll.Doubts(From(kRestarted, 7, 41)), Unproven::kTwoPrimaries);
 }
 
+TEST(RollTest, OnlyASenderThatHadADoubtEndsIt) {
+  Roll roll;
+  roll.NoteDoubt(From(kOriginal, 7, 41));
+  const Roll old_disk = roll;
+  Beacon spare = From(kRestarted, 8);
+  spare.doubt.earlier = {40};
+  roll.NoteDoubt(spare);
+  EXPECT_EQ(roll.Doubts(spare), Unproven::kOpenDoubt);
+  EXPECT_EQ(roll.Doubts(From(kRestarted, 7)), Unproven::kOpenDoubt);  // It has lost its disk.
+  Roll empty_disk;
+  empty_disk.Merge(roll);
+  EXPECT_EQ(empty_disk.Doubts(spare), Unproven::kOpenDoubt);
+
+  Beacon ended = From(kOriginal, 7);
+  ended.doubt.earlier = {41};
+  EXPECT_EQ(roll.Doubts(ended), Unproven::kNo);
+  roll.NoteDoubt(ended);
+  roll.Merge(old_disk);
+  EXPECT_EQ(roll.Doubts(spare), Unproven::kNo);
+}
+
+TEST(RollTest, OneNameServesForBothSendersOfThatPrimary) {
+  Roll roll;
+  roll.NoteDoubt(From(kOriginal, 7, 41));
+  const Roll same = roll.Naming(kRestarted, {}, kNoon, From(kRestarted, 7));
+  EXPECT_EQ(same.Doubts(From(kRestarted, 7)), Unproven::kNo);
+  EXPECT_EQ(same.Doubts(From(kOriginal, 7, 41)), Unproven::kNo);
+  const Roll other = roll.Naming(kClone, {}, kNoon, From(kClone, 7));
+  EXPECT_EQ(other.Doubts(From(kClone, 7)), Unproven::kNo);
+  EXPECT_EQ(other.Doubts(From(kOriginal, 7, 41)), Unproven::kTwoPrimaries);
+}
+
+TEST(RollTest, AClonesDoubtIsNotThePlants) {
+  Roll roll;
+  roll.NoteMachines({.machine = 7});
+  roll.NoteDoubt(From(kClone, 9, 41));
+  EXPECT_EQ(roll.Doubts(From(kOriginal, 7)), Unproven::kNo);
+}
+
 TEST(RollTest, AnotherPrimarysWordDoesNotVouchForARunThatStreamedInDoubt) {
   Roll roll;
   roll.NoteDoubted(kClone);
@@ -112,6 +151,7 @@ RC_GTEST_PROP(RollTest, NodesAgreeWhateverTheOrderOfTheirNews, ()) {
   std::array<Roll, 3> rolls;
   for (Roll& roll : rolls) {
     for (int i = 0; i < 4; ++i) roll.Vouch(any().run, any());
+    for (int i = 0; i < 2; ++i) roll.NoteDoubt(From(any(), 0, *rc::gen::inRange<uint32_t>(0, 3)));
     if (*rc::gen::arbitrary<bool>()) roll.NoteTogether(any(), any());
   }
   Roll forward;
@@ -124,6 +164,7 @@ RC_GTEST_PROP(RollTest, NodesAgreeWhateverTheOrderOfTheirNews, ()) {
 TEST(RollTest, ItsFileKeepsAllOfIt) {
   Roll roll = Contest(kClone).Naming(kRestarted, {}, kNoon, From(kRestarted, 7, 41));
   roll.NoteDoubted({5, 300});
+  for (const uint32_t doubt : {42, 43}) roll.NoteDoubt(From(kRestarted, 7, doubt));
   roll.NoteTogether(kRestarted, kTwin);
   MemoryDisk disk;
   ASSERT_TRUE(RollFile(disk, "").Save(roll));

@@ -78,13 +78,15 @@ Bytes Beacon::Sign(const Signer& signer) const {
   after.U64(shipped_run);
   after.Time(plant ? plant->clock : WallTime());
   if (plant) after.U32(plant->inventory);
-  const auto fitted = [&](const std::string& text, size_t texts) {
+  const auto fitted = [&](const std::string& text, size_t words) {
     return text.substr(
-        0, kMinSymbolSize - kSignatureSize - texts * sizeof(uint32_t) - bytes.size() - tail.size());
+        0, kMinSymbolSize - kSignatureSize - words * sizeof(uint32_t) - bytes.size() - tail.size());
   };
-  if (machine != 0 || spare_machine != 0 || doubt.id != 0) {
+  if (machine != 0 || spare_machine != 0 || doubt.id != 0 || !doubt.earlier.empty()) {
     for (const uint32_t number : {machine, spare_machine, doubt.id}) after.U32(number);
-    if (doubt.id != 0) after.Text(fitted(doubt.text, 2));
+    if (doubt.id != 0) after.Text(fitted(doubt.text, 3 + doubt.earlier.size()));
+    after.U32(doubt.earlier.size());
+    for (const uint32_t id : doubt.earlier) after.U32(id);
   }
   out.Text(fitted(trouble, 1));
   out.Raw(tail);
@@ -126,6 +128,8 @@ std::optional<Beacon> Beacon::Parse(ByteView bytes, const Verifier& verifier) {
     beacon.doubt.id = in.U32();
     if (beacon.doubt.id != 0) beacon.doubt.text = in.Text();
   }
+  for (uint32_t left = in.rest().empty() ? 0 : in.U32(); left > 0 && in.ok(); --left)
+    beacon.doubt.earlier.push_back(in.U32());
   return in.ok() ? std::optional(std::move(beacon)) : std::nullopt;
 }
 

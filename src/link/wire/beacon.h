@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/crypto/signature.h"
 #include "base/intervals.h"
@@ -96,6 +97,10 @@ struct Beacon {
   struct Doubt {
     uint32_t id = 0;  // Zero if there is none. It changes with the servers that are passed over.
     std::string text;
+    // The last few ids that this sender had before, the oldest first. It has ended or replaced those.
+    std::vector<uint32_t> earlier;
+
+    static constexpr size_t kMostEarlier = 4;
   } doubt;
 
   Life life() const { return plant ? plant->life : last_life; }

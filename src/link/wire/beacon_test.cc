@@ -25,21 +25,23 @@ TEST(BeaconTest, KeepsEveryField) {
   sent.shipped_run = 29;
   sent.machine = 30;
   sent.spare_machine = 31;
-  sent.doubt = {32, "either"};
+  sent.doubt = {32, "either", {33, 34}};
   for (int turn = 0; turn < 2; ++turn, sent.plant.reset()) {
     const Bytes bytes = sent.Sign(PlantSigner());
     const Beacon heard = Beacon::Parse(bytes, PlantVerifier()).value();
     EXPECT_EQ(heard.Sign(PlantSigner()), bytes);
     EXPECT_EQ(std::tie(heard.machine, heard.spare_machine, heard.doubt.text), std::tuple(30U, 31U, "either"));
+    EXPECT_EQ(heard.doubt.earlier, sent.doubt.earlier);
   }
 }
 
 TEST(BeaconTest, FitsTheSmallestSymbolAndNeverUnderstatesWhatIsHeld) {
   Beacon sent = TestBeacon(1, 1);
   sent.trouble.assign(5000, 'x');
-  sent.doubt = {1, sent.trouble};
+  sent.doubt = {1, sent.trouble, {2, 3, 4, 5}};
   sent.plant->held.clear();
   for (uint64_t at = 100; at < 1000; at += 10) sent.plant->held.add(Interval(at, at + 5));
+  sent.plant->sample.held = sent.plant->held;
   const Bytes bytes = sent.Sign(PlantSigner());
   EXPECT_EQ(bytes.size(), kMinSymbolSize);
   const Intervals held = Beacon::Parse(bytes, PlantVerifier())->plant->held;

@@ -241,8 +241,7 @@ class SenderNode final : public Node {
   const std::unique_ptr<Sender> sender_;
   std::optional<Duty> duty_;    // Only if it has a partner.
   Guarded<ServerLife> server_;  // The one that the log comes from. The board has no other's inventory.
-  PrimaryFinder finder_{config_.primary.conninfo, sender_->ledger().contest,
-                        !config_.primary.partner_slot.empty()};
+  PrimaryFinder finder_{config_.primary, sender_->ledger().contest};
   std::atomic<bool> two_writable_ = false;
   std::optional<Escort> escort_;
   std::atomic<bool> reloaded_ = false;  // The mirrors grow older until the escort has read the new settings.

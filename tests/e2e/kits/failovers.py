@@ -49,8 +49,8 @@ def upgrade(primary, new_bin, logins_late):
         plant.reload(primary)
 
 
-def start_for_a_drill(new_lab, **settings):
-    lab = new_lab(FOR_PLANT, primary_settings={"autovacuum": "off", **settings})
+def start_for_a_drill(new_lab, senders=1, **settings):
+    lab = new_lab(FOR_PLANT, senders=senders, primary_settings={"autovacuum": "off", **settings})
     standby = add_standby(lab)
     bring_up(lab)
     h = lab.historian
