@@ -1,13 +1,11 @@
 # The slot keeps WAL that has had no repair
 
-This design was built and works, but is not in the product yet. The last section says why.
-
 ## The problem
 
 The link cannot send a flood twice, so a spool that the flood turns over evicts WAL that was sent only once. A cut of 1 s then left a gap, though the plant's slot had room for all of it.
 
-The sender makes new WAL [wait for the last repair](bugs/a-backlog-evicted-wal-that-had-no-repair.md) of what it pushed out. That [halved the link](bugs/a-full-spool-halved-the-link.md) under a steady load, so it applies only while `PlantLoad` judges the plant calm.
-That judge has five constants, and still leaves two faults: the gap in a flood that goes on, and a growing lag with a spool that holds under 4 s of the log.
+The sender made new WAL [wait for the last repair](bugs/a-backlog-evicted-wal-that-had-no-repair.md) of what it pushed out. That [halved the link](bugs/a-full-spool-halved-the-link.md) under a steady load, so it applied only while `PlantLoad` judged the plant calm.
+That judge had five constants, and still left two faults: the gap in a flood that goes on, and a growing lag with a spool that holds under 4 s of the log.
 
 ## Options
 
@@ -16,7 +14,7 @@ That judge has five constants, and still leaves two faults: the gap in a flood t
 | Always wait for repair | Lag grew by 0.4 s each second on a link of 1.8 times the log |
 | Wait while the plant is calm | The two faults above |
 | Keep that, and send again only what a busy plant evicts | Not built. It would have left two mechanisms, and the lag |
-| **Never wait. Hold the slot at the oldest WAL that has had no repair, and backfill what is evicted** | Built |
+| **Never wait. Hold the slot at the oldest WAL that has had no repair, and backfill what is evicted** | Chosen |
 
 ## What it took
 
@@ -42,9 +40,11 @@ With no waiting, a log of 28 MB/s through spools of 64 MB stays within 1 s, whic
 - While old WAL is being read, the live log can wait 0.5 s, and blends wait for the backfill's visits.
 - With `prepare`'s defaults and a packing of 7, the spool holds 70 GB of WAL and the slot 22 GB. So the gain is for small spools, and for WAL that does not pack.
 
-## Why it is not in the product yet
+## The tests that make a gap
 
-On real processes it healed the cut in a flood that goes on, and a spool of 16 MB kept up with 8 MB/s. The simulator's 900 seeds passed.
-But many tests make a gap on purpose, by writing more than a small spool holds during a cut. The sender now sends that WAL again, so whether a gap is left depends on timing.
-Five of about 410 end-to-end tests failed, and one hung. Those tests first need a step that makes a gap for certain, such as one that waits for the backfill to end before the fibre is mended.
-Commit bd7498a1 has the code, and the next one takes it back.
+On real processes it healed the cut in a flood that goes on, and a spool of 16 MB kept up with 8 MB/s.
+But many tests make a gap on purpose, by writing more than a small spool holds during a cut. The sender now sends that WAL again, so whether a gap was left depended on timing.
+Five of about 410 end-to-end tests failed and one hung, and commit 66819153 took the design back for a while.
+
+To wait for the backfill's end is not enough, since the spool may then hold the start of the gap again. So `outlast` in `tests/e2e/story.py` first writes less than the spool holds, and waits until the slot has let go of that.
+It then writes the rest, and waits for the slot once more. Each wait takes about 5 s.

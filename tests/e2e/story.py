@@ -106,6 +106,27 @@ def wait_until_sent(historian):
     )
 
 
+def wait_until_given_up(historian):
+    """Until the slot keeps only the newest WAL segment for the sender, which can then send no other again."""
+    wait_until_sent(historian)
+    moved = (
+        "SELECT bool_and(restart_lsn + 2 * pg_size_bytes(current_setting('wal_segment_size')) > %s)"
+        " FROM pg_replication_slots WHERE slot_name = 'pgdiode'"
+    )
+    end = historian.primary.lsn()
+    wait_for(lambda: historian.primary.value(moved, end), "the slot to follow", 180)
+
+
+def outlast(historian, megabytes, writer=write):
+    """Writes more than a spool of 32 MB holds. No backfill brings its start, or is left under way."""
+    for done in range(4, megabytes + 1, 4):
+        writer(historian, 4)
+        wait_until_sent(historian)
+        if done == 20:  # More than a WAL segment, and less than the spool.
+            wait_until_given_up(historian)
+    wait_until_given_up(historian)
+
+
 def wait_until_held(historian, receiver):
     """Until the receiver has the WAL that the primary has flushed, with no hole."""
     end = position(historian.primary.lsn())

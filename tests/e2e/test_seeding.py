@@ -6,11 +6,11 @@ import pytest
 from story import (
     assert_mirrored,
     commit,
+    outlast,
     position,
     wait_for_cause,
     wait_for_copy,
     wait_for_row,
-    wait_until_sent,
     write,
 )
 
@@ -28,9 +28,7 @@ def test_a_receiver_cannot_seed_while_a_gap_follows_its_copy(start_lab):
     wait_for_copy(h)
     receiver.wait_until(can_seed, "be able to seed")
     h.proxy.cut()
-    for _ in range(16):
-        write(h, 4)
-        wait_until_sent(h)
+    outlast(h, 64)
     h.proxy.mend()
     wait_for_cause(mirror, "halted", "gap")
     status = receiver.wait_until(lambda status: not can_seed(status), "say that it cannot seed", timeout=20)

@@ -6,7 +6,7 @@ import pytest
 from kits.copies import base_copy, lose_the_first_copy_and_change_senders
 from small_labs import FOR_COPIES, bring_up
 from steps import brief, missed, noise, serving, within
-from story import wait_for_copy, wait_until_sent, write
+from story import outlast, wait_for_copy, wait_until_sent, write
 from verdict import promise
 
 from lab import plant, wait_for
@@ -91,8 +91,7 @@ def test_a_lost_copy_is_repeated_once_its_wal_has_left_the_spool(new_lab):
     h.proxy.cut()
     lab.start()
     run = wait_for_copy(h)
-    noise(h, 48)
-    wait_until_sent(h)
+    outlast(h, 48, noise)
     if not (h.sender.data_dir / f"spool/{run}-00000000.seg").exists():
         missed("the copy has left the spool too")
     h.proxy.mend()

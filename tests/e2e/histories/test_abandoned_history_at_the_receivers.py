@@ -3,7 +3,7 @@
 import pytest
 from small_labs import FOR_PLANT, bring_up
 from steps import add_readings, ask, back_up, brief, ended, filler, follows, noise, state, within
-from story import LOSSLESS, during, wait_for_cause, wait_until_held, wait_until_sent
+from story import LOSSLESS, during, outlast, wait_for_cause, wait_until_held, wait_until_sent
 from verdict import promise
 
 from lab import copies, plant
@@ -101,8 +101,7 @@ def test_an_order_for_a_later_gap_passes_no_second_fork(new_lab, cut):
     h.primary.sql("INSERT INTO alarms VALUES (2)")
     assert follows(h, PATIENCE)
     with mirror.frozen():
-        noise(h, 100)
-        wait_until_sent(h)
+        outlast(h, 100, noise)
     wait_for_cause(mirror, "halted", "gap")
     mirror.run("reseed")
     restore(h.primary)

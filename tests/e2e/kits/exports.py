@@ -4,7 +4,7 @@ import re
 
 from small_labs import FOR_COMMANDS, bring_up
 from steps import lsn_number, noise
-from story import LOSSLESS, commit, wait_for_cause, wait_for_row, wait_until_held, wait_until_sent
+from story import LOSSLESS, commit, outlast, wait_for_cause, wait_for_row, wait_until_held
 
 from lab import wait_for
 
@@ -20,9 +20,7 @@ def said(done):
 
 
 def stream(h, megabytes):
-    for _ in range(megabytes // 4):
-        noise(h, 4)
-        wait_until_sent(h)
+    outlast(h, megabytes, noise)
 
 
 def events(server):

@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from story import commit, during, newest_row, wait_for_cause, wait_until_sent, write
+from story import commit, during, newest_row, outlast, wait_for_cause
 
 from lab import wait_for
 
@@ -19,9 +19,7 @@ def halted(start_lab):
     (mirror,) = h.mirrors
     mirror.wait_for_state("live")
     h.proxy.cut()
-    for _ in range(12):
-        write(h, 4)
-        wait_until_sent(h)
+    outlast(h, 48)
     h.sender.wait_until(lambda status: status["spool"]["bytes"] <= 30 << 20, "hold its quota")
     # Repair that was encoded before its segment was evicted takes 2 s to leave, and would shorten the gap.
     for _ in during(6):

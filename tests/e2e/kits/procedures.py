@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import psutil
-from story import during, wait_for_cause, wait_until_sent, write
+from story import during, outlast, wait_for_cause
 
 from lab import wait_for
 
@@ -35,9 +35,7 @@ def giving(node, *command):
 def outlast_the_spool(h, megabytes=48):
     """The fibre is cut, and the sender's spool takes 32 MB. Returns the options that name the gap."""
     (mirror,) = h.mirrors
-    for _ in range(megabytes // 4):
-        write(h, 4)
-        wait_until_sent(h)
+    outlast(h, megabytes)
     for _ in during(4):  # Repair that was encoded before its segment was evicted is still leaving.
         pass
     h.proxy.mend()

@@ -1,8 +1,8 @@
 """Gaps and forks that a reseed may or may not pass."""
 
 from small_labs import FOR_COPIES, bring_up
-from steps import add_standby, back_up, brief, lsn_number, noise, serving
-from story import commit, wait_for_copy, wait_for_row
+from steps import add_standby, back_up, brief, noise, serving
+from story import commit, outlast, wait_for_copy, wait_for_row
 from verdict import promise
 
 from lab import copies, plant, wait_for
@@ -41,9 +41,8 @@ def restore(primary):
 
 
 def outlast_the_spool(h):
-    noise(h, 48)
-    end = lsn_number(h.primary.lsn())
-    h.sender.wait_until(lambda s: lsn_number(s["plant"].get("shipped_lsn", "0/0")) >= end, "ship", PATIENCE)
+    h.sender.wait_until(lambda status: "shipped_lsn" in status["plant"], "stream", PATIENCE)
+    outlast(h, 48, noise)
 
 
 def start(new_lab, config=None):
