@@ -23,7 +23,20 @@ Either sign alone is ordinary. A new life on a known machine is a reboot or a fa
 | All network addresses | Bridges, containers and USB adapters come and go, and each would be a false alarm |
 | **The lowest address that is built into a fixed card** | Chosen. A hypervisor must give a clone a new one, or the two could not share a network |
 
-A sender that finds none says 0, as one of release 0.5.1 does, and is taken as before. The first machine that a roll hears of is believed, so an upgrade raises no alarm.
+The first machine that a roll hears of is believed, so an upgrade raises no alarm.
+
+## A container
+
+A container sees no card, so its sender said 0, as one of release 0.5.1 does, and a clone passed. The options were judged by reading, and none was measured.
+
+| Option | Outcome |
+|---|---|
+| The kernel's boot id | It is never wrong, but every power cut would then be an outage until somebody gave a command |
+| The disks' serial numbers, which a container can read | A virtual disk often has none, or one that is copied with it. A clone would pass unseen |
+| `PGDIODE_MACHINE` alone | A container's stored environment is on the disk, so a clone has it too |
+| **The firmware's UUID if it may be read, and otherwise refuse** | Chosen. The cure in the message is to show the container the host's network or `/sys` |
+
+A sender that has shipped before still says 0, and warns on both sides, since to refuse would be an outage. A link to a loopback address is exempt, because no other machine can reach it. That keeps a trial in one container working.
 
 ## The spare
 

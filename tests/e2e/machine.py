@@ -33,7 +33,7 @@ mount -t overlay overlay -o lowerdir=/,upperdir=upper,workdir=work root
 exec systemd-nspawn --quiet --boot --directory=root --private-network --register=no --keep-unit \\
   --link-journal=no --console=passive --machine="pgdiode-test-$$" --bind-ro="$2:/mnt" \\
   --system-call-filter='landlock_create_ruleset landlock_add_rule landlock_restrict_self' \\
-  -- --unit=basic.target --show-status=no systemd.mask=timers.target
+  -- --unit=basic.target --show-status=no systemd.mask=timers.target "systemd.setenv=PGDIODE_MACHINE=$$"
 """
 
 
@@ -65,6 +65,7 @@ class Machine:
         self.init = init
 
     def attempt(self, script, user="root", **environment):
+        environment = {"PGDIODE_MACHINE": self.init, **environment}  # It has no network card.
         settings = [f"{name}={value}" for name, value in environment.items()]
         enter = ["nsenter", "--all", f"--target={self.init}", "runuser", "-u", user, "--"]
         clean = ["env", "-i", "--chdir=/mnt", "PATH=/usr/local/bin:/usr/sbin:/usr/bin", *settings]

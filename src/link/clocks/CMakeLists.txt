@@ -1,1 +1,1 @@
-pgdiode_library(clocks USES wire TEST_USES testing)
+pgdiode_library(clocks USES net wire TEST_USES testing)

@@ -1,12 +1,15 @@
 #include "link/clocks/this_boot.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <fstream>
 #include <set>
 
 namespace pgdiode {
 namespace {
 
-// For a container, which sees no network card.
+// For a machine that shows neither a network card nor a UUID.
 constexpr const char* kMachineVariable = "PGDIODE_MACHINE";
 
 std::string FirstWord(const Path& file) {
@@ -25,11 +28,11 @@ MachineId Digest(std::string_view name) { return std::max<MachineId>(Crc32c(AsBy
 
 }  // namespace
 
-MachineId ReadMachineId(const Path& interfaces) {
+MachineId ReadMachineId(const Path& classes) {
   if (const char* name = secure_getenv(kMachineVariable); name && *name) return Digest(name);
   std::set<std::string> addresses;
   std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator(interfaces, error)) {
+  for (const auto& entry : std::filesystem::directory_iterator(classes / "net", error)) {
     const Path& interface = entry.path();
     // Interfaces with no device, and those on USB, come and go.
     const Path device = std::filesystem::canonical(interface / "device", error);
@@ -41,7 +44,17 @@ MachineId ReadMachineId(const Path& interfaces) {
   }
   std::erase_if(addresses,
                 [](const std::string& each) { return each.find_first_not_of("0:") == std::string::npos; });
-  return addresses.empty() ? 0 : Digest(*addresses.begin());
+  const std::string name =
+      addresses.empty() ? FirstWord(classes / "dmi/id/product_uuid") : *addresses.begin();
+  return name.empty() ? 0 : Digest(name);
+}
+
+Result<> CheckMachine(MachineId machine, const std::vector<Endpoint>& to) {
+  if (machine != 0 || std::ranges::all_of(to, &Endpoint::IsLoopback)) return {};
+  return Fail("the sender sees no network card of its machine, so a clone could pass for the plant",
+              fmt::format("give its container the host's network, or the host's /sys read-only. Failing "
+                          "that, set {} at each start to a name that a clone would lack",
+                          kMachineVariable));
 }
 
 BootInfo ThisBoot() {

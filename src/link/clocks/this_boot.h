@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/disk.h"
+#include "base/net/endpoint.h"
 #include "link/wire/beacon.h"
 
 namespace pgdiode {
@@ -14,8 +15,12 @@ struct BootInfo {
 
 BootInfo ThisBoot();
 
-// Names the machine by the lowest address that is built into one of the network cards under `interfaces`.
-// Unlike the firmware's UUID, any user may read that, and a hypervisor gives a clone another.
-MachineId ReadMachineId(const Path& interfaces = "/sys/class/net");
+// Names the machine by the lowest address that is built into one of its network cards, which any user may
+// read, or else by its firmware's UUID, which root may read in a container too. A hypervisor gives a clone
+// another of each.
+MachineId ReadMachineId(const Path& classes = "/sys/class");
+
+// Fails if a clone of a sender on that machine could pass for it. None can reach a loopback address.
+Result<> CheckMachine(MachineId machine, const std::vector<Endpoint>& to);
 
 }  // namespace pgdiode

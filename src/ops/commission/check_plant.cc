@@ -1,5 +1,6 @@
 // The sender's checks.
 #include "base/units.h"
+#include "link/clocks/this_boot.h"
 #include "ops/commission/check.h"
 #include "primary/confirmer.h"
 #include "primary/find_primary.h"
@@ -157,6 +158,8 @@ void CheckSender(const SenderConfig& config, Checkup& checkup) {
   NeedSpace(config, config.settings.quota, checkup);
   CheckPrimary(config.primary, Ledger::Load(RealDisk(), config.data_dir).value_or(Ledger{}).shipped(),
                checkup);
+  // One that runs has judged that itself, as its own user.
+  if (!checkup.running) checkup.found.Expect(CheckMachine(ThisBoot().machine, config.to), "machine");
   for (const Endpoint& to : config.to) {
     const auto judged = CheckDestination(to, config.settings.budget);
     if (checkup.found.Expect(judged, "route", "correct link.to")) checkup.found.Add(*judged);

@@ -294,6 +294,10 @@ Result<> RunSenders(const std::vector<Path>& paths, const ConnectLog& connect) {
                     Outflow& outflow = *TRY(outflows.For(file, config));
                     auto sender = TRY(Sender::Open(RealDisk(), config.settings, *config.keys.link,
                                                    *config.keys.signer, RandomNumber, Now()));
+                    // Mirrors depend on a sender that has shipped before.
+                    const Result<> named = CheckMachine(ThisBoot().machine, config.to);
+                    if (!named && sender->yard().spool.bytes() == 0) return Fail(named.error());
+                    sender->troubles().Note("machine", named);
                     TRY(sender->yard().spool.KeepDigests(config.settings.data_dir));
                     return std::make_unique<SenderNode>(config, connect, outflow, std::move(sender));
                   }};
