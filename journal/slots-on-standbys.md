@@ -48,10 +48,15 @@ The position has too few spare bits for a digest. So the sender names a second, 
 
 ## A sender that has lost both its disk and its slot
 
-It backfilled only on a plant that had failed over, and took any other for a first installation. Now it backfills there too, if the plant has WAL from before the new slot's segment.
-At first it also backfilled that segment alone. That gave nearly every first installation a backfill, and the export for a rebuild then failed in one test.
-A sender that finds a gap on a plant that has never failed over does not, since its mirrors wait before that WAL unless its own disk is an old one.
-We tried that too. It sent WAL for nothing after every such gap, and changed the course of two pinned seeds of the simulator.
+It backfilled only on a plant that had failed over, and took any other for a first installation. A first fix kept two exceptions, and each could still leave a gap in WAL that the plant had:
+
+| Exception | Why it was made | Why it has gone |
+|---|---|---|
+| No backfill if the plant has only the new slot's segment | Nearly every first installation would get one, and the export for a rebuild then failed in one test | Mirrors can wait in that segment. The test had found a true fault: no node sees where a backfill comes among the runs, so one of an abandoned history counted as newer WAL |
+| None after a gap on a plant that has never failed over | Mirrors wait before that WAL, so it is sent for nothing | They do not if the sender's disk is an old one, and the sender cannot tell |
+
+So a sender now backfills all that the plant has, unless its own slot is there or it has found a fork. That costs a first installation one WAL segment, and a gap whatever `wal_keep_size` holds, both behind the live log.
+Two pinned seeds of the simulator would take another course, so they run with that backfill dropped.
 
 ## What it costs
 

@@ -104,13 +104,12 @@ Result<LogShipper::Plan> LogShipper::FirstPlan(LogSource& source, const Slot& sl
   const Ledger ledger = yard_.board.Get().ledger;
   const bool broken = !ledger.last_break.empty();
   // A slot that a sender has placed trails what mirrors have. A new one does not, so the mirrors may wait
-  // anywhere in the WAL that the primary has. After a fork they can use none of it, and after a gap with no
-  // failover they wait before it.
+  // anywhere in the WAL that the primary has. That holds after a gap too, since the ledger may be an old one.
+  // After a fork they can use none of it.
   if ((IsPlaced(layout_, slot) && !ledger.backfill) ||
-      (broken && (source.timeline() == 1 || ledger.last_fork_time == ledger.last_break_time)))
+      (broken && ledger.last_fork_time == ledger.last_break_time))
     return reading(kept);
   const Lsn oldest = std::min(kept, TRY(OldestWal(source, 0, kept)));
-  if (source.timeline() == 1 && oldest == kept) return reading(kept);  // As at most first installations.
   const Lsn promoted_in = std::clamp(layout_.SegmentStart(timelines_.spans.back().begin), oldest, kept);
   // What broke the log would break it again.
   const bool goes_back =

@@ -128,11 +128,17 @@ class Gatherer {
   // A plant that was restored from a backup writes other WAL at positions that the chain has passed.
   Intervals LeftBehind() const {
     Intervals left;
+    bool certain = false;
     for (const KnownWal& wal : stock_.known) {
+      if (!Lacks(wal)) continue;
       const Intervals beyond = wal.positions - Interval(0, chain_.end());
-      if (Lacks(wal)) left += beyond.empty() ? wal.positions : beyond;
+      left += beyond.empty() ? wal.positions : beyond;
+      // No node sees where a backfill comes among the runs. The live run that it leads up to speaks for it.
+      certain |= !wal.IsBackfill() || std::ranges::none_of(stock_.known, [&](const KnownWal& live) {
+        return !live.IsBackfill() && live.end.lsn >= wal.end.lsn;
+      });
     }
-    return left;
+    return certain ? left : Intervals();
   }
 
   // Where the WAL that is left behind may have parted from the chain.

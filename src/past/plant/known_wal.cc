@@ -28,6 +28,8 @@ KnownWal KnownWal::Of(const Branch& branch) {
   return {std::move(legs), branch.tip.point, branch.tip.time, Intervals(positions)};
 }
 
+bool KnownWal::IsBackfill() const { return legs.size() == 1 && IsBackfillRun(legs.front().run); }
+
 bool KnownWal::EndsIn(const LogDigest& digest) const {
   return end.digest == digest || end.digest == LogDigest{kUnknownHash, digest.current};
 }
@@ -43,8 +45,7 @@ bool Covers(const Branch& chain, const KnownWal& wal, const RunOrder& order) {
   if (order.Precedes(run, first.run)) return true;
   // If no node saw which came first, positions and times must agree on it. A backfill's time is only that of
   // its shipping, and the live run that it leads up to is judged by itself.
-  const bool backfill = wal.legs.size() == 1 && IsBackfillRun(run);
-  if (!leg) return !order.Precedes(first.run, run) && (backfill || wal.time <= chain.tip.time);
+  if (!leg) return !order.Precedes(first.run, run) && (wal.IsBackfill() || wal.time <= chain.tip.time);
   // What is left is covered only if the plant went on another way.
   const bool forks = wal.end.timeline != 0 && (wal.end.lsn <= tip.lsn || wal.end.timeline < tip.timeline);
   return forks && order.Precedes(run, chain.legs.back().run);

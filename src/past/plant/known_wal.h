@@ -27,6 +27,7 @@ struct KnownWal {
 
   // The branch must have taken a frame.
   static KnownWal Of(const Branch& branch);
+  bool IsBackfill() const;
   // In a backfill's first segment, only that segment's hash can be compared.
   bool EndsIn(const LogDigest& digest) const;
 };

@@ -124,3 +124,39 @@ def test_an_empty_sender_without_its_slot_ships_what_the_plant_has_kept(new_lab)
     h.primary.sql("CHECKPOINT")
     h.sender.start()
     promise_arrival(h, row)
+
+
+def test_an_empty_sender_without_its_slot_ships_the_only_segment_that_the_plant_has(new_lab):
+    lab = new_lab(FOR_PLANT)
+    h = lab.historian
+    bring_up(lab)
+    wait_for_copy(h)
+    switch(h.primary, 2)
+    wait_for_row(h.mirrors[0], commit(h))
+    h.sender.kill()
+    h.sender.wipe()
+    plant.drop_slot(h.primary)
+    row = commit(h)
+    h.primary.sql("CHECKPOINT")
+    h.sender.start()
+    promise_arrival(h, row)
+
+
+def test_an_old_sender_without_its_slot_ships_what_a_plant_that_never_failed_over_has_kept(new_lab):
+    lab = new_lab(FOR_PLANT, primary_settings={"wal_keep_size": "64MB"})
+    h = lab.historian
+    bring_up(lab)
+    wait_for_copy(h)
+    h.sender.stop()
+    old_disk = Snapshot(h.sender)
+    h.sender.start()
+    switch(h.primary, 8)
+    wait_for_row(h.mirrors[0], commit(h))
+    h.sender.kill()
+    old_disk.restore()
+    plant.drop_slot(h.primary)
+    switch(h.primary, 2)
+    row = commit(h)
+    h.primary.sql("CHECKPOINT")
+    h.sender.start()
+    promise_arrival(h, row)
