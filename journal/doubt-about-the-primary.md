@@ -41,19 +41,38 @@ a hundred such historians would log in a hundred times a second.
 
 - That "WAL of the newer server was shipped" is always proof. It is not if that WAL was shipped in doubt, so it never deposes a remembered rival.
 - That a server whose stream is still open takes writes. A machine that loses power leaves its stream open for 10 s, and that ordinary failover would have needed a command. It counts only if it answers after the other was seen.
-- That the older of two servers which both continue the log is always the better guess. With a spare, each sender could then work from a server of its own, so such a sender does not guess.
+- That the older of two servers which both continue the log is always the better guess. With a spare, each sender could then work from a server of its own, so such a sender first looks for its partner.
 - That to withhold the word for such a run was enough. In the simulator a mirror then waited for good, since the sender still offered that run's WAL for repair. It no longer counts as repairable.
 
 ## What no sender can know
 
 A standby that has all that was shipped is promoted while the primary is down or out of reach. The sender gets the same answers, byte for byte, in a failover and in a drill, and a failover must need no command.
-The same holds if both took writes only while the sender was down, or if it has lost its disk since. And a promoted standby that the sender cannot reach looks like one that is switched off.
+The same holds if both took writes only while the sender was down. And a promoted standby that the sender cannot reach looks like one that is switched off.
 
-## What a model-run trial found
+## A spare that missed the drill
 
-On PostgreSQL 14 and 18, three servers went through switchovers, power cuts and returning primaries with no alarm and no command. Two faults are open, both with a spare sender:
+In a model-run trial on PostgreSQL 14 and 18, three servers went through switchovers, power cuts and returning primaries with no alarm and no command. It found two faults, both with a spare sender.
 
-- A spare that never saw both servers ends the doubt by taking over. The corporate side could remember which machine has the doubt.
-- A spare that was down as a drill began ships nothing. It could join the server on which its partner's slot is active.
+**A spare that never saw both servers ended the doubt by taking over.** Its beacons had no doubt, and the corporate side went by the last beacon.
 
-The simulator's checker also excuses `two_plants` in `TheOldPrimaryComesBackAndThePlantRestarts`, which should need no command.
+| Option | Outcome |
+|---|---|
+| Pass the doubt in the senders' notices | They are full, and a spare that is down reads none |
+| Store it on the plant, in the name of an empty slot | Not built. It needs a free slot on every server, the drill's too |
+| The roll remembers which machine has the doubt | Not built. An empty disk on that machine would end it, and a spare that did see it end could not |
+| **The roll remembers the doubt's id, and beacons list the last four ids that their sender has ended or replaced** | Chosen |
+
+An id can come again, as when the sender turns back to a server. So the open ids are no set that only grows. The roll counts its changes to them, the higher count wins a merge, and the next beacon corrects a wrong winner.
+`name-plant` on such a spare also settles the open doubt in which the same life of the primary was shipped, so that the first sender's return needs no second command.
+Only beacons that stream open a doubt. A sender that is cut off from the plant would otherwise open its old one again after each command.
+
+What is left is a doubt that never crossed the link, because the fibre was cut or the sender shipped neither server, and whose sender has died since. Nobody who is heard has then seen both.
+
+**A spare that was down as a drill began shipped nothing.** Both servers continued its log, and it did not guess. It now joins the server on whose roster its partner stands.
+We had meant to go by the partner's slot, but that is idle whenever a backlog pauses the stream. With no partner on any roster for 5 s it takes the oldest, or a drill that began while both senders were down would need somebody at the plant.
+A partner that comes later joins it there, even if its own log went the other way.
+
+## The simulator's excuse
+
+The checker allowed `two_plants` as soon as a sender had seen the old primary take writes, which covered `TheOldPrimaryComesBackAndThePlantRestarts`.
+It now allows that only if the sender had shipped no WAL of the new one by then. The 20 seeds of that case passed with no change to the product.

@@ -68,10 +68,12 @@ void MirrorChecker::CheckState() {
   log_ = replica->log;
 }
 
-// The furthest that the mirror is bound to: its WAL, or its base copy if that reaches further.
+// The furthest that the mirror is bound to: its WAL, or its base copy if that reaches further. Where a
+// restored plant has repeated an import, only the copy tells which history the WAL is of.
 std::optional<Moment> MirrorChecker::Held(const MirrorHost::Serving& replica) const {
   const Moment copy_end = replica.model.database().copy_end;
-  return replica.log.tip.point.lsn <= copy_end.lsn ? copy_end : world_.truth.Locate(replica.log.tip.point);
+  return replica.log.tip.point.lsn <= copy_end.lsn ? copy_end
+                                                   : world_.truth.Locate(replica.log.tip.point, copy_end);
 }
 
 RunId MirrorChecker::HeardRun() const {

@@ -42,7 +42,7 @@ Result<Sighting> ModelServers::Look(const ServerAddress& address) {
   const auto server = At(address).Connect().value_or(nullptr);
   if (!server) return Fail("connection failed: Connection refused");
   if (!deposed_ && !IsPlant(address)) return Sighting{{address, UINT64_MAX}};
-  world_.truth.two_primaries |= deposed_ && !IsPlant(address);
+  world_.truth.two_primaries |= deposed_ && !IsPlant(address) && shipped_ < world_.plant.wal().timeline();
   return Sighting{{address, server->life()}, true, server->flushed()};
 }
 

@@ -18,6 +18,8 @@ class ModelServers final : public ListedServers {
   // After that.
   FakePlant& deposed() { return *deposed_; }
   FakePlant& At(const ServerAddress& address);
+  // Call before the sender looks. WAL of the new primary proves that the old one was deposed.
+  void NoteShipped(const Shipped& shipped) { shipped_ = shipped.timeline; }
 
   Instant now() const override { return world_.now(); }
   Result<std::vector<ServerAddress>> List(const std::stop_token& stop) override;
@@ -38,6 +40,7 @@ class ModelServers final : public ListedServers {
 
   World& world_;
   uint64_t plant_at_;
+  Timeline shipped_ = 0;
   std::optional<FakePlant> deposed_;
   Tasks tasks_;
 };

@@ -39,6 +39,13 @@ void ExpectToPassThrough(uint64_t seed, std::initializer_list<std::string_view> 
   ExpectToPassThrough(plan, events);
 }
 
+// As when the seed failed. A backfill would now lead it another way.
+Plan WithNoBackfillOfGaps(uint64_t seed) {
+  Plan plan = Plan::FromSeed(seed);
+  plan.backfills_gaps = false;
+  return plan;
+}
+
 // two_plants_test.cc has what made it fail as a script.
 TEST(PinnedScenarioTest, ANewMirrorDoesNotBuildFromACloneThatAnotherRemembers) {
   ExpectToPassThrough(3009345,
@@ -246,7 +253,7 @@ TEST(PinnedScenarioTest, ACloneIsNoSuccessorOfARunWhoseLaterBeaconsOvertookIt) {
 }
 
 TEST(PinnedScenarioTest, ARunThatIsVouchedForLateStillProvesTheWalBeforeIt) {
-  ExpectToPassThrough(Plan::FromSeed(541007401),
+  ExpectToPassThrough(WithNoBackfillOfGaps(541007401),
                       {"FAULT the plant is restored to 0/10FDE0", "FAULT sender: empty disk",
                        "proves the WAL up to 0/100000"},
                       /*maintenance=*/true);
@@ -261,7 +268,7 @@ TEST(PinnedScenarioTest, TheCheckerKnowsOfRotFromBeforeTheSendersStart) {
 }
 
 TEST(PinnedScenarioTest, ANewDatabaseThatCannotFetchItsLostWalIsGivenUp) {
-  ExpectToPassThrough(Plan::FromSeed(310041683),
+  ExpectToPassThrough(WithNoBackfillOfGaps(310041683),
                       {"its disk has lost that WAL, and no receiver gives it again"}, /*maintenance=*/true);
 }
 
@@ -277,6 +284,13 @@ TEST(PinnedScenarioTest, NoMirrorHaltsOnEvictedWalThatThePresentRunWillBringAgai
   for (const uint64_t seed : {542006296, 542008135})
     ExpectToPassThrough(Plan::FromSeed(seed), {"with its sender", "the log outruns the link"},
                         /*maintenance=*/true);
+}
+
+TEST(PinnedScenarioTest, TheCheckerTellsAMirrorsHistoryByItsCopyWhereAnImportWasRepeated) {
+  ExpectToPassThrough(Plan::FromSeed(543000098),
+                      {"FAULT the plant is restored to 0/10050", "and does the same again",
+                       "was found to have left the WAL held here", "OPERATOR reseeds"},
+                      /*maintenance=*/true);
 }
 
 }  // namespace

@@ -67,9 +67,10 @@ struct Plan {  // NOLINT(clang-analyzer-optin.performance.Padding): its fields a
   WalLayout layout{.system_id = 7001, .segment_bytes = 1 << 20, .page_bytes = 8192};
   uint64_t copy_bytes = 100'000;
   std::optional<Duration> copy_interval = 0s;
-  bool machines = true;  // Otherwise beacons name none, as those of release 0.5.1.
-  bool pieces = false;   // Otherwise a copy is one archive, as earlier releases sent and spools still hold.
-  bool courier = true;   // The WAL of a long outage is carried across.
+  bool machines = true;        // Otherwise beacons name none, as those of release 0.5.1.
+  bool backfills_gaps = true;  // Also on a plant that has never failed over.
+  bool pieces = false;  // Otherwise a copy is one archive, as earlier releases sent and spools still hold.
+  bool courier = true;  // The WAL of a long outage is carried across.
 
   double wal_bytes_per_second = 0;
   Duration write_gap = 200ms;  // The mean time between writes.

@@ -127,6 +127,7 @@ FakePlant& SenderHost::Server() const {
 
 Result<> SenderHost::FindServer() {
   if (!servers) return {};
+  servers->NoteShipped(sender()->ledger().shipped());
   const Result<ServerLife> found = running_->finder->Find(sender()->ledger().shipped(), {});
   sender()->NoteFindings(*running_->finder);
   running_->server = TRY(found);
@@ -137,6 +138,7 @@ Result<> SenderHost::FindServer() {
 Result<> SenderHost::ReviewServer() {
   if (!servers || now() < running_->review_at) return {};
   running_->review_at = now() + PrimaryFinder::kReviewInterval;
+  servers->NoteShipped(sender()->ledger().shipped());
   TRY(running_->finder->Review(sender()->ledger().shipped(), {},
                                std::bind_front(&Sender::NoteSuspicion, sender())));
   sender()->NoteFindings(*running_->finder);
@@ -188,6 +190,8 @@ Result<Instant> SenderHost::Stream() {
     if (const auto shipped = sender()->ledger().log; shipped && &plant_ == &world().plant)
       world().truth.resumes_from = shipped->sent;
     TRY(log.Attach(*source, wall(), &busy));
+    if (!world().plan.backfills_gaps && source->timeline() == 1 && !sender()->ledger().last_break.empty())
+      sender()->yard().board.With([](Board& board) { board.ledger.backfill.reset(); });
     if (&plant_ == &world().plant) {
       const WalLayout& layout = world().plan.layout;
       const Lsn after_slot = layout.SegmentStart(plant_.slot(slot_).value_or(0)) + layout.segment_bytes;

@@ -51,11 +51,11 @@ bool Truth::MayBreakAt(const Moment& moment) const {
          });
 }
 
-std::optional<Moment> Truth::Locate(const LogPoint& point) const {
+std::optional<Moment> Truth::Locate(const LogPoint& point, const std::optional<Moment>& through) const {
   std::optional<Moment> alike;
   for (size_t history = plant_.histories().size(); history-- > 0;) {
     const WalHistory& wal = plant_.histories()[history];
-    if (point.lsn > wal.end()) continue;
+    if (point.lsn > wal.end() || (through && !Includes({history, point.lsn}, *through))) continue;
     const Kinship kinship = Compare(wal.PointAt(point.lsn), point);
     if (kinship == Kinship::kSame) return Moment{history, point.lsn};
     if (kinship == Kinship::kUnproven && !alike) alike = Moment{history, point.lsn};

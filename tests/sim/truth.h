@@ -41,7 +41,7 @@ class Truth {
   // would prove it. No fault excuses a break in WAL that was written well after it.
   bool MayBreakAt(const Moment& moment) const;
   // The newest history that is proven to have this point, or else the newest that may.
-  std::optional<Moment> Locate(const LogPoint& point) const;
+  std::optional<Moment> Locate(const LogPoint& point, const std::optional<Moment>& through = {}) const;
   // Whether WAL of a run other than `run` has reached a receiver, for some position from `first` to `last`.
   bool JoinsAnother(RunId run, Lsn first, Lsn last) const;
 
@@ -61,7 +61,8 @@ class Truth {
   // A fault has cost the plant its slot or its history, or the sender its place in the log. What that cost is
   // known only once the sender has a slot again.
   bool upset = false;
-  bool two_primaries = false;     // A sender has seen the old primary take writes after a failover.
+  // After a failover, a sender has seen the old primary take writes before it had shipped any of the new one.
+  bool two_primaries = false;
   Lsn resumes_from = UINT64_MAX;  // What the sender knew to be both sent and durable when it last connected.
   // How far a run had cause to skip when it began. The plant may change again before its frames leave.
   std::map<RunId, Lsn> may_skip_to;
