@@ -219,7 +219,7 @@ bool Retention::Repeats(const RunSummary& log, Lsn stop, const std::vector<RunSu
 }
 
 std::optional<Retention::Victim> Retention::NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon,
-                                                        Lsn needed_from, Instant now) const {
+                                                        Lsn needed_from, Instant now, Lsn until) const {
   const std::vector<RunSummary> runs = spool_.Runs();
   const std::lock_guard lock(mutex_);
   const auto age_order = [&](const RunSummary& run) {
@@ -273,7 +273,9 @@ std::optional<Retention::Victim> Retention::NextToEvict(uint64_t limit, const st
     const bool written =
         beacon && (run.run == beacon->run || (run.run == beacon->copy.run && beacon->copy.bytes > 0));
     if (written && oldest == spool_.Newest(run.run)) continue;
-    const std::pair rank(worth(run, spool_.Index(*oldest).stop()), age_order(run));
+    const uint64_t stop = spool_.Index(*oldest).stop();
+    if (!run.facts.is_copy && stop > until) continue;
+    const std::pair rank(worth(run, stop), age_order(run));
     if (victim && rank >= victim_rank) continue;
     victim = {run, *oldest, rank.first};
     victim_rank = rank;
@@ -377,11 +379,10 @@ Result<> Retention::MakeRoomForImport(uint64_t limit, const std::optional<Beacon
   const Lsn start = imported_.lower();
   lock.unlock();
   while (spool_.bytes() > limit) {
-    const auto next = NextToEvict(capacity_, beacon, needed_from, now);
+    const auto next = NextToEvict(capacity_, beacon, needed_from, now, start);
     if (!next || next->worth > dearest || next->worth == Worth::kRepeatedLog) break;
     const auto& [run, id, worth] = *next;
-    const bool precedes = run.facts.is_copy ? worth == Worth::kBestCopy && run.facts.log_start < start
-                                            : spool_.Index(id).stop() <= start;
+    const bool precedes = !run.facts.is_copy || (worth == Worth::kBestCopy && run.facts.log_start < start);
     if (!precedes && worth != Worth::kUselessCopy) break;
     TRY(Evict(run, id, capacity_, now));
   }

@@ -97,8 +97,9 @@ class Retention {
   bool MakeCollectable(Lsn from, uint64_t room);
   bool Stranded(const RunSummary& copy) const;
   bool Repeats(const RunSummary& log, Lsn stop, const std::vector<RunSummary>& runs) const;
+  // It passes over WAL that reaches beyond `until`.
   std::optional<Victim> NextToEvict(uint64_t limit, const std::optional<Beacon>& beacon, Lsn needed_from,
-                                    Instant now) const;
+                                    Instant now, Lsn until = UINT64_MAX) const;
 
   Spool& spool_;
   std::atomic<uint64_t> capacity_;

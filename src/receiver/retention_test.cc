@@ -305,6 +305,15 @@ TEST_F(RetentionTest, RoomForAnImportIsMadeOnlyFromWhatPrecedesItAndIsNotNeeded)
   EXPECT_EQ(oldest_after_making_room(), starts[4]);
 }
 
+TEST_F(RetentionTest, AnOlderRunBeyondAnImportDoesNotKeepWhatPrecedesIt) {
+  constexpr RunId kBackfill = 5;
+  ASSERT_TRUE(spool->Put(TestRun{.run = kBackfill, .position = starts[5], .time = kNoon}.Next(1)));
+  retention.NoteImport(Interval(starts[4], starts[5]), std::nullopt);
+  ASSERT_TRUE(retention.MakeRoomForImport(0, beacon, kStart));
+  EXPECT_EQ(spool->Held(kLog).begin()->lower(), starts[4]);
+  EXPECT_FALSE(spool->Held(kBackfill).empty());
+}
+
 TEST_F(RetentionTest, ANeedlessImportCostsNoCopyThatCanSeed) {
   AddCopy(kNewCopy, 1);
   beacon.plant->held = Intervals(Interval(starts[4], UINT64_MAX));
