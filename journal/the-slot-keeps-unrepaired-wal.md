@@ -46,5 +46,11 @@ On real processes it healed the cut in a flood that goes on, and a spool of 16 M
 But many tests make a gap on purpose, by writing more than a small spool holds during a cut. The sender now sends that WAL again, so whether a gap was left depended on timing.
 Five of about 410 end-to-end tests failed and one hung, and commit 66819153 took the design back for a while.
 
-To wait for the backfill's end is not enough, since the spool may then hold the start of the gap again. So `outlast` in `tests/e2e/story.py` first writes less than the spool holds, and waits until the slot has let go of that.
-It then writes the rest, and waits for the slot once more. Each wait takes about 5 s.
+| How a test outlasts the spool | Outcome |
+|---|---|
+| Write at once, and wait for the backfill's end | Not built. The spool may then hold the start of the gap again |
+| Wait until the slot has let go of the gap's start, write the rest, and wait for the backfill's end | 2 of 124 tests failed. Receivers held WAL twice, so a gap did not grow as planned. The other had found a true fault, below |
+| **Write 12 MB at a time, and wait each time until the slot has let go** (`outlast` in `tests/e2e/story.py`) | Chosen. No backfill begins. It takes about 5 s for each WAL segment |
+
+The test that hung imported a gap in parts, at a full receiver. To make room, the receiver evicts what precedes the import, but it stopped at the first candidate that did not.
+That was the backfill beyond the gap, which is older than the import and is not the current run. So the same part was asked for again and again. It now passes over such WAL.

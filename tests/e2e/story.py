@@ -118,13 +118,12 @@ def wait_until_given_up(historian):
 
 
 def outlast(historian, megabytes, writer=write):
-    """Writes more than a spool of 32 MB holds. No backfill brings its start, or is left under way."""
+    """Writes so slowly that a spool of 32 MB evicts only what the slot has given up, so none is sent again."""
     for done in range(4, megabytes + 1, 4):
         writer(historian, 4)
         wait_until_sent(historian)
-        if done == 20:  # More than a WAL segment, and less than the spool.
+        if done % 12 == 0:  # With the WAL segment that the slot keeps, that much fits in the spool.
             wait_until_given_up(historian)
-    wait_until_given_up(historian)
 
 
 def wait_until_held(historian, receiver):
