@@ -118,7 +118,7 @@ def wait_until_given_up(historian):
 
 
 def outlast(historian, megabytes, writer=write):
-    """Writes so slowly that a spool of 32 MB evicts only what the slot has given up, so none is sent again."""
+    """Writes so slowly that a spool of 32 MB evicts only what the slot has given up. None is resent."""
     for done in range(4, megabytes + 1, 4):
         writer(historian, 4)
         wait_until_sent(historian)
