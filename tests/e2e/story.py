@@ -114,7 +114,7 @@ def wait_until_given_up(historian):
         " FROM pg_replication_slots WHERE slot_name = 'pgdiode'"
     )
     end = historian.primary.lsn()
-    wait_for(lambda: historian.primary.value(moved, end), "the slot to follow", 180)
+    wait_for(lambda: historian.primary.value(moved, end), "the slot to follow", 120, 0.2)
 
 
 def outlast(historian, megabytes, writer=write):
@@ -122,7 +122,8 @@ def outlast(historian, megabytes, writer=write):
     for done in range(4, megabytes + 1, 4):
         writer(historian, 4)
         wait_until_sent(historian)
-        if done % 12 == 0:  # With the WAL segment that the slot keeps, that much fits in the spool.
+        # The slot follows once a whole segment has commits. That segment and 12 MB fit in the spool.
+        if done >= 20 and (done % 12 == 8 or done == megabytes):
             wait_until_given_up(historian)
 
 
