@@ -37,6 +37,7 @@ With no waiting, a log of 28 MB/s through spools of 64 MB stays within 1 s, whic
 
 - A flood that turns the spool over is sent twice even if nothing was lost. So it was before, on a calm plant.
 - A plant that always writes over about two fifths of the link keeps its slot at 7/16 of the limit (computed). That much less is left for an outage of the sender.
+- What is sent again takes room in the spool, so for a while after a flood a shorter cut outlasts it. One test that wrote on in a cut until the slot had moved met that, and now waits for the backfill first.
 - While old WAL is being read, the live log can wait 0.5 s, and blends wait for the backfill's visits.
 - With `prepare`'s defaults and a packing of 7, the spool holds 70 GB of WAL and the slot 22 GB. So the gain is for small spools, and for WAL that does not pack.
 

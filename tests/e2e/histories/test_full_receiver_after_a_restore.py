@@ -5,7 +5,7 @@ import shutil
 import pytest
 from small_labs import FOR_PLANT, bring_up
 from steps import back_up, brief, follows, noise
-from story import LOSSLESS, send_a_copy, wait_for_cause, wait_for_copy, wait_until_sent
+from story import LOSSLESS, send_a_copy, wait_for_cause, wait_for_copy, wait_until_given_up, wait_until_sent
 from verdict import promise
 
 from lab import copies, plant, wait_for
@@ -104,6 +104,7 @@ def test_wal_that_the_sender_is_repairing_is_no_gap(lab, go_back):
         go_back(h.primary)
         wait_for_cause(mirror, "halted", "fork")
         assert reseed(h)
+    wait_until_given_up(h)  # A backfill would hold the slot until the cut had outlasted the spool.
     before = len(mirror.log())
     h.proxy.cut()
     noise(h, 15)
