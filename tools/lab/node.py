@@ -130,7 +130,9 @@ class Replica(Daemon, Database):
             self.require_running()
             return self.has_replayed(lsn)
 
-        wait_for(replayed, f"{self.name} to replay {lsn} (see {self.log_file})", timeout)
+        wait_for(
+            replayed, f"{self.name} to replay {lsn} (see {self.log_file})", timeout, longest_interval=0.2
+        )
 
 
 class Mirror(Node, Replica):

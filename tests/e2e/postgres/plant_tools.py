@@ -113,7 +113,7 @@ def answer(database, query, **login):
 
 def wait_for_answer(database, query, expected, **login):
     what = f"{database.name} to answer {query} with {expected}"
-    wait_for(lambda: answer(database, query, **login) == expected, what, PATIENCE)
+    wait_for(lambda: answer(database, query, **login) == expected, what, PATIENCE, longest_interval=0.2)
 
 
 def wait_for_trouble(node, *phrases):
