@@ -1,5 +1,9 @@
 """The plant's PostgreSQL server."""
 
+import base64
+import hashlib
+import hmac
+import secrets
 import signal
 from pathlib import Path
 from typing import Any
@@ -35,6 +39,15 @@ ALTER DEFAULT PRIVILEGES GRANT SELECT ON SEQUENCES TO pgdiode_readers;
 
 _USE_32_XIDS = "DO $$ BEGIN FOR n IN 1..32 LOOP PERFORM txid_current(); COMMIT; END LOOP; END $$"
 _OLDER = "SELECT FROM pg_stat_activity WHERE greatest(age(backend_xmin), age(backend_xid)) >= age(%s::xid)"
+
+
+def _cheap_verifier(password: str) -> str:
+    """With one iteration in place of 4,096, which take 4 ms of each login. Java's driver refuses it."""
+    salt = secrets.token_bytes(16)
+    salted = hashlib.pbkdf2_hmac("sha256", password.encode(), salt, 1)
+    client, server = (hmac.digest(salted, label, "sha256") for label in (b"Client Key", b"Server Key"))
+    parts = (base64.b64encode(part).decode() for part in (salt, hashlib.sha256(client).digest(), server))
+    return "SCRAM-SHA-256$1:{}${}:{}".format(*parts)
 
 
 class Postgres(Daemon, Database):
@@ -139,13 +152,16 @@ class Primary(Postgres):
             self.start()
 
     def create(self, templates: Templates | None = None) -> None:
-        """Makes an empty server with its roles, and leaves it running."""
+        """Makes an empty server with its roles, and leaves it running.
+
+        With `templates`, which are for tests, the logins of the superuser and the sender are cheap.
+        """
         self.directory.mkdir(exist_ok=True)
         self.site.hand_over(self.home)
         data = self.home / "data"
 
         def make_template(template: Path) -> None:
-            self.initdb(self._passwords[SUPERUSER])
+            self.initdb(_cheap_verifier(self._passwords[SUPERUSER]))
             copy_tree(data, template)
 
         if templates:
@@ -174,6 +190,8 @@ class Primary(Postgres):
         self.start()
         self.wait_until_ready()
         passwords = {role: sql.Literal(password) for role, password in self._passwords.items()}
+        if templates:
+            passwords[SENDER] = sql.Literal(_cheap_verifier(self._passwords[SENDER]))
         self.sql(sql.SQL(_ROLES).format(**passwords))
         for database in ("postgres", "template1"):
             with self.connect(dbname=database) as connection:
