@@ -25,7 +25,6 @@ constexpr auto kShutdownCheckInterval = 3s;
 // broken.
 constexpr auto kBreakUnreadAfter = 15s;
 constexpr auto kPostgresEpoch = std::chrono::sys_days(std::chrono::year(2000) / 1 / 1);
-constexpr auto kClockLife = 10s;
 // An earlier server's checkpoint notes where the slots are as it begins, and at its end destroys one that has
 // gone back. No client can tell whether one is under way, and a promotion begins one that lasts for minutes.
 constexpr int kSlotMayGoBackFrom = 180000;
@@ -326,15 +325,6 @@ Result<> Primary::YieldToShutdown(Instant now) {
   return {};
 }
 
-// A message that has waited for us shows too early a time, so the quickest of late counts.
-void Primary::NoteClock(WallTime sent, bool behind) {
-  const Instant now = Now();
-  const WallTime origin = sent - now.time_since_epoch();
-  if (origin < clock_origin_ && (now - clock_read_at_ < kClockLife || behind)) return;
-  clock_origin_ = origin;
-  clock_read_at_ = now;
-}
-
 Result<> Primary::TakeMessage(ByteView message) {
   last_heard_ = Now();
   ByteReader in(message);
@@ -343,7 +333,7 @@ Result<> Primary::TakeMessage(ByteView message) {
   server_end_ = std::max(server_end_, in.U64());
   const auto sent = std::chrono::microseconds(static_cast<int64_t>(in.U64()));
   if (abs(sent) < std::chrono::years(200))
-    NoteClock(kPostgresEpoch + sent, received_ + in.rest().size() < server_end_);
+    clock_.Note(kPostgresEpoch + sent, Now(), received_ + in.rest().size() < server_end_);
   if (type == 'k' && in.U8() != 0) status_due_ = Now();
   if (!in.ok() || (type != 'w' && type != 'k') || start != received_) {
     return replication_.Abandon({fmt::format("the primary sent a message of type {} for {} when {} was due",

@@ -13,6 +13,7 @@
 #include "primary/connection.h"
 #include "primary/plant_config.h"
 #include "primary/replication.h"
+#include "primary/server_clock.h"
 #include "primary/slot_owner.h"
 #include "primary/watchdog.h"
 
@@ -56,7 +57,7 @@ class Primary {
   uint64_t life() const { return replication_.life(); }
 
   // The server's clock less Now(), as the stream last showed it. The epoch before its first message.
-  WallTime clock_origin() const { return clock_origin_; }
+  WallTime clock_origin() const { return clock_.origin(); }
 
   // The date of the last event's `server_end`. It is renewed several times a second while all is well.
   Instant heard() const { return std::min(word_.as_of, last_heard_); }
@@ -108,7 +109,6 @@ class Primary {
   Result<> SendStatus(Instant now);
   Result<> YieldToShutdown(Instant now);
   Result<> TakeMessage(ByteView message);
-  void NoteClock(WallTime sent, bool behind);
   Result<> AwaitClearance(Instant deadline);
   StreamEvent Release();
   StreamEvent Event(StreamEvent::Kind kind) const;
@@ -133,8 +133,7 @@ class Primary {
   Lsn kept_ = 0;  // Where it is.
   Instant status_due_;
   Instant last_heard_;
-  WallTime clock_origin_;
-  Instant clock_read_at_;
+  ServerClock clock_;
   Instant shutdown_check_due_;
   std::future<bool> shutting_down_;
 };
