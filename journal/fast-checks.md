@@ -91,6 +91,33 @@ So a worker marks what it starts by its limit on file locks, which Linux ignores
 
 The pool takes its number of workers from the memory that is free at its start. A run that shared the machine with eight other builds and their labs ran out of memory, and none of its results could be used. Give a whole run the machine.
 
+## A third round
+
+The run had grown to 28.6 minutes, with about 28,200 CPU seconds of tests and 12,000 of build and lint. That is only 21 minutes of 32 cores, so we were wrong to call it bound by the processors alone.
+A test uses about 0.6 of a core, and the 32 workers were the other limit.
+
+No whole run has confirmed the last column, which scales a sample. The machine had a load of 40 to 90.
+
+| Change | Sample | For a whole run |
+|---|---|---|
+| Cases of `tests/e2e/postgres` take turns among three versions, unless they are marked | 920 cases became 530. By their listed durations, that is 45% less | About 4,300 CPU s, and 6,800 s of workers' time |
+| Long waits for replay log in less often, and the superuser and the sender have one iteration of SCRAM | 40 random cases, side by side, once: 363 CPU s became 337. The two were not timed apart | About 1,400 |
+| Without `--full`, the analyser leaves out the code of tests | 24 random files: 47 of 166 CPU s | About 2,000 |
+| clang-tidy 14 is asked about each of 22's findings once | Of 449 files, 101 were read twice, and 72 of those included one of two headers with such a finding. Not timed | About 1,000, at a guess of 6 s a reading |
+| 36 workers, which share all cores once the timed tests are done | Not timed | No CPU time, and up to a ninth of the tests' wall time |
+
+**The analyser's row checks less in a usual run.** Each other row checks the same cases, though most on fewer versions.
+
+**The profile of a lab is still flat.** Of those 40 cases, PostgreSQL took 42%, Python 13%, and no thread of ours over 5%. The kernel's share was 37%. They started 7,300 of PostgreSQL's processes, and Python alone
+tried 5,800 logins, most of them while polling. We had suspected the survey of time zones, but templates already spare most labs that.
+
+| Left alone | Why |
+|---|---|
+| The build | Its 4,500 s are two and a half minutes. Only two files are compiled twice, and the second round had found little in the tests' flags |
+| `standby_test` on fewer versions | It takes 200 CPU s for each, and is most of what runs on 16 and 17 |
+| One session for a wait, in place of repeated logins | A session that stays open changes what a mirror has to end |
+| Sharing more labs | No case of the 86 that run on several versions takes over 25 CPU s, and a lab's start is about 3 |
+
 ## Two cores
 
 `scripts/test --quick` passed its 1,315 tests in 924 CPU s, and a cold build took 3,230, both on the overloaded machine. That makes 35 minutes on two cores, against an aim of 30.
