@@ -9,6 +9,7 @@ import resource
 import subprocess
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 from lab import arguments, build, crowd_recording, crowd_report
 from lab.crowd_nodes import RecordedSender, crowd_of
@@ -40,6 +41,9 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="scripts/bench-crowd", description=__doc__)
     add = parser.add_argument
     add("--dir", help="keep the lab there (a temporary directory, removed afterwards)")
+    add(
+        "--recordings", type=Path, metavar="DIR", help="keep the WAL for later runs, on the lab's file system"
+    )
     for flag, least, default, meaning in (
         ("--historians", 1, 200, "historians on the fibre"),
         ("--wal-mb-s", 1, 185, "WAL of them all, without checkpoints and floods"),
@@ -48,6 +52,7 @@ def parse_arguments() -> argparse.Namespace:
         ("--flood", 0, 0, "so many historians have a flood, from a fifth of the run on"),
         ("--survey-ms", 0, 0, "CPU that stands in for the survey of each plant, every 5 s"),
         ("--steal", 0, 0, "percent of each of the sender's cores to take away; needs root and --cores"),
+        ("--steal-s", 0, 0, "end the theft after so many timed seconds; 0 for never"),
         ("--link-mbit", 1, 2500, "rate of the link"),
         ("--spool-mb", 1, 256, "quota of each spool"),
         ("--seed", 1, 1, "decides the losses, the data and the times"),
@@ -103,7 +108,10 @@ def _measure(historian: Historian, until: float) -> list[str]:
     sender, proxy, receiver = historian.sender, historian.proxy, historian.receivers[0]
     processes = {node: process for node in (sender, proxy, receiver) for process in node.processes()[:1]}
     meter, began, peak_mb = Meter(), time.monotonic(), dict.fromkeys(processes, 0.0)
+    load: dict[str, float] = {}
     while True:
+        for name, value in sender.status().get("load", {}).items():
+            load[name] = max(load.get(name, 0.0), value)
         for node in (sender, proxy, receiver):
             node.require_running()
             meter.sample_processes(node.name, [processes[node]])
@@ -121,6 +129,7 @@ def _measure(historian: Historian, until: float) -> list[str]:
             f"{part}: {meter.cpu_seconds[node.name] / elapsed:.2f} cores, {peak_mb[node]:.0f} MB"
             for part, node in zip(_PARTS, processes)
         ),
+        "the most in h1's status: " + ", ".join(f"{name} {value:.3f}" for name, value in load.items()),
         "machine: {busy:.1f} of {cores} cores busy, {stolen:.2f} stolen by its host".format(
             **meter.machine()
         ),
@@ -132,9 +141,11 @@ def _measure(historian: Historian, until: float) -> list[str]:
 def _start(lab: Lab, sender: RecordedSender, args: argparse.Namespace, playing: list[str]) -> float:
     """Starts the nodes, and returns when the commits will begin."""
     proxy, receiver = lab.historian.proxy, lab.historian.receivers[0]
+    lab.site.capability = "net_admin"  # For the socket buffers that a tuned net.core.rmem_max would allow.
     for part, node in (("diode", proxy), ("receiver", receiver)):
         with _on(args.cores.get(part)):
             node.start()
+    lab.site.capability = None
     proxy.stats()
     for member in receiver.group:
         member.wait_for_state()
@@ -149,7 +160,7 @@ def run(lab: Lab, sender: RecordedSender, args: argparse.Namespace) -> None:
     """Wrong or missing WAL is an error."""
     crowd = Crowd(**{field.name: getattr(args, field.name) for field in dataclasses.fields(Crowd)})
     wal, directory, frames = (lab.site.home / name for name in ("recording", "schedules", "frames.json"))
-    schedules = crowd_recording.record(lab.historian, crowd, wal)
+    schedules = crowd_recording.record_once(lab.historian, crowd, wal, args.recordings or lab.site.home)
     directory.mkdir()
     for name, schedule in schedules.items():
         (directory / name).write_text("".join(f"{end} {seconds}\n" for end, seconds in schedule))
@@ -170,7 +181,7 @@ def run(lab: Lab, sender: RecordedSender, args: argparse.Namespace) -> None:
         stack.callback(checker.kill)
         time.sleep(max(0, start + 1 - time.monotonic()))
         if args.steal:
-            stack.enter_context(_thief(args, end))
+            stack.enter_context(_thief(args, start + WARM_UP_S + args.steal_s if args.steal_s else end))
         time.sleep(max(0, start + WARM_UP_S - time.monotonic()))
         print(*_measure(lab.historian, end), sep="\n", flush=True)
         if checker.wait() != 0:

@@ -1,5 +1,6 @@
 """Records as much real WAL as a crowd will play."""
 
+import hashlib
 import itertools
 import json
 from dataclasses import dataclass
@@ -37,6 +38,23 @@ class _Position:
         lsn = primary.value("SELECT pg_current_wal_insert_lsn() - '0/0'")
         commits = primary.value("SELECT pg_snapshot_xmax(pg_current_snapshot())::text")
         return _Position(int(lsn), int(commits))
+
+
+def record_once(historian: Historian, crowd: Crowd, file: Path, kept_in: Path) -> dict[str, Schedule]:
+    """As `record`, but runs with one plan play the same WAL. Both paths must be on one file system."""
+    kept = kept_in / hashlib.sha256(repr(crowd).encode()).hexdigest()[:16]
+    plan = kept.with_suffix(".json")
+    if plan.exists():
+        historian.primary.kill()
+        historian.primary.wipe()
+        file.hardlink_to(kept)
+        return dict(json.loads(plan.read_text()))
+    schedules = record(historian, crowd, file)
+    kept_in.mkdir(parents=True, exist_ok=True)
+    kept.unlink(missing_ok=True)
+    kept.hardlink_to(file)
+    plan.write_text(json.dumps(schedules))
+    return schedules
 
 
 def record(historian: Historian, crowd: Crowd, file: Path) -> dict[str, Schedule]:

@@ -19,11 +19,12 @@ class _Figures:
     name: str
     lag_ms: dict[str, float]
     slowest_cut_s: float
+    final_lag_s: float  # Of its last commit, if that was in the last second.
     wal_bytes: int
     packed_bytes: int
 
 
-def _figures(name: str, schedule: Schedule, frames: list[Frame]) -> _Figures | None:
+def _figures(name: str, schedule: Schedule, frames: list[Frame], end_s: float) -> _Figures | None:
     """None if it made no commit after the warm-up."""
     ends = [frame[0] for frame in frames]
     carriers = [(time, frames[bisect.bisect_left(ends, end)]) for end, time in schedule]
@@ -37,6 +38,7 @@ def _figures(name: str, schedule: Schedule, frames: list[Frame]) -> _Figures | N
         name,
         lag_ms=report.percentiles_ms([checked - time for time, (_, _, checked, _) in timed]),
         slowest_cut_s=max(cut - time for time, (_, cut, _, _) in timed),
+        final_lag_s=timed[-1][1][2] - timed[-1][0] if timed[-1][0] > end_s - 1 else 0,
         wal_bytes=schedule[-1][0] - warm,
         packed_bytes=sum(size for end, _, _, size in frames if end > warm),
     )
@@ -48,13 +50,19 @@ def _lag_line(label: str, historians: list[_Figures]) -> str:
     return (
         f"lag in ms, {len(historians)} {label}: the median historian's p50 {p50:.0f} and p99 {p99:.0f}, "
         f"slowest cut {1000 * max(h.slowest_cut_s for h in historians):.0f}, "
+        f"at the end {1000 * max(h.final_lag_s for h in historians):.0f}, "
+        f"{sum(h.lag_ms['p99'] > 500 for h in historians)} with a p99 over 500, "
         f"worst p99 {worst.lag_ms['p99']:.0f} ({worst.name})"
     )
 
 
 def lines(crowd: Crowd, schedules: dict[str, Schedule], frames: dict[str, list[Frame]]) -> list[str]:
     """The figure that matters comes last."""
-    timed = [figures for name in schedules if (figures := _figures(name, schedules[name], frames[name]))]
+    timed = [
+        figures
+        for name in schedules
+        if (figures := _figures(name, schedules[name], frames[name], crowd.end_s))
+    ]
     if not timed:
         raise LabError("no commit was made after the warm-up. Raise --wal-mb-s or --seconds")
     wal, packed = sum(h.wal_bytes for h in timed), sum(h.packed_bytes for h in timed)

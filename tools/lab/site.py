@@ -25,9 +25,13 @@ def launch_arguments(command: Command, arguments: dict[str, Any]) -> dict[str, A
     To do that itself, Python forks, which takes 25 ms in a large process. A preloaded library rules setpriv
     out, since it would first run as root.
     """
+    arguments = dict(arguments)
+    capability = arguments.pop("capability", None)
     if "user" not in arguments or arguments.get("env", os.environ).get("LD_PRELOAD"):
         return {"args": command, **arguments}
     become = ["setpriv", f"--reuid={arguments['user']}", f"--regid={arguments['group']}", "--clear-groups"]
+    if capability:
+        become += [f"--inh-caps=+{capability}", f"--ambient-caps=+{capability}"]
     rest = {name: value for name, value in arguments.items() if name not in ("user", "group", "extra_groups")}
     return {"args": [*become, "--", *command], **rest}
 
@@ -37,6 +41,7 @@ class Site:
         self.directory = directory
         self.nodes = directory / "nodes"
         self._user = pwd.getpwnam("nobody") if os.geteuid() == 0 else None
+        self.capability: str | None = None  # One of root's that programs keep, such as net_admin.
 
     @property
     def home(self) -> Path:
@@ -95,7 +100,8 @@ class Site:
         environment = {name: value for name, value in os.environ.items() if not name.startswith("PG")}
         environment.update(sanitizers.variables(self.home) | variables, HOME=str(self.home), LC_ALL="C")
         environment.pop("TMPDIR", None)
-        return {"env": environment, "cwd": self.home, "stdin": subprocess.DEVNULL, **self._identity()}
+        identity = self._identity() | ({"capability": self.capability} if self.capability else {})
+        return {"env": environment, "cwd": self.home, "stdin": subprocess.DEVNULL, **identity}
 
     def run(
         self, command: Command, check: bool = True, timeout: float = 600
