@@ -8,6 +8,7 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kSurveyInterval = 5s;
+constexpr Duration kSurveySpacing = kSurveyInterval - 100ms;  // Polls are not exactly on time.
 constexpr Duration kShutdownCheckInterval = 2s;
 constexpr Duration kUntilQuiet =
     1500ms;  // After a sign of change, this poll and the next check the catalogs.
@@ -157,15 +158,19 @@ Result<> PlantMonitor::CheckSlot() {
 Result<> PlantMonitor::Survey(const std::function<void(Instant)>& unchanged) {
   const Instant began = Now();
   if (!outdated_ && began < catalogs_quiet_from_) outdated_ = TRY(survey_.SettingsOutdated(sql_));
-  const bool wanted = surveyed_at_ < catalogs_quiet_from_ || survey_.HasMoreToFind(catalogs_quiet_from_);
-  if (!outdated_ && !(wanted && began >= survey_allowed_at_)) return {};
+  if (!outdated_ && began < survey_allowed_at_) return {};
+  if (!outdated_ && surveyed_at_ >= catalogs_quiet_from_ && !survey_.HasMoreToFind(catalogs_quiet_from_)) {
+    if (began < packages_due_) return {};
+    packages_due_ = began + kSurveySpacing;
+    if (!TRY(survey_.PackagesOutdated(sql_))) return {};
+  }
   const auto meanwhile = [&] {
     const Instant asked = Now();
     outdated_ = outdated_ || sql_.QueryValue("SELECT pg_conf_load_time()") != load_time_;
     if (!outdated_) unchanged(asked);
   };
   Result<Inventory> taken = survey_.Take(sql_, meanwhile, outdated_ ? Instant::max() : catalogs_quiet_from_);
-  survey_allowed_at_ = (taken ? began : Now()) + kSurveyInterval - 100ms;  // Polls are not exactly on time.
+  survey_allowed_at_ = (taken ? began : Now()) + kSurveySpacing;
   if (!taken) return Fail(taken.error());
   if (*taken != health_.inventory) ++health_.inventories;
   health_.inventory = std::move(*taken);

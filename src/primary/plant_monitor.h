@@ -79,6 +79,7 @@ class PlantMonitor {
   Instant slot_due_;
   Instant surveyed_at_;  // When the last survey that succeeded began.
   Instant survey_allowed_at_;
+  Instant packages_due_;
   Instant reopen_due_;
   Instant shutdown_check_due_;
   std::future<bool> shutting_down_;

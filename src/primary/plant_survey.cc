@@ -16,6 +16,10 @@ constexpr auto kTimeForNewDatabases = 1s;
 // Together with a caller's second, these find an overwritten zone file within 5 s.
 constexpr Duration kZoneFilesInterval = 1500ms;
 constexpr Duration kZoneFilesAge = 2s;
+// Zones whose files may be hidden from us are asked for this often, and this many in turn. That takes a new
+// session, which costs both sides more than all the rest of a pass. A round takes 100 s at most.
+constexpr Duration kUnseenZonesLife = 19s;
+constexpr size_t kUnseenZonesInTurn = 150;
 
 // The custom settings that functions, views and row-security policies read by name. Printing a policy would
 // lock its table, so the name is taken from its stored form: the bytes of a constant, after a header of four.
@@ -52,6 +56,20 @@ Result<std::map<std::string, int64_t>> ReadNumbers(Connection& sql, const char* 
   std::map<std::string, int64_t> numbers;
   for (const Row& row : TRY(sql.Query(query))) numbers[row.at(0)] = TRY(ParseInteger(row.at(1)));
   return numbers;
+}
+
+Result<> ReadPackages(Inventory& inventory, Connection& sql) {
+  // plpgsql is part of the server.
+  const Result<Rows> rows =
+      sql.Query("SELECT name, default_version FROM pg_available_extensions() WHERE name <> 'plpgsql'");
+  // One control file that is malformed or forbidden fails the list, and is no reason to stop mirroring.
+  if (!rows && (rows.error().code.starts_with("42") || rows.error().code.starts_with("22") ||
+                rows.error().code.starts_with("58")))
+    return {};
+  // Mirrors thus compare an extension before the plant creates it.
+  for (const Row& row : TRY(rows)) inventory.extension_packages[row.at(0)] = row.at(1);
+  inventory.all_packages = true;
+  return {};
 }
 
 Result<Inventory> ReadServerFacts(Connection& sql) {
@@ -114,19 +132,12 @@ std::filesystem::file_time_type PlantSurvey::TimeOfPackages() const {
   return last_write_time(dictionaries_.parent_path() / "extension", ignored);
 }
 
-Result<> PlantSurvey::AddPackages(Inventory& inventory, Connection& sql) {
-  time_of_packages_ = TimeOfPackages();
-  // plpgsql is part of the server.
-  const Result<Rows> rows =
-      sql.Query("SELECT name, default_version FROM pg_available_extensions() WHERE name <> 'plpgsql'");
-  // One control file that is malformed or forbidden fails the list, and is no reason to stop mirroring.
-  if (!rows && (rows.error().code.starts_with("42") || rows.error().code.starts_with("22") ||
-                rows.error().code.starts_with("58")))
-    return {};
-  // Mirrors thus compare an extension before the plant creates it.
-  for (const Row& row : TRY(rows)) inventory.extension_packages[row.at(0)] = row.at(1);
-  inventory.all_packages = true;
-  return {};
+Result<bool> PlantSurvey::PackagesOutdated(Connection& sql) const {
+  if (sees_files_) return false;
+  Inventory found;
+  TRY(ReadPackages(found, sql));
+  return found.extension_packages != packages_.extensions ||
+         TRY(TakeFormatDigests(sql, packages_.locales)) != packages_.formats;
 }
 
 bool PlantSurvey::FilesOutdated() {
@@ -147,23 +158,26 @@ bool PlantSurvey::HasMoreToFind(Instant quiet_from) const {
   });
 }
 
-Result<> PlantSurvey::AddZones(Inventory& inventory, Connection& sql, const LocalServer& local,
+// Unless the pass is `routine`, a change is waiting to cross, so few zones get their turn.
+Result<> PlantSurvey::AddZones(Inventory& inventory, Connection& sql, const LocalServer& local, bool routine,
                                const std::function<void()>& meanwhile) {
-  const std::optional<Rows> settings = local.same_files && !local.zones.empty()
-                                           ? std::optional(TRY(ZoneSettings(inventory, sql)))
-                                           : std::nullopt;
-  if (!settings || settings != zones_hold_for_ || Now() >= zones_expire_at_) {
+  const Rows settings = TRY(ZoneSettings(inventory, sql));
+  const bool expired = Now() >= zones_expire_at_;
+  if (settings != zones_hold_for_ || expired) {
     zones_hold_for_.reset();
     // A session keeps the rules that it has once read, so this takes a new one.
     ConnectOptions options = PlantSessionBeside(sql);
     options.waits_for_lock = [&] { return meanwhile(), false; };
     Connection fresh = TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_));
     Inventory found{.settings = inventory.settings};
-    TRY(zones_.AddTo(found, fresh, local.zones));
+    const bool catches_up = !sees_files_ && expired && routine;
+    const Instant began = Now();
+    TRY(zones_.AddTo(found, fresh, local.zones, catches_up ? kUnseenZonesInTurn : ZoneSurvey::kZonesAtOnce,
+                     meanwhile));
     found.settings.clear();
     last_zones_ = std::move(found);
     if (zones_.complete()) zones_hold_for_ = settings;
-    zones_expire_at_ = Now() + kLongestLife;
+    if (sees_files_ || catches_up) zones_expire_at_ = began + (sees_files_ ? kLongestLife : kUnseenZonesLife);
     zone_files_due_ = Now() + kZoneFilesAge;
   }
   inventory.zones = last_zones_.zones;
@@ -251,11 +265,17 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
   const LocalServer local = TRY(FindLocalServer(sql));
   dictionaries_ = local.dictionaries;
   NoteAbbreviationFiles();
-  TRY(AddPackages(inventory, sql));
-  TRY(AddZones(inventory, sql, local, meanwhile));
+  sees_files_ = local.same_files && !local.zones.empty();
+  time_of_packages_ = TimeOfPackages();
+  TRY(ReadPackages(inventory, sql));
+  TRY(AddZones(inventory, sql, local, quiet_from != Instant::max(), meanwhile));
   dictionary_digests_ = dictionary_files_.Take(dictionaries_);
   inventory.dictionary_digests = PackDigests(dictionary_digests_);
   inventory.format_digests = TRY(TakeFormatDigests(sql, inventory.settings));
+  packages_.extensions = inventory.extension_packages;
+  packages_.formats = inventory.format_digests;
+  packages_.locales = inventory.settings;
+  std::erase_if(packages_.locales, [](const auto& setting) { return !setting.first.starts_with("lc_"); });
   if (EncodeInventory(inventory).size() > kMaxInventoryBytes) DropUnusedPackages(inventory);
   FitInFrame(inventory);
   return inventory;

@@ -34,8 +34,11 @@ class PlantSurvey {
   // SQL.
   bool FilesOutdated();
   // Whether another pass could find more, if no catalog has changed since `quiet_from`, and no setting or
-  // file either. That is always so for a server whose time zones can be watched only through SQL.
+  // file either.
   bool HasMoreToFind(Instant quiet_from) const;
+  // Whether extensions or locales have been installed since the last inventory, on a server whose files may
+  // not be the ones that we see. It costs a small part of a pass.
+  Result<bool> PackagesOutdated(Connection& sql) const;
 
  private:
   struct Database {
@@ -49,12 +52,17 @@ class PlantSurvey {
     std::set<std::string> settings_read;
   };
 
+  struct Packages {
+    decltype(Inventory::extension_packages) extensions;
+    SettingValues locales;
+    decltype(Inventory::format_digests) formats;
+  };
+
   Result<> LookInto(Database& database, Connection& sql);
-  Result<> AddPackages(Inventory& inventory, Connection& sql);
   std::filesystem::file_time_type TimeOfPackages() const;
   // Returns whether they have changed since the last call.
   bool NoteAbbreviationFiles();
-  Result<> AddZones(Inventory& inventory, Connection& sql, const LocalServer& local,
+  Result<> AddZones(Inventory& inventory, Connection& sql, const LocalServer& local, bool routine,
                     const std::function<void()>& meanwhile);
 
   std::string conninfo_;
@@ -63,13 +71,15 @@ class PlantSurvey {
   CollationDigests collation_digests_;
   ZoneSurvey zones_;
   Inventory last_zones_;  // Only what `zones_` gave.
-  // While the server's zone files are watched and unchanged, the ZoneSettings() for which that holds.
+  // While no zone file is seen to change, the ZoneSettings() for which that holds.
   std::optional<Rows> zones_hold_for_;
   Instant zones_expire_at_;
   Instant zone_files_due_;
   FileDigests abbreviation_files_;
   Digests abbreviation_digests_;
   Path dictionaries_;
+  bool sees_files_ = false;  // The server is known to read those that we watch.
+  Packages packages_;        // As the last pass found them.
   std::filesystem::file_time_type time_of_packages_;
   FileDigests dictionary_files_;
   Digests dictionary_digests_;                            // As in the last inventory.

@@ -11,7 +11,6 @@
 namespace pgdiode {
 namespace {
 
-constexpr size_t kZonesAtOnce = 30;
 constexpr size_t kChangedAtOnce = 120;  // The heartbeat waits meanwhile.
 constexpr size_t kMostCarried = 4;      // Each takes up to 3,500 bytes.
 
@@ -177,7 +176,8 @@ bool ZoneSurvey::Outdated() const {
          });
 }
 
-Result<> ZoneSurvey::AddTo(Inventory& inventory, Connection& sql, const Path& directory) {
+Result<> ZoneSurvey::AddTo(Inventory& inventory, Connection& sql, const Path& directory, size_t in_turn,
+                           const std::function<void()>& meanwhile) {
   const std::pair before(digests_, signs_when_asked_);
   directory_ = directory;
   in_use_ = TRY(ValuesInUse("TimeZone", inventory, sql));
@@ -185,7 +185,7 @@ Result<> ZoneSurvey::AddTo(Inventory& inventory, Connection& sql, const Path& di
   if (session_ != sql.server_pid()) TRY(ReadSigns(sql));
   session_ = sql.server_pid();
   if (to_do_.empty()) TRY(ListZones(sql));
-  TRY(Digest(sql, TRY(ChooseZones(sql))));
+  TRY(Digest(sql, TRY(ChooseZones(sql, in_turn)), meanwhile));
   if (digests_ != before.first) abbreviations_as_of_.clear();  // Some follow a zone.
   inventory.zone_digests = PackDigests(digests_);
   // With one that no mirror has, each refuses the zones that we missed, and its own list.
@@ -265,7 +265,7 @@ Result<> ZoneSurvey::ReadSigns(Connection& sql) {
   return {};
 }
 
-Result<std::vector<std::string>> ZoneSurvey::ChooseZones(Connection& sql) {
+Result<std::vector<std::string>> ZoneSurvey::ChooseZones(Connection& sql, size_t in_turn) {
   // The postmaster keeps this one's rules, so they change with a restart and not with the file.
   const std::string kept = TRY(sql.QueryValue("SHOW log_timezone"));
   std::set<std::string> chosen;
@@ -276,8 +276,7 @@ Result<std::vector<std::string>> ZoneSurvey::ChooseZones(Connection& sql) {
       chosen.insert(name);
   }
   signs_unheeded_ = changed > kChangedAtOnce;
-  for (size_t i = 0; i < kZonesAtOnce && !to_do_.empty(); ++i, to_do_.pop_back())
-    chosen.insert(to_do_.back());
+  for (size_t i = 0; i < in_turn && !to_do_.empty(); ++i, to_do_.pop_back()) chosen.insert(to_do_.back());
   return std::vector(chosen.begin(), chosen.end());
 }
 
@@ -323,8 +322,10 @@ Result<> ZoneSurvey::ListZones(Connection& sql) {
   return {};
 }
 
-Result<> ZoneSurvey::Digest(Connection& sql, const std::vector<std::string>& names) {
+Result<> ZoneSurvey::Digest(Connection& sql, const std::vector<std::string>& names,
+                            const std::function<void()>& meanwhile) {
   for (auto from = names.begin(), to = from; from != names.end(); from = to) {
+    if (from != names.begin()) meanwhile();
     to += std::min<ptrdiff_t>(names.end() - from, kZonesAtOnce);
     std::map<std::string, std::string> found;
     for (const ZoneGrid& grid : kGridsForDigests) {

@@ -23,10 +23,15 @@ Result<Rows> ZoneSettings(const Inventory& inventory, Connection& sql);
 // next in turn. `memory` is a file that spares a restart that second. It may be empty.
 class ZoneSurvey {
  public:
+  static constexpr size_t kZonesAtOnce = 30;
+
   explicit ZoneSurvey(Path memory);
 
   // Needs the inventory's settings. `directory` probably has the server's zones. It may be wrong, or empty.
-  Result<> AddTo(Inventory& inventory, Connection& sql, const Path& directory);
+  // It takes the next `in_turn` zones, and calls `meanwhile` between every few.
+  Result<> AddTo(
+      Inventory& inventory, Connection& sql, const Path& directory, size_t in_turn = kZonesAtOnce,
+      const std::function<void()>& meanwhile = [] {});
   // Whether zones may have changed that the last call has not reported. A session keeps the rules that it has
   // once read, so the next call needs a new one. It is cheap.
   bool Outdated() const;
@@ -39,11 +44,12 @@ class ZoneSurvey {
 
  private:
   Result<> ReadSigns(Connection& sql);
-  Result<std::vector<std::string>> ChooseZones(Connection& sql);
+  Result<std::vector<std::string>> ChooseZones(Connection& sql, size_t in_turn);
   Result<> ListZones(Connection& sql);
   Result<Rows> TryLikelyZones(Connection& sql) const;
   void Remember() const;
-  Result<> Digest(Connection& sql, const std::vector<std::string>& names);
+  Result<> Digest(Connection& sql, const std::vector<std::string>& names,
+                  const std::function<void()>& meanwhile);
   Result<> AddAbbreviations(Inventory& inventory, Connection& sql);
 
   Path memory_;

@@ -9,6 +9,7 @@ from handlers import HANDLER, handled, outcome_in
 from kits.zone_files import fact, own_copy
 from restore_tools import KEEPS_PAST, restore, wait_until_kept
 from small_labs import bring_up
+from steps import time_until
 
 from lab import wait_for
 from lab.plant import PATIENCE
@@ -72,6 +73,30 @@ def test_only_calls_of_its_library_fail_until_the_plant_has_it_too(create_lab, m
 
     update(plants)
     wait_for(lambda: outcome(UNIT) == "bar" and not warns(), "the library to serve again", PATIENCE)
+
+
+@pytest.mark.cold
+def test_a_package_that_the_sender_cannot_see_waits_for_no_survey_of_zones(create_lab, monkeypatch):
+    """It is looked for every 5 s, and those surveys are 19 s apart."""
+    lab = create_lab(receivers=1)
+    h = lab.historian
+    directory = Path(fact(h.primary, "SHAREDIR"), "extension")
+    plants, _ = (own_copy(daemon, directory, monkeypatch) for daemon in (h.primary, h.sender))
+    h.primary.restart()
+    h.primary.sql("CREATE EXTENSION hstore")
+    bring_up(lab)
+    control = plants / "hstore.control"
+
+    def seconds_to_cross(version):
+        text = re.sub("default_version = .*", f"default_version = '{version}'", control.read_text())
+        (plants / "new").write_text(text)
+        (plants / "new").rename(control)
+        return time_until(
+            PATIENCE, lambda: f"{version} on the plant" in str(h.mirrors[0].status()["warnings"])
+        )
+
+    assert seconds_to_cross("9.0")
+    assert any(seconds_to_cross(version) < 12 for version in ("9.1", "9.2", "9.3"))
 
 
 @pytest.mark.cold

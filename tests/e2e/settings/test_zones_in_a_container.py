@@ -13,7 +13,7 @@ pytestmark = pytest.mark.cold
 
 @pytest.mark.parametrize("senders_zones", ["its own", "none"])
 def test_an_update_of_zones_that_the_sender_cannot_see_needs_no_round(create_lab, monkeypatch, senders_zones):
-    """The manual allows 5 s for a change to the present rules."""
+    """The manual allows 20 s for a change to the present rules. Only a whole round would meet all these zones."""
     lab = create_lab(receivers=1)
     h = lab.historian
     primary, mirror = h.primary, h.mirrors[0]
@@ -25,7 +25,8 @@ def test_an_update_of_zones_that_the_sender_cannot_see_needs_no_round(create_lab
     primary.restart()
     lab.start()
     lab.wait_until_ready()
-    names = ("Africa/Lagos", "America/Lima", "Asia/Dubai", "Europe/Rome", "Pacific/Guam")
+    listed = primary.sql("SELECT name FROM pg_timezone_names WHERE name ~ '^[A-Z].*/' AND name !~ 'Kat'")
+    names = [name for (name,) in listed[::30]]
     for name in names:
         shutil.copy(zones / "Asia/Kathmandu", zones / f"{name}.dpkg-new")
         (zones / f"{name}.dpkg-new").rename(zones / name)
@@ -35,12 +36,12 @@ def test_an_update_of_zones_that_the_sender_cannot_see_needs_no_round(create_lab
         answers = {name: outcome(mirror, there(name)) for name in names}
         return [n for n, rows in answers.items() if isinstance(rows, list) and rows != primary.sql(there(n))]
 
-    known = within(25, lambda: not wrong(), 0.5)
+    known = within(40, lambda: not wrong(), 0.5)
     promise(known, f"it is {mirror.status()['state']}, with the old rules of {wrong()}")
 
 
 def test_an_edit_of_abbreviations_that_the_sender_cannot_see_needs_no_round(create_lab, monkeypatch):
-    """The manual allows 5 s. A round takes 100 s, so it cannot explain two edits."""
+    """The manual allows 20 s. A round takes 100 s, so it cannot explain two edits."""
     lab = create_lab(receivers=1)
     h = lab.historian
     directory = Path(fact(h.primary, "SHAREDIR"), "timezonesets")
