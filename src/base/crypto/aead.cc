@@ -17,8 +17,12 @@ namespace {
 
 class OpenSslCipher final : public Aead::Cipher {
  public:
-  explicit OpenSslCipher(const Secret& key) {
-    CHECK(EVP_CipherInit_ex(context_.get(), EVP_aes_256_gcm(), nullptr, key.bytes().data(), nullptr, 1) == 1);
+  OpenSslCipher() {
+    CHECK(EVP_CipherInit_ex(context_.get(), EVP_aes_256_gcm(), nullptr, nullptr, nullptr, 1) == 1);
+  }
+
+  void SetKey(const Secret& key) override {
+    CHECK(EVP_CipherInit_ex(context_.get(), nullptr, nullptr, key.bytes().data(), nullptr, 1) == 1);
   }
 
   Tag Encrypt(const Nonce& nonce, ByteView bound, ByteView in, uint8_t* out) override {
@@ -71,13 +75,15 @@ class IpsecMbCipher final : public Aead::Cipher {
     return functions;
   }
 
-  explicit IpsecMbCipher(const Secret& key) { IMB_AES256_GCM_PRE(Functions(), key.bytes().data(), &key_); }
+  IpsecMbCipher() = default;
   IpsecMbCipher(const IpsecMbCipher&) = delete;
   IpsecMbCipher& operator=(const IpsecMbCipher&) = delete;
   ~IpsecMbCipher() override {
     OPENSSL_cleanse(&key_, sizeof key_);
     OPENSSL_cleanse(&state_, sizeof state_);
   }
+
+  void SetKey(const Secret& key) override { IMB_AES256_GCM_PRE(Functions(), key.bytes().data(), &key_); }
 
   Tag Encrypt(const Nonce& nonce, ByteView bound, ByteView in, uint8_t* out) override {
     return Transform(Functions()->gcm256_enc, nonce, bound, in, out);
@@ -102,12 +108,12 @@ class IpsecMbCipher final : public Aead::Cipher {
 };
 #endif
 
-std::unique_ptr<Aead::Cipher> MakeCipher(const Secret& key, [[maybe_unused]] Aead::Library library) {
+std::unique_ptr<Aead::Cipher> MakeCipher([[maybe_unused]] Aead::Library library) {
 #ifdef __x86_64__
   if (library == Aead::Library::kFastest && IpsecMbCipher::Functions())
-    return std::make_unique<IpsecMbCipher>(key);
+    return std::make_unique<IpsecMbCipher>();
 #endif
-  return std::make_unique<OpenSslCipher>(key);
+  return std::make_unique<OpenSslCipher>();
 }
 
 Aead::Cipher::Nonce NonceOf(uint64_t counter) {
@@ -118,7 +124,7 @@ Aead::Cipher::Nonce NonceOf(uint64_t counter) {
 
 }  // namespace
 
-Aead::Aead(const Secret& key, Library library) : cipher_(MakeCipher(key, library)) {}
+Aead::Aead(const Secret& key, Library library) : cipher_(MakeCipher(library)) { Rekey(key); }
 
 void Aead::Seal(uint64_t counter, ByteView bound, ByteView plain, MutableBytes sealed) {
   CHECK(sealed.size() == plain.size() + kTagSize);

@@ -15,6 +15,9 @@ class Aead {
   enum class Library { kFastest, kOpenSsl };
   explicit Aead(const Secret& key, Library library = Library::kFastest);
 
+  // Spares the allocation of another.
+  void Rekey(const Secret& key) { cipher_->SetKey(key); }
+
   // `sealed` is kTagSize longer than `plain`. `bound` is authenticated, but not encrypted or copied.
   void Seal(uint64_t counter, ByteView bound, ByteView plain, MutableBytes sealed);
   // On failure `plain` holds garbage.
@@ -27,6 +30,7 @@ class Aead {
     using Tag = std::array<uint8_t, kTagSize>;
 
     virtual ~Cipher() = default;
+    virtual void SetKey(const Secret& key) = 0;
     virtual Tag Encrypt(const Nonce& nonce, ByteView bound, ByteView in, uint8_t* out) = 0;
     virtual bool Decrypt(const Nonce& nonce, ByteView bound, ByteView in, uint8_t* out, Tag tag) = 0;
   };

@@ -35,6 +35,19 @@ TEST(AeadTest, OpensOnlyWithTheSameKeyCounterAndBoundBytes) {
   EXPECT_EQ(opened, plain);
 }
 
+TEST(AeadTest, ANewKeyLeavesNothingOfTheOld) {
+  for (const auto library : {Aead::Library::kFastest, Aead::Library::kOpenSsl}) {
+    const Secret key = Secret::Random();
+    Bytes plain(100, 1);
+    Bytes sealed(plain.size() + Aead::kTagSize);
+    Aead aead(Secret::Random(), library);
+    aead.Seal(7, {}, plain, sealed);
+    aead.Rekey(key);
+    aead.Seal(7, {}, plain, sealed);
+    EXPECT_TRUE(Aead(key).Open(7, {}, sealed, plain));
+  }
+}
+
 TEST(AeadTest, BothLibrariesSealAlikeAndRefuseAnyChangedByte) {
   const Secret key = Secret::Random();
   Aead fastest(key);
@@ -60,6 +73,12 @@ TEST(AeadTest, BothLibrariesSealAlikeAndRefuseAnyChangedByte) {
       }
     }
   }
+}
+
+TEST(SecretTest, DerivesAsHkdfWithSha256) {
+  const Secret derived = Secret(Bytes(Secret::kSize)).Derive("purpose", AsBytes("salt"));
+  EXPECT_EQ(boost::algorithm::hex_lower(std::string(AsText(derived.bytes()))),
+            "a25558e63f4c0ab7f1f0f70e00b738b110a62ffe83608643fd15fd372c73265b");
 }
 
 TEST(SecretTest, EachPurposeAndSaltDerivesItsOwnKey) {

@@ -1,8 +1,8 @@
 #include "base/crypto/secret.h"
 
-#include <openssl/core_names.h>
-#include <openssl/evp.h>
+#include <openssl/crypto.h>
 #include <openssl/rand.h>
+#include <sodium/crypto_auth_hmacsha256.h>
 #include <sys/random.h>
 
 #include <chrono>
@@ -12,24 +12,10 @@
 #include <immintrin.h>
 #endif
 
-#include "base/owned.h"
 #include "base/result.h"
 
 namespace pgdiode {
 namespace {
-
-const EVP_MAC_CTX* UnkeyedHmac() {
-  static const EVP_MAC_CTX* const hmac = [] {
-    const Owned<EVP_MAC, EVP_MAC_free> mac(EVP_MAC_fetch(nullptr, "HMAC", nullptr));
-    EVP_MAC_CTX* context = EVP_MAC_CTX_new(mac.get());
-    std::string digest = "SHA256";
-    const std::array parameters = {OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest.data(), 0),
-                                   OSSL_PARAM_construct_end()};
-    CHECK(context && EVP_MAC_CTX_set_params(context, parameters.data()) == 1);
-    return context;
-  }();
-  return hmac;
-}
 
 #ifdef __x86_64__
 __attribute__((target("rdrnd"))) uint64_t ProcessorsNumber() {
@@ -63,14 +49,15 @@ Secret Secret::Random() {
 Secret::~Secret() { OPENSSL_cleanse(bytes_.data(), bytes_.size()); }
 
 // RFC 5869 for one block. OpenSSL's own HKDF looks its parts up by name, and takes 12 us for it, which is too
-// long for each burst of packets.
+// long for each burst of packets. Even its HMAC calls malloc(), for which the link's thread must not wait.
 Secret Secret::Derive(std::string_view purpose, ByteView salt) const {
-  const Owned<EVP_MAC_CTX, EVP_MAC_CTX_free> context(EVP_MAC_CTX_dup(UnkeyedHmac()));
-  const auto hmac = [&](ByteView key, std::initializer_list<ByteView> parts) {
-    CHECK(EVP_MAC_init(context.get(), key.data(), key.size(), nullptr) == 1);
-    for (const ByteView part : parts) CHECK(EVP_MAC_update(context.get(), part.data(), part.size()) == 1);
+  const auto hmac = [](ByteView key, std::initializer_list<ByteView> parts) {
+    static_assert(kSize == crypto_auth_hmacsha256_BYTES);
+    crypto_auth_hmacsha256_state state;  // Its last step wipes it.
+    crypto_auth_hmacsha256_init(&state, key.data(), key.size());
+    for (const ByteView part : parts) crypto_auth_hmacsha256_update(&state, part.data(), part.size());
     Secret mac;
-    CHECK(EVP_MAC_final(context.get(), mac.bytes_.data(), nullptr, kSize) == 1);
+    crypto_auth_hmacsha256_final(&state, mac.bytes_.data());
     return mac;
   };
   const Secret extracted = hmac(salt.empty() ? Secret().bytes() : salt, {bytes()});
