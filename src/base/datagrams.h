@@ -19,10 +19,15 @@ struct Datagrams {
   }
   std::vector<ByteView> Views() const {
     std::vector<ByteView> views;
+    ListIn(views);
+    return views;
+  }
+  // The same, in a list that keeps its memory.
+  void ListIn(std::vector<ByteView>& views) const {
+    views.clear();
     views.reserve(sizes.size());
     ByteReader in(bytes);
     for (const uint16_t size : sizes) views.push_back(in.Raw(size));
-    return views;
   }
 };
 

@@ -2,15 +2,12 @@
 
 namespace pgdiode {
 
-void FrameQueue::Push(const Frame& frame, size_t wire_bytes) {
-  const SymbolRange& place = frame.header().place;
-  waiting_.push_back({{place, frame.header().start, frame.header().end}, wire_bytes});
+void FrameQueue::Push(const FrameSpot& frame, Symbols& symbols, size_t wire_bytes, Instant now) {
+  const SymbolRange& place = frame.place;
+  waiting_.push_back({frame, wire_bytes, now});
   waiting_wire_bytes_ += wire_bytes;
   progress_.queued += place.bytes();
-  if (ToLoad() != place) return;
-  Bytes symbols(place.bytes());
-  std::ranges::copy(frame.bytes(), symbols.begin());
-  Load(place, std::move(symbols));
+  if (ToLoad() == place) Load(place, std::move(symbols));
 }
 
 std::optional<SymbolRange> FrameQueue::ToLoad() const {
@@ -19,7 +16,7 @@ std::optional<SymbolRange> FrameQueue::ToLoad() const {
   return waiting_[loaded_].place;
 }
 
-void FrameQueue::Load(const SymbolRange& place, Bytes symbols) {
+void FrameQueue::Load(const SymbolRange& place, Symbols symbols) {
   if (all_loaded() || waiting_[loaded_].place != place) return;  // It was dropped meanwhile.
   shared_.Set(memory_ += symbols.size());
   waiting_[loaded_++].symbols = std::move(symbols);
@@ -32,7 +29,7 @@ void FrameQueue::Uncount(const Outgoing& frame) {
   if (!frame.symbols.empty()) --loaded_;
 }
 
-std::pair<FrameSpot, Bytes> FrameQueue::Take() {
+std::pair<FrameSpot, Symbols> FrameQueue::Take() {
   Uncount(waiting_.front());
   Outgoing& frame = flying_.emplace_back(std::move(waiting_.front()));
   waiting_.pop_front();

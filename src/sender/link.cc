@@ -10,6 +10,7 @@ constexpr Duration kShareInterval = 50ms;
 // Among more historians than this, the busiest needs many equal shares in normal times. If the repair of all
 // the others could claim theirs, a backlog would never drain.
 constexpr double kMostWithFullGuarantee = 16;
+constexpr double kOverUsual = 1.5;  // A share that only just holds the usual rate would never drain a queue.
 constexpr double kMissedSeconds = 0.5;  // Over which late waking is averaged.
 // A longer one is a pause of the process, and says nothing of what follows.
 constexpr Duration kLongestMiss = 20ms;
@@ -45,29 +46,54 @@ uint32_t Link::RoomForEarlyWaves() const {
   return count;
 }
 
-// Tells each member what it would get if it asked for everything: the others keep what they want, up to as
-// much as it gets itself.
+// Each member keeps an equal share, as far as it has a use for that. What this leaves goes to the usual rates
+// that are higher.
+void Link::Weigh() {
+  const double equal = bytes_per_second_ / static_cast<double>(members_.size());
+  const auto excess = [&](const Member& member) {
+    return std::max(0.0, kOverUsual * member.wants.usual - equal);
+  };
+  double left = bytes_per_second_;
+  double all_excess = 0;
+  for (const Member& member : members_) {
+    left -= std::min(equal, std::max(member.wants.quick, member.wants.ample));
+    all_excess += excess(member);
+  }
+  const double granted = all_excess > 0 ? std::clamp(left / all_excess, 0.0, 1.0) : 0;
+  for (Member& member : members_) member.weight = 1 + granted * excess(member) / equal;
+}
+
+// What it would get if it asked for everything: the others keep what they want, up to as much for their
+// weights as it gets itself.
+double Link::Attainable(const Member& member, double capacity, double weights) const {
+  double unsated = weights;
+  for (const Member* other : by_want_) {
+    if (other == &member) continue;
+    if (other->wants.quick / other->weight > capacity / unsated) break;
+    capacity -= other->wants.quick;
+    unsated -= other->weight;
+  }
+  return capacity * member.weight / unsated;
+}
+
 void Link::ShareOut(Instant now) {
-  for (Member& member : members_) member.wants = member.transmitter->wants(now);
-  std::vector<double> wants;
-  wants.reserve(members_.size());
-  for (const Member& member : members_) wants.push_back(member.wants.quick);
-  std::ranges::sort(wants);
+  by_want_.clear();
+  for (Member& member : members_) {
+    member.wants = member.transmitter->wants(now);
+    by_want_.push_back(&member);
+  }
+  Weigh();
+  std::ranges::sort(by_want_, {}, [](const Member* member) { return member->wants.quick / member->weight; });
+  double weights = 0;
+  for (const Member& member : members_) weights += member.weight;
+  const double capacity = bytes_per_second_ - std::min(missed_, bytes_per_second_ / 2);
   const auto everybody = static_cast<double>(members_.size());
   const auto storms =
       std::ranges::count_if(members_, [](const Member& member) { return member.wants.storm; });
   early_waves_ = RoomForEarlyWaves();
   const double guaranteed = bytes_per_second_ / everybody * std::min(1.0, kMostWithFullGuarantee / everybody);
   for (const Member& member : members_) {
-    const auto own = std::ranges::lower_bound(wants, member.wants.quick);
-    double left = bytes_per_second_ - std::min(missed_, bytes_per_second_ / 2);
-    double unsated = everybody;
-    for (auto want = wants.begin(); want != wants.end() && *want <= left / unsated; ++want) {
-      if (want == own) continue;
-      left -= *want;
-      --unsated;
-    }
-    member.transmitter->SetShare({.attainable = left / unsated,
+    member.transmitter->SetShare({.attainable = Attainable(member, capacity, weights),
                                   .equal = bytes_per_second_ / everybody,
                                   .guaranteed = everybody > 1 ? guaranteed : 0,
                                   .beside_storm = storms > (member.wants.storm ? 1 : 0),
@@ -155,7 +181,9 @@ Instant Link::Serve(Instant now, Datagrams& out) {
     }
     const auto claim = static_cast<size_t>(member->need.claim);
     served_[claim] = member->served[claim];
-    member->served[claim] += member->transmitter->Send(member->need.claim, turn, pacer, fresh_, now, out);
+    const double weight = member->need.claim == Claim::kLive ? member->weight : 1;
+    const size_t sent = member->transmitter->Send(member->need.claim, turn, pacer, fresh_, now, out);
+    member->served[claim] += static_cast<uint64_t>(static_cast<double>(sent) / weight);
     member->served_at = now;
     member->need = member->transmitter->Ask(now);
   }

@@ -6,7 +6,9 @@ namespace pgdiode {
 
 // One fibre, and the historians that send on it. It holds the rate, and serves the most urgent Claim first.
 // Historians with the same claim get equal bytes, and what one does not use goes to the others. So nothing
-// that one historian does can delay the live frames of another that stays within its share. Thread-safe.
+// that one historian does can delay the live frames of another that stays within its share. For live frames,
+// the share of a historian that usually needs more is larger, as far as the others' equal shares leave room.
+// So a flood delays those that have it, and not the busiest. Thread-safe.
 class Link {
  public:
   // The part of its budget that a sender uses without a lease. Two senders each leave twice that unused.
@@ -45,10 +47,13 @@ class Link {
     Transmitter::Need need;
     Transmitter::Wants wants;
     Instant served_at;                       // The last Poll() in which it sent.
-    std::array<uint64_t, kClaims> served{};  // Bytes, under each claim.
+    double weight = 1;                       // Of its live frames, in equal shares.
+    std::array<uint64_t, kClaims> served{};  // Bytes under each claim, over its weight there.
   };
 
   uint32_t RoomForEarlyWaves() const;
+  void Weigh();
+  double Attainable(const Member& member, double capacity, double weights) const;
   void ShareOut(Instant now);
   Instant Serve(Instant now, Datagrams& out);
   void FindClaimants(Instant now);
@@ -71,6 +76,7 @@ class Link {
   std::vector<Member> members_;
   std::array<uint64_t, kClaims> served_{};  // Those of the members that were served last.
   std::vector<Member*> claimants_;          // Within a Poll(), those that had a claim at its start.
+  std::vector<const Member*> by_want_;      // Within ShareOut(), by what they want for their weight.
   Instant asked_at_;
   Instant poll_due_ = Instant::max();
   Instant share_out_at_;

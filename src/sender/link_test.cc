@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <list>
+#include <ranges>
 
 #include "tests/fakes/memory_disk.h"
 #include "tests/fixtures/wire_fixture.h"
@@ -72,7 +73,7 @@ class LinkTest : public ::testing::Test {
     for (const Instant end = now + time; now < end; now += 1ms) {
       for (Site& site : sites) {
         if ((now - kStart) % kFrameEvery == 0s) site.Write(now);
-        if (!site.disk_stalled) site.transmitter.Prepare(now);
+        if (!site.disk_stalled) site.transmitter.Prepare(now, short_of_cpu);
       }
       Datagrams batch;
       link.Poll(now, batch);
@@ -95,6 +96,7 @@ class LinkTest : public ::testing::Test {
 
   Instant now = kStart;
   Duration next_send_takes{};
+  bool short_of_cpu = false;
   std::list<Site> sites;
   const Subtotal::Total memory = Subtotal::NewTotal();
   Link link{kBudget, FreshNumber, memory};
@@ -260,6 +262,52 @@ TEST_F(LinkTest, SitesThatWantTooMuchGetEqualSharesAndKeepSomeForRepair) {
     EXPECT_NEAR(ShareOfLink(site.transmitter.counters().wire_bytes), 0.99 / 3, 0.02);
     EXPECT_NEAR(ShareOfLink(site.transmitter.counters().repair_bytes), 0.024 / 3, 0.002);
   }
+}
+
+TEST_F(LinkTest, AFloodDelaysThoseThatHaveItAndNotTheBusiest) {
+  const Site& busiest = Add(0.12);
+  for (int i = 0; i < 7; ++i) Add(0.004);
+  Run(20s);
+  const Duration usual = busiest.Slowest(1);
+  for (Site& site : sites | std::views::drop(1) | std::views::take(4)) site.symbols = 2 * busiest.symbols;
+  Run(3s);
+  EXPECT_EQ(busiest.left.size(), busiest.written.size());
+  EXPECT_LE(busiest.Slowest(1), usual + 40ms);
+  EXPECT_LE(busiest.Slowest(2), 450ms);
+  EXPECT_GT(std::next(sites.begin())->Slowest(1), 1s);
+  EXPECT_LE(sites.back().Slowest(1), 20ms);
+}
+
+TEST_F(LinkTest, AUsualStormLeavesAnotherSiteItsEqualShareOnceThatNeedsIt) {
+  Add(1.2);
+  Site& other = Add(0.01);
+  Run(5s);
+  other.symbols = sites.front().symbols;
+  Run(500ms);
+  const uint64_t before = other.transmitter.counters().wire_bytes;
+  Run(1s);
+  EXPECT_GT(other.transmitter.counters().wire_bytes - before, 0.48 * kBudget.bytes_per_second);
+}
+
+TEST_F(LinkTest, RepairGivesWayToAShortageOfCpuButKeepsAFloorAndComesBack) {
+  const Site& site = Add(0.02, 30);
+  const auto repair_in = [&](Duration time) {
+    const uint64_t before = site.transmitter.counters().repair_bytes;
+    Run(time);
+    return site.transmitter.counters().repair_bytes - before;
+  };
+  Run(5s);
+  const uint64_t usual = repair_in(3s);
+  short_of_cpu = true;
+  Run(2500ms);  // What was encoded has left.
+  const uint64_t spared = repair_in(3s);
+  EXPECT_LT(spared, usual / 2);
+  EXPECT_GT(spared, 0);
+  Run(10s);
+  EXPECT_TRUE(site.transmitter.Repaired(site.written.begin()->first.segment, now));
+  short_of_cpu = false;
+  Run(3s);
+  EXPECT_GT(repair_in(3s), usual);
 }
 
 TEST_F(LinkTest, ABacklogBehindAStalledDiskHoldsUpNobodyElseAndLeavesOnceItIsRead) {

@@ -9,22 +9,31 @@ namespace {
 constexpr size_t kMaxPackers = 4;
 constexpr size_t kLeastKeptBytes = 64 << 10;
 constexpr size_t kMaxAhead = 2 * kMaxPackers;
+// Each takes up to 2.5 MB, and after a stop all historians have a backlog at once.
+constexpr size_t kMaxAheadInAll = 4 * kMaxAhead;
 constexpr size_t kSmallFrameBytes = 32 << 10;
+// Among 128 historians or more, no frame is larger. The busiest has over a hundred a second, but gets only
+// one turn in each round of a line. And a place stays taken while its holder waits for a core. So these
+// frames have many places, and no line forms while there are cores to spare.
+constexpr size_t kMiddlingFrameBytes = 256 << 10;
+constexpr size_t kMostMiddling = 32;
 
 // Packing takes several times a frame's size in working space, so few large frames are packed at once. They
 // also leave half of the cores alone, since all frames then wait for the link's one thread.
 FrameBody Pack(const FrameNotes& notes, const WalLayout& layout, Lsn start, ByteView wal, Effort effort) {
-  static auto* const kPacking =  // Packers may outlive main().
+  static auto* const kLarge =  // Packers may outlive main().
       new Turnstile(std::clamp<size_t>(std::thread::hardware_concurrency() / 2, 2, 2 * kMaxPackers), 1s);
+  static auto* const kMiddling = new Turnstile(kMostMiddling, 1s);
   const auto pack = [&] { return FrameBody(notes, layout, start, wal, effort); };
-  return wal.size() <= kSmallFrameBytes ? pack() : kPacking->Pass(pack);
+  if (wal.size() <= kSmallFrameBytes) return pack();
+  return (wal.size() <= kMiddlingFrameBytes ? kMiddling : kLarge)->Pass(pack);
 }
 
 }  // namespace
 
 WorkPool& SharedPackers() {
-  static WorkPool packers("pack",
-                          std::clamp<size_t>(std::thread::hardware_concurrency() / 2, 1, kMaxPackers));
+  static WorkPool packers("pack", std::clamp<size_t>(std::thread::hardware_concurrency() / 2, 1, kMaxPackers),
+                          kMaxAheadInAll);
   return packers;
 }
 
@@ -117,7 +126,11 @@ LogCutter::Ahead LogCutter::MarkOut(Lsn from, Lsn to, Effort effort) const {
 void LogCutter::PackAhead(const RunWriter& writer, WorkPool& packers) {
   for (Lsn from = ahead_.empty() ? start() : ahead_.back().end;
        ahead_.size() < kMaxAhead && FullFrom(from, writer); from = ahead_.back().end) {
+    std::shared_ptr<void> ticket = packers.Ticket();
+    has_tickets_ = ticket != nullptr;
+    if (!has_tickets_) break;
     ahead_.push_back(MarkOut(from, ChooseEnd(from, writer.TargetContent()), writer.effort()));
+    ahead_.back().ticket = std::move(ticket);
   }
   if (ahead_.size() < 2) return;
   for (Ahead& frame : ahead_) {
@@ -126,7 +139,7 @@ void LogCutter::PackAhead(const RunWriter& writer, WorkPool& packers) {
 }
 
 bool LogCutter::Packing() const {
-  return !ahead_.empty() && ahead_.size() < kMaxAhead &&
+  return !ahead_.empty() && ahead_.size() < kMaxAhead && has_tickets_ &&
          ahead_.front().body.wait_for(0s) != std::future_status::ready;
 }
 

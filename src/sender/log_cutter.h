@@ -41,8 +41,9 @@ class LogCutter {
   // Only if Ready() or Full().
   Result<Frame> Cut(RunWriter& writer, FrameNotes notes, WallTime time);
 
-  // Marks out the next few whole frames. If there are several, `packers` begin on them. Cut() packs whichever
-  // they have not begun, so a light load wakes no thread, and a busy pool holds nobody up.
+  // Marks out the next few whole frames, as far as `packers` have tickets. If there are several, they begin
+  // on them. Cut() packs whichever they have not begun, so a light load wakes no thread, and a busy pool
+  // holds nobody up.
   void PackAhead(const RunWriter& writer, WorkPool& packers);
   // Whether the next frame is marked out but not packed, and there is room for more. It is then better to
   // Add() WAL, if any is at hand, than to wait in Cut().
@@ -50,6 +51,8 @@ class LogCutter {
 
   Lsn received() const { return scanner_.position(); }
   Lsn record_end() const { return scanner_.record_end(); }
+  // Nothing before this waits to be cut. An unfinished record waits for the primary.
+  Lsn cut_to() const { return Ready() ? start() : received(); }
   // As LogHasher::Learn(), for the first segment.
   void Learn(const std::optional<LogDigest::Hash>& earlier) { hasher_.Learn(earlier); }
 
@@ -61,6 +64,7 @@ class LogCutter {
     Lsn end = 0;
     std::shared_future<FrameBody> body;  // With no notes. Made by the first thread to wait for it.
     bool offered = false;
+    std::shared_ptr<void> ticket;
   };
 
   Lsn start() const { return std::max(hasher_.position(), ship_from_); }
@@ -86,6 +90,7 @@ class LogCutter {
   std::deque<Lsn> record_ends_;       // Beyond what has been cut.
   Lsn last_record_end_ = 0;           // Within it.
   std::deque<Ahead> ahead_;           // One after another, from what has been cut.
+  bool has_tickets_ = true;           // The packers had, at the last PackAhead().
   std::optional<Overflow> overflow_;  // What follows `pending_`.
   Lsn overflow_from_ = 0;
 };

@@ -91,6 +91,19 @@ TEST_F(LogCutterTest, FramesMarkedOutForWalThatPacksWellAreSplitWhenItTurnsToNoi
   EXPECT_FALSE(cutter.Unshipped());
 }
 
+TEST_F(LogCutterTest, ItReadsAheadOnlyWhileThePackersHaveTickets) {
+  plant.Fill(5 * writer.TargetContent(), 300, 1);
+  ASSERT_TRUE(cutter.Add(1, wal.Read(wal.begin(), wal.end())));
+  WorkPool packers("idle", 0, 3);
+  const auto anothers = packers.Ticket();
+  cutter.PackAhead(writer, packers);
+  EXPECT_FALSE(packers.Ticket());
+  EXPECT_FALSE(cutter.Packing());
+  Cut(true);
+  ExpectFramesOf(wal, wal.begin(), frames);
+  EXPECT_TRUE(packers.Ticket());
+}
+
 TEST_F(LogCutterTest, AnUnfinishedRecordIsHeldBack) {
   const Lsn committed = plant.Commit();
   plant.CrashInsideRecord(2500);

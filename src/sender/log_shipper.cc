@@ -179,9 +179,7 @@ Result<LogShipper::Plan> LogShipper::MakePlan(LogSource& source, const std::opti
 }
 
 Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers) {
-  // Reading ahead for them takes about 20 MB, and many historians have threads enough of their own.
-  constexpr size_t kMostWithPackers = 4;
-  packers_ = yard_.transmitter.historians() <= kMostWithPackers ? packers : nullptr;
+  packers_ = packers;
   Board board = yard_.board.Get();
   if (yard_.transmitter.Broken(board.log_run)) EndRun();
   const std::optional<Ledger::Log>& log = board.ledger.log;
@@ -368,6 +366,7 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
   if (event.kind == StreamEvent::Kind::kData) TRY(TakeWal(source, event, now, wall));
   if (leftovers_ && checks_.empty()) TRY(Reissue(source, event.server_end, now, wall));
   TRY(CutFrames(now >= CutDue(), event.kind == StreamEvent::Kind::kIdle ? 1 : 0, now, wall));
+  lag_.Note(event.server_end, cutter_->cut_to(), now);
   // Before a beacon or a base copy relies on this connection, since it ends if the backfill's WAL is gone.
   TRY(OfferBackfillTurn(source, now, wall));
   if (streaming() && !backfills_turn_) Publish(source, event.server_end);
@@ -558,6 +557,7 @@ Error LogShipper::Detach(Error error, Instant now, WallTime wall) {
   // WAL that is only read for its digest can be done without.
   const bool leading_up = cutter_ && cutter_->received() < plan_.ship_from;
   cutter_.reset();
+  lag_.Clear();
   waiting_ = false;
   const auto log = yard_.board.With([](Board& board) { return board.plant.reset(), board.ledger.log; });
   const Lsn backfilled = backfill_ ? backfill_->received() : 0;

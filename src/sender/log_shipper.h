@@ -5,6 +5,7 @@
 
 #include "base/allowance.h"
 #include "sender/backfill.h"
+#include "sender/log_lag.h"
 #include "sender/reissue.h"
 #include "sender/unrepaired_wal.h"
 
@@ -28,6 +29,8 @@ class LogShipper {
   bool HasRoom() const;
   // Whether it does wait there. The primary stays attached meanwhile. For any thread.
   bool waiting() const { return waiting_; }
+  // The age of the oldest WAL that is in no frame yet. For any thread.
+  Duration uncut(Instant now) const { return lag_.age(now); }
 
   // After an error from any of these, call Detach() with it, and connect anew. With `packers`, a flood of WAL
   // is packed on several threads, and a frame may be shipped by a later Take() than the one that completes
@@ -126,6 +129,7 @@ class LogShipper {
   std::optional<LogCutter> cutter_;
   std::optional<LogHasher> checker_;
   std::deque<LogPoint> checks_;  // Shipped points that the stream has yet to pass.
+  LogLag lag_;
   std::atomic<bool> waiting_ = false;
   bool backfills_turn_ = false;
   std::optional<Backfill> backfill_;

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <cstddef>
-#include <deque>
 #include <utility>
 
+#include "base/block_pool.h"
 #include "base/clock.h"
 
 namespace pgdiode {
@@ -35,7 +35,7 @@ class Pacer {
   double tokens_ = 1;
   double missed_ = 0;
   Instant now_;
-  std::deque<Batch> window_;
+  PooledDeque<Batch> window_;
   double window_bytes_ = 0;
 };
 

@@ -64,6 +64,7 @@ class Planner {
     double early = 0;  // One early wave of each frame.
     double quick = 0;  // As many whole ones as a burst calls for.
     double ample = 0;  // A third as well, and all of the log's repair.
+    double usual = 0;  // As `quick`, but over the last minutes.
   };
   Wants wants(Instant now);
 
@@ -113,6 +114,8 @@ class Planner {
   Rate latest_{0.12};
   Rate symbols_{1};  // The frames' own symbols, which is what repair repeats.
   Rate early_rate_{1};
+  Rate usual_{300};
+  std::optional<Instant> first_frame_at_;
   Instant rates_at_;
   uint32_t waves_ = 2;  // Not counting a third whole one.
   Instant keep_until_;

@@ -150,7 +150,7 @@ TEST(PlannerTest, PacketsFitEveryPayloadThatCanBeConfigured) {
 
 TEST(WaveQueueTest, ABlockLeavesAfterEachWaveAndGoesOnWhereItStopped) {
   WaveQueue queue;
-  queue.Add({.range = {{1, 0}, 0, 1, 1}, .waves = {2, 2}, .symbols = Bytes(4)}, kStart);
+  queue.Add({.range = {{1, 0}, 0, 1, 1}, .waves = {2, 2}, .symbols = Symbols(4)}, kStart);
   EXPECT_FALSE(queue.Advance());
   auto block = queue.Advance();
   ASSERT_TRUE(block);
@@ -162,7 +162,8 @@ TEST(WaveQueueTest, ABlockLeavesAfterEachWaveAndGoesOnWhereItStopped) {
 
 TEST(WaveQueueTest, WavesThatOutnumberTheSymbolsGoRoundAgain) {
   WaveQueue queue;
-  queue.Add({.range = {{1, 0}, 0, 1, 1}, .waves = {2, 2}, .symbols = {7, 8, 9}, .sent = 2}, kStart);
+  queue.Add({.range = {{1, 0}, 0, 1, 1}, .waves = {2, 2}, .symbols = Symbols(Bytes{7, 8, 9}), .sent = 2},
+            kStart);
   EXPECT_EQ(queue.Peek().payload[0], 9);
   queue.Advance();
   EXPECT_EQ(queue.Peek().id, 0);

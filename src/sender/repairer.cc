@@ -146,7 +146,7 @@ std::optional<WaveBlock> Repairer::Encode(Instant now, bool copy_waits, bool sta
   const SymbolRange name{{std::max<RunId>(random_(), 1), 0}, 0, size, symbol_size};
   WaveBlock block = Fountain(PacketType::kBlend, name, std::move(blend->symbols));
   block.spare_before = now + kGapsOfThreeBursts * block.waves.gap;
-  block.recipe = blend->recipe.Encode();
+  block.recipe = Symbols(blend->recipe.Encode());
   if (spare_due) blends_ahead_ += static_cast<int64_t>(block.bytes());
   block.recipes_left = block.recipe_copies = planner_.Cheapest(1).size;
   return block;

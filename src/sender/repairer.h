@@ -45,6 +45,8 @@ class Repairer {
 
   Instant due() { return std::min(VisitDue(), BlendDue()); }
   Instant BlendDue() { return blender_ ? blender_->due() : Instant::max(); }
+  // Whether an operator, or new frames, wait for a visit.
+  bool Expedited() const { return VisitDue() == RepairSchedule::kExpedited; }
   // Whether the link has lately carried too little of the log's repair.
   bool Short(Instant now) { return blender_ && blender_->Short(now); }
   // Begins a blend or a visit, if one is due. That takes up to 40 ms and may wait for the disk, with no lock
@@ -82,7 +84,6 @@ class Repairer {
   void NoteBlended(const SegmentId& id, Instant at);
   Instant Resume(const SegmentId& id, const SegmentIndex& index, Instant now);
   Instant VisitDue() const;
-  bool Expedited() const { return VisitDue() == RepairSchedule::kExpedited; }
   std::optional<WaveBlock> Visit(Instant now, bool spare_first = false);
   WaveBlock Fountain(PacketType type, const SymbolRange& range, Bytes symbols);
 

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "base/block_pool.h"
 #include "base/clock.h"
 #include "link/wire/place.h"
 
@@ -44,7 +43,7 @@ class SentLog {
   void Coarsen();
 
   uint64_t reach_;
-  std::deque<Piece> pieces_;
+  PooledDeque<Piece> pieces_;
   uint64_t bytes_ = 0;
   size_t coarsen_at_ = 0;
 };

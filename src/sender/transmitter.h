@@ -47,11 +47,14 @@ class Transmitter {
 
   // Reads frames that wait in the spool, and encodes a range for repair if one is due and the link can use
   // it. That waits for the disk, so it belongs on a thread of its own. Returns when to call again.
-  Instant Prepare(Instant now);
+  // While some log of the process is `short_of_cpu`, it encodes little.
+  Instant Prepare(Instant now, bool short_of_cpu = false);
   static constexpr Duration kLongestRest = 200ms;
 
   using Progress = FrameQueue::Progress;
   Progress progress(Lane lane) const;
+  // For how long the oldest frame of the log has waited for its first wave.
+  Duration waited(Instant now) const;
   // Sends no more new frames of `run`. A run also breaks when a frame is damaged before its turn.
   void Break(Lane lane, RunId run);
   bool Broken(RunId run) const;
@@ -127,6 +130,7 @@ class Transmitter {
     Repairer repairer;
     Flow fresh;
     Flow repair;
+    Instant booked_at;  // When Prepare() last booked its repair.
   };
   struct Choice {
     Flow* flow = nullptr;  // None for a beacon or an express report.
@@ -160,7 +164,7 @@ class Transmitter {
   const Duration repair_retry_;
   const Duration longest_repair_retry_;
   std::optional<WaveSpill> spill_;  // Only Prepare() uses it.
-  Instant booked_at_;               // When Prepare() last booked repair.
+  Instant booked_at_;               // The later of the lanes'.
 
   std::atomic<bool> muted_ = false;
   std::atomic<bool> changed_ = true;  // Since the last Ask().

@@ -5,6 +5,7 @@
 
 #include "base/disk.h"
 #include "sender/planner.h"
+#include "sender/symbols.h"
 
 namespace pgdiode {
 
@@ -14,14 +15,14 @@ struct WaveBlock {
   SymbolRange range;
   Waves waves;
   uint32_t first_id = 0;
-  Bytes symbols;
+  Symbols symbols;
   uint32_t sent = 0;
   // A blend's symbols mean nothing without its recipe, so copies of that open each of the first three waves.
-  Bytes recipe;
+  Symbols recipe;
   uint32_t recipe_copies = 0;
   uint32_t recipes_left = 0;  // In this wave.
   // If `symbols` holds only the next wave. Each is then freed as it leaves, which nearly halves what waits.
-  std::vector<Bytes> later_waves;
+  PooledVector<Symbols> later_waves;
   Instant spare_before;       // The last wave is left out if the others have gone by then.
   Instant began;              // When a live frame's first wave was made,
   Duration stalled_before{};  // and how long the link had stood still until then.
@@ -30,7 +31,7 @@ struct WaveBlock {
   struct Spilled {
     std::shared_ptr<File> file;
     uint64_t offset = 0;
-    std::vector<uint32_t> checksums;
+    PooledVector<uint32_t> checksums;
   } spilled;
 
   bool AwaitsLoad() const { return symbols.empty(); }
@@ -87,14 +88,14 @@ class WaveQueue {
       taken.TakeNextWave();
     } else if (taken.spilled_bytes() > 0) {
       taken.first_id += taken.waves.size;
-      taken.symbols = Bytes();
+      taken.symbols = Symbols();
     }
     return taken;
   }
 
   // Puts off the blocks whose latest wave was made at `made`.
   void Postpone(Instant made, Duration delay) {
-    std::multimap<Instant, WaveBlock> later;
+    Blocks later;
     for (auto at = blocks_.lower_bound(made); at != blocks_.end();) {
       const auto block = at++;
       if (block->second.last_wave != made) continue;
@@ -113,7 +114,9 @@ class WaveQueue {
   }
 
  private:
-  std::multimap<Instant, WaveBlock> blocks_;
+  using Blocks = std::multimap<Instant, WaveBlock, std::less<>, Pooled<std::pair<const Instant, WaveBlock>>>;
+
+  Blocks blocks_;
   size_t bytes_ = 0;
   size_t spilled_bytes_ = 0;
 };

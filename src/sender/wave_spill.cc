@@ -21,7 +21,7 @@ Result<> WaveSpill::TrySpill(WaveBlock& block, Instant now) {
     written_until_ = now + kFileSpan;
   }
   WaveBlock::Spilled spilled{files_.back(), size_};
-  for (const Bytes& wave : block.later_waves) {
+  for (const Symbols& wave : block.later_waves) {
     TRY(spilled.file->Write(size_, wave));
     size_ += wave.size();
     spilled.checksums.push_back(Crc32c(wave));
@@ -35,7 +35,7 @@ Result<> WaveSpill::Load(WaveBlock& block) {
   WaveBlock::Spilled& spilled = block.spilled;
   const uint32_t checksum = spilled.checksums.back();
   spilled.checksums.pop_back();
-  block.symbols.resize(block.wave_bytes());
+  block.symbols = Symbols(block.wave_bytes());
   TRY(spilled.file->Read(spilled.offset + spilled.checksums.size() * block.wave_bytes(), block.symbols));
   if (Crc32c(block.symbols) != checksum) return Fail("a wave was damaged in its temporary file");
   return {};

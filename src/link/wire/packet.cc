@@ -18,8 +18,8 @@ constexpr size_t kMaxSessions = 16;
 // One symbol in 256 ends in a zero by chance, and the kernel batches only datagrams of equal size.
 constexpr size_t kLeastTrim = 32;
 
-Aead SessionCipher(const Secret& link_key, const SessionId& session) {
-  return Aead(link_key.Derive("pgdiode packets", session));
+Secret SessionKey(const Secret& link_key, const SessionId& session) {
+  return link_key.Derive("pgdiode packets", session);
 }
 
 ByteView WithoutTrailingZeros(ByteView symbol) {
@@ -64,13 +64,13 @@ Packet ClaimedPacket(ByteView datagram) {
   return {static_cast<PacketType>(datagram[1]), SymbolRange::Read(in), in.U32()};
 }
 
-PacketSealer::PacketSealer(KeyRing link_keys, const SessionId& session)
-    : keys_(std::move(link_keys)), session_(session) {}
+PacketSealer::PacketSealer(KeyRing link_keys, const SessionId& session, Trim trim)
+    : keys_(std::move(link_keys)), session_(session), trim_(trim) {}
 
 void PacketSealer::Renew(uint64_t fresh) {
   SessionId next = session_;
   boost::endian::store_big_u64(&next[kSeriesBytes], fresh);
-  if (std::exchange(session_, next) != next) aead_.reset();
+  if (std::exchange(session_, next) != next) keyed_ = false;
 }
 
 size_t PacketSealer::Seal(const Packet& packet, Bytes& out) {
@@ -79,11 +79,11 @@ size_t PacketSealer::Seal(const Packet& packet, Bytes& out) {
     const KeyRing::Key key = keys_.keys().at(0);
     key_tag_ = key.tag;
     link_key_ = key.secret;
-    aead_.reset();
+    keyed_ = false;
   }
-  if (!aead_) aead_ = SessionCipher(*link_key_, session_);
-  const ByteView payload =
-      packet.type == PacketType::kBeacon ? packet.payload : WithoutTrailingZeros(packet.payload);
+  if (!std::exchange(keyed_, true)) aead_.Rekey(SessionKey(*link_key_, session_));
+  const bool trims = packet.type != PacketType::kBeacon && (trim_ == Trim::kAll || packet.range.count == 1);
+  const ByteView payload = trims ? WithoutTrailingZeros(packet.payload) : packet.payload;
   const size_t start = out.size();
   ByteWriter header(out);
   header.U8(kVersion);
@@ -95,7 +95,7 @@ size_t PacketSealer::Seal(const Packet& packet, Bytes& out) {
   header.U32(packet.id);
   out.resize(out.size() + payload.size() + Aead::kTagSize);
   const MutableBytes datagram = MutableBytes(out).subspan(start);
-  aead_->Seal(counter_++, datagram.first(kHeaderSize), payload, datagram.subspan(kHeaderSize));
+  aead_.Seal(counter_++, datagram.first(kHeaderSize), payload, datagram.subspan(kHeaderSize));
   return datagram.size();
 }
 
@@ -124,7 +124,7 @@ tl::expected<Packet, Rejection> PacketOpener::Open(ByteView datagram) {
 
   auto session = std::ranges::find_if(sessions_, [&](const Session& s) { return s.Numbers(key_tag, id); });
   std::optional<Aead> renewed;
-  if (session == sessions_.end() || session->id != id) renewed = SessionCipher(*key, id);
+  if (session == sessions_.end() || session->id != id) renewed.emplace(SessionKey(*key, id));
   if (!(renewed ? *renewed : session->aead)
            .Open(counter, datagram.first(kHeaderSize), datagram.subspan(kHeaderSize),
                  MutableBytes(payload_).first(size))) {

@@ -46,7 +46,10 @@ constexpr size_t kSeriesBytes = 4;
 // Uses the preferred key of the ring.
 class PacketSealer {
  public:
-  PacketSealer(KeyRing link_keys, const SessionId& session);
+  // Trailing zeros do not travel. But a short datagram ends a batch, and each wave's last source symbol is
+  // one. So on a link whose bytes are cheaper than system calls, only a range of one symbol is trimmed.
+  enum class Trim { kAll, kLoneSymbols };
+  PacketSealer(KeyRing link_keys, const SessionId& session, Trim trim = Trim::kAll);
 
   // Moves to another key. A snapshot of memory that is resumed twice repeats no nonce under a key that it
   // takes after that, if `fresh` then differs.
@@ -57,11 +60,13 @@ class PacketSealer {
  private:
   KeyRing keys_;
   SessionId session_;
+  Trim trim_;
   uint64_t version_ = 0;  // Of the ring, when the next two were taken from it.
   KeyId key_tag_ = 0;
   std::optional<Secret> link_key_;
-  std::optional<Aead> aead_;  // Unless the key or the session has just changed.
-  uint64_t counter_ = 0;      // Goes on across keys, so even one that comes back meets no nonce twice.
+  Aead aead_{Secret::Random()};
+  bool keyed_ = false;    // Whether that has the session's key.
+  uint64_t counter_ = 0;  // Goes on across keys, so even one that comes back meets no nonce twice.
 };
 
 enum class Rejection { kMalformed, kOtherKey, kOtherVersion, kBadSeal, kReplayed };

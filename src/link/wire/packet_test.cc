@@ -79,6 +79,14 @@ TEST_F(PacketTest, TrailingZerosDoNotTravelButComeBack) {
   EXPECT_EQ(Copy(opener.Open(datagram)->payload), padded);
 }
 
+TEST_F(PacketTest, AFastLinkTrimsOnlyALoneSymbol) {
+  PacketSealer fast(LinkKey(), {9}, PacketSealer::Trim::kLoneSymbols);
+  Bytes padded{1, 2, 3};
+  padded.resize(kMinSymbolSize);
+  EXPECT_EQ(Sealed(fast, {packet.type, packet.range, 0, padded}).size(), kMinSymbolSize + kPacketOverhead);
+  EXPECT_EQ(Sealed(fast, {packet.type, packet.range.Part(0, 1), 0, padded}).size(), 3 + kPacketOverhead);
+}
+
 TEST_F(PacketTest, EveryBitIsBoundAndAForgeryLeavesNoTrace) {
   ASSERT_TRUE(opener.Open(Sealed(sealer, packet)));
   const Bytes datagram = Sealed(sealer, packet);

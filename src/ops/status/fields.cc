@@ -115,7 +115,12 @@ const std::vector<StatusSection>& StatusSections() {
       {"link.copy_bytes", kNumber, "Bytes sent for base copies", "sent_copy_bytes_total"},
       {"link.copy_repair_bytes", kNumber, "The part of repair that went to base copies"},
       {"link.backlog_bytes", kNumber, "Frames that wait for the link"},
-      {"link.send_errors", kNumber, "Sends that the kernel refused", "send_errors_total"}}},
+      {"link.send_errors", kNumber, "Sends that the kernel refused", "send_errors_total"},
+      {"load.overloaded", kFlag, "Whether WAL has waited over 1 s for lack of CPU, for 30 s on end", "overloaded"},
+      {"load.stolen_cpu_ratio", kNumber, "The part of the CPU that the machine wanted in the last 10 s, and its host withheld", "stolen_cpu_ratio"},
+      {"load.uncut_seconds", kNumber, "How long the oldest WAL that is in no frame yet has waited", "uncut_wal_seconds"},
+      {"load.unsent_seconds", kNumber, "How long the oldest frame has waited for the link", "unsent_wal_seconds"},
+      {"load.slowest_pass_seconds", kNumber, "The longest delay of the link's thread in the last 30 to 60 s", "link_slowest_pass_seconds"}}},
     {{"receiver"}, {
       {"listen", kText, "Its address for other nodes"},
       {"link.has_fibre", kFlag, "Whether it listens on a link, and not only to its peers", "link_has_fibre"},

@@ -95,11 +95,16 @@ void Outflow::Transmit(const std::stop_token& stop) {
   prctl(PR_SET_TIMERSLACK, 10'000);  // The pacer's bucket fills in 600 us at 800 Mbit/s.
   const bool has_own_core = UseReservedCore();
   Datagrams batch;
-  while (!stop.stop_requested()) {
+  std::vector<ByteView> views;
+  for (Instant next = Instant::max(); !stop.stop_requested();) {
     const uint64_t seen = link_.work().count();
-    const Instant next = link_.Poll(Now(), batch);
-    Send(batch.Views(), stop);
-    if (!batch.sizes.empty()) link_.NoteSent(Now());
+    const Instant woke = Now();
+    const Instant due = std::min(woke, std::exchange(next, link_.Poll(woke, batch)));
+    batch.ListIn(views);
+    Send(views, stop);
+    const Instant sent = Now();
+    if (!batch.sizes.empty()) link_.NoteSent(sent);
+    passes_.Note(sent - due, sent);
     batch.Clear();
     if (link_.full()) {
       // The pacer lets 64 kB go at once, so a thread that a busy machine wakes 2 ms late sends 250 Mbit/s.

@@ -5,6 +5,7 @@
 #include "base/net/udp.h"
 #include "ops/node/config.h"
 #include "sender/link.h"
+#include "sender/recent_longest.h"
 
 namespace pgdiode {
 
@@ -15,6 +16,8 @@ class Outflow {
 
   Link& link() { return link_; }
   uint64_t send_errors() const { return send_errors_; }
+  // The longest time of late from when packets were due until they had left.
+  Duration slowest_pass() const { return passes_.longest(); }
   // An error from a failed send until a second has passed without another.
   Result<> Outcome() const;
   // Fails if, as far as this machine can see, no packet would leave by any port. Of a route or a carrier it
@@ -37,6 +40,7 @@ class Outflow {
   Link link_;
   std::vector<Port> ports_;
   std::atomic<uint64_t> send_errors_ = 0;
+  RecentLongest passes_{30s};
   Guarded<Result<>> failure_;
   std::atomic<Instant> failed_at_;
   struct Refusal {

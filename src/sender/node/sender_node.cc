@@ -7,8 +7,10 @@
 #include "primary/find_primary.h"
 #include "primary/plant_checks.h"
 #include "sender/node/copy_runner.h"
+#include "sender/node/cpu_watch.h"
 #include "sender/node/escort.h"
 #include "sender/node/outflow.h"
+#include "sender/overload.h"
 
 namespace pgdiode {
 namespace {
@@ -50,10 +52,12 @@ class PrimarySource final : public LogSource {
 
 class SenderNode final : public Node {
  public:
-  SenderNode(SenderConfig config, ConnectLog connect, Outflow& outflow, std::unique_ptr<Sender> sender)
+  SenderNode(SenderConfig config, ConnectLog connect, Outflow& outflow, CpuWatch& cpu,
+             std::unique_ptr<Sender> sender)
       : config_(std::move(config)),
         connect_(std::move(connect)),
         outflow_(outflow),
+        cpu_(cpu),
         sender_(std::move(sender)) {
     if (!config_.primary.partner_slot.empty()) duty_.emplace(*sender_, outflow_.link(), Now());
     outflow_.link().Attach(sender_->transmitter());
@@ -62,7 +66,9 @@ class SenderNode final : public Node {
     threads_.Start("copy", [this](const std::stop_token& stop) {
       RunCopies(*sender_, config_.primary.conninfo, server_, config_.backup, config_.settings.budget, stop);
     });
-    repairing_.emplace([this](const std::stop_token&) { return sender_->transmitter().Prepare(Now()); });
+    repairing_.emplace([this](const std::stop_token&) {
+      return sender_->transmitter().Prepare(Now(), cpu_.is_short(Now()));
+    });
     maintaining_.emplace(Sender::kTick, [this] { sender_->Maintain(Now()); });
   }
 
@@ -108,6 +114,11 @@ class SenderNode final : public Node {
                       {"backlog_bytes", backlog},
                       {"copy_repair_bytes", counters.copy_repair_bytes * copies},
                       {"send_errors", outflow_.send_errors()}};
+    status["load"] = {{"overloaded", overloaded_.load()},
+                      {"stolen_cpu_ratio", cpu_.stolen()},
+                      {"uncut_seconds", Seconds(sender_->log().uncut(Now()))},
+                      {"unsent_seconds", Seconds(sender_->transmitter().waited(Now()))},
+                      {"slowest_pass_seconds", Seconds(outflow_.slowest_pass())}};
     status["spool"] = {{"bytes", beacon.spool_bytes},
                        {"quota_bytes", config_.settings.quota},
                        {"damage", sender_->yard().spool.damage()}};
@@ -141,6 +152,18 @@ class SenderNode final : public Node {
     const Result<> way = outflow_.WayOut();
     sender_->troubles().Note("link", way ? outflow_.Outcome() : way);
     if (duty_) duty_->NoteWayOut(way);
+    JudgeLoad(Now());
+  }
+
+  void JudgeLoad(Instant now) {
+    cpu_.Tend(now);
+    TendBlocks(now);
+    const Duration for_core = core_wait_.lately(now) ? sender_->log().uncut(now) : 0s;
+    const Duration for_link_thread = outflow_.link().starved() ? sender_->transmitter().waited(now) : 0s;
+    overloaded_ = overload_.Note(for_core + for_link_thread, now);
+    const Error overload{"the sender is short of CPU, and WAL waits for it for over a second",
+                         "give it more cores or fewer historians, and see whether a host steals its CPU"};
+    sender_->troubles().Set("overload", overloaded_ ? overload.Text() : "");
   }
 
   uint64_t Term() const { return duty_ ? duty_->terms().count() : 0; }
@@ -224,6 +247,8 @@ class SenderNode final : public Node {
       const uint64_t news = log.news().count();
       TRY(log.Take(*source, event, Now(), WallNow()));
       if (log.news().count() != news) announcing_->Wake();
+      if (const Instant now = Now(); core_wait_.Note(log.waiting() ? 0s : log.uncut(now), now))
+        cpu_.NoteShortage(now);
       if (reloaded_.exchange(false) && escort_) escort_->PollNow();
       if (event.shutting_down && escort_) escort_->NoteShutdown();
       if (const auto unsafe = escort_ ? escort_->TakeUnsafe() : std::nullopt) return Fail(*unsafe);
@@ -238,6 +263,7 @@ class SenderNode final : public Node {
   const SenderConfig config_;
   const ConnectLog connect_;
   Outflow& outflow_;
+  CpuWatch& cpu_;
   const std::unique_ptr<Sender> sender_;
   std::optional<Duty> duty_;    // Only if it has a partner.
   Guarded<ServerLife> server_;  // The one that the log comes from. The board has no other's inventory.
@@ -245,6 +271,9 @@ class SenderNode final : public Node {
   std::atomic<bool> two_writable_ = false;
   std::optional<Escort> escort_;
   std::atomic<bool> reloaded_ = false;  // The mirrors grow older until the escort has read the new settings.
+  CoreWait core_wait_;
+  Overload overload_;
+  std::atomic<bool> overloaded_ = false;
   Guarded<std::optional<Error>> fatal_;
   std::optional<Task> announcing_;
   std::optional<Task> repairing_;
@@ -286,6 +315,7 @@ Result<> RunSenders(const std::vector<Path>& paths, const ConnectLog& connect) {
   std::atomic<size_t> historians = first_files.size();
   if (historians >= kManyHistorians) ReserveCore();
   Outflows outflows;
+  CpuWatch cpu;
   const Loader load = [&](const Path& file) -> Result<Launch> {
     SenderConfig config = TRY(LoadSenderConfig(file));
     config.settings.budget.historians = historians;
@@ -299,7 +329,7 @@ Result<> RunSenders(const std::vector<Path>& paths, const ConnectLog& connect) {
                     if (!named && sender->yard().spool.bytes() == 0) return Fail(named.error());
                     sender->troubles().Note("machine", named);
                     TRY(sender->yard().spool.KeepDigests(config.settings.data_dir));
-                    return std::make_unique<SenderNode>(config, connect, outflow, std::move(sender));
+                    return std::make_unique<SenderNode>(config, connect, outflow, cpu, std::move(sender));
                   }};
   };
   const auto admit = [&](const std::vector<Path>& files) -> Result<> {

@@ -13,7 +13,7 @@ pytestmark = pytest.mark.cold
 
 @pytest.mark.parametrize("senders_zones", ["its own", "none"])
 def test_an_update_of_zones_that_the_sender_cannot_see_needs_no_round(create_lab, monkeypatch, senders_zones):
-    """The manual allows 20 s for a change to the present rules. Only a whole round would meet all these zones."""
+    """The manual allows 25 s for a change to the present rules. Only a whole round meets all these zones."""
     lab = create_lab(receivers=1)
     h = lab.historian
     primary, mirror = h.primary, h.mirrors[0]
@@ -41,7 +41,7 @@ def test_an_update_of_zones_that_the_sender_cannot_see_needs_no_round(create_lab
 
 
 def test_an_edit_of_abbreviations_that_the_sender_cannot_see_needs_no_round(create_lab, monkeypatch):
-    """The manual allows 20 s. A round takes 100 s, so it cannot explain two edits."""
+    """The manual allows 25 s. A round takes 100 s, so it cannot explain two edits."""
     lab = create_lab(receivers=1)
     h = lab.historian
     directory = Path(fact(h.primary, "SHAREDIR"), "timezonesets")
