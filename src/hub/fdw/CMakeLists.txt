@@ -1,7 +1,7 @@
 # The hub's foreign-data wrapper, for each major version of PostgreSQL from 15 whose headers are here.
 # It runs inside PostgreSQL, so it takes none of our options, such as sanitizers.
 set_directory_properties(PROPERTIES LINK_OPTIONS "LINKER:--as-needed,-z,now" COMPILE_OPTIONS
-  "-O1;-Wall;-Wextra;-Wno-missing-field-initializers;-fno-exceptions;-fno-strict-aliasing;-fstack-protector-strong")
+  "-O1;-Wall;-Wextra;-Wno-missing-field-initializers;-fno-exceptions;-fno-rtti;-fno-strict-aliasing;-fstack-protector-strong")
 include_directories(${PROJECT_SOURCE_DIR}/src)
 set(CMAKE_SHARED_MODULE_PREFIX "")
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

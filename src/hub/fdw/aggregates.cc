@@ -1,149 +1,140 @@
 #include "hub/fdw/aggregates.h"
 
-#include <string_view>
-
-#include "hub/fdw/types.h"
-
 extern "C" {
 #include <catalog/pg_aggregate.h>
-#include <libpq/pqformat.h>
-#include <utils/fmgroids.h>
-#include <utils/numeric.h>
+#include <optimizer/optimizer.h>
+#include <optimizer/tlist.h>
+#include <utils/typcache.h>
 }
-
-// SerializeState() follows numeric_serialize() and its kin in PostgreSQL's utils/adt/numeric.c.
-static_assert(PG_MAJORVERSION_NUM >= 15 && PG_MAJORVERSION_NUM <= 19, "check the formats of the states");
 
 namespace pgdiode::hub {
 namespace {
 
-FormData_pg_aggregate AggregateDefinition(Oid function) {
-  HeapTuple row = SearchSysCache1(AGGFNOID, ObjectIdGetDatum(function));
-  if (!HeapTupleIsValid(row)) elog(ERROR, "cache lookup failed for aggregate %u", function);
-  const FormData_pg_aggregate definition = *As<FormData_pg_aggregate>(GETSTRUCT(row));
-  ReleaseSysCache(row);
-  return definition;
+bool IsListedAggregate(Oid function, Oid result) {
+  if (function >= FirstGenbkiObjectId) return false;
+  const char* const name = get_func_name(function);
+  if (IsOneOf(name, {"min", "max"})) return result != BYTEAOID;  // Of bytea, they are new in 18.
+  return IsOneOf(name, {"count",      "sum",        "avg",         "bool_and",        "bool_or",
+                        "every",      "bit_and",    "bit_or",      "stddev",          "stddev_pop",
+                        "stddev_samp", "variance",  "var_pop",     "var_samp",        "corr",
+                        "covar_pop",  "covar_samp", "regr_slope",  "regr_intercept",  "regr_r2",
+                        "array_agg",  "string_agg", "mode",        "percentile_cont", "percentile_disc"});
 }
 
-Conversion ConversionFor(Oid serialization_function) {
-  switch (serialization_function) {
-    case F_INT8_AVG_SERIALIZE:
-      return Conversion::kIntegerSum;
-    case F_NUMERIC_POLY_SERIALIZE:
-      return Conversion::kIntegerSquares;
-    case F_NUMERIC_AVG_SERIALIZE:
-      return Conversion::kNumericSum;
-    case F_NUMERIC_SERIALIZE:
-      return Conversion::kNumericSquares;
-    default:
-      return Conversion::kNone;
+bool IsListedWindowFunction(Oid function) {
+  return function < FirstGenbkiObjectId &&
+         IsOneOf(get_func_name(function), {"row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile",
+                                           "lag", "lead", "first_value", "last_value", "nth_value"});
+}
+
+// Two texts could have different collations on a plant.
+const char* ArgumentsSql(const List* arguments, bool orders, Oid collation, Deparser& deparser) {
+  SqlList list;
+  bool has_text = false;
+  for (Node* argument : Each<Node>(arguments)) {
+    const bool is_text = !IsA(argument, Const) && type_is_collatable(exprType(argument));
+    if (is_text && has_text) return nullptr;
+    has_text |= is_text;
+    list.Add(orders ? deparser.OrderedSql(argument, collation) : deparser.Sql(argument));
   }
+  return list.sql();
 }
 
-bool HasSquares(Conversion conversion) {
-  return conversion == Conversion::kIntegerSquares || conversion == Conversion::kNumericSquares;
+const char* OrderSql(const List* keys, List* targets, Deparser& deparser) {
+  SqlList order;
+  for (SortGroupClause* key : Each<SortGroupClause>(keys)) {
+    Node* const value = get_sortgroupclause_expr(key, targets);
+    order.Add(SortKeySql(deparser.OrderedSql(value, exprCollation(value)), *key, exprType(value)));
+  }
+  return order.Clause("ORDER BY");
 }
 
-bool IsFinite(Datum sum) {
-  return !numeric_is_nan(DatumGetNumeric(sum)) && !numeric_is_inf(DatumGetNumeric(sum));
+// `write` gives what stands between the call's parentheses.
+template <typename Write>
+const char* FilteredCallSql(Oid function, Expr* filter, Deparser& deparser, const Write& write) {
+  const char* const filter_sql = filter == nullptr ? "" : Compose(" FILTER (WHERE %s)", deparser.Sql(As(filter)));
+  const char* const arguments = deparser.Branch([&] {
+    if (filter != nullptr) deparser.Assume(As(filter), IS_TRUE);
+    return write();
+  });
+  return Compose("pg_catalog.%s(%s)%s", get_func_name(function), arguments, filter_sql);
 }
 
-// A state holds a sum as numeric_send() gives it, but with its four header fields widened to 32 bits. It
-// counts NaNs and infinities apart, so they are written as 0.
-void AppendSum(StringInfo state, Datum sum) {
-  if (!IsFinite(sum)) sum = NumericGetDatum(int64_to_numeric(0));
-  bytea* const sent = DatumGetByteaP(DirectFunctionCall1(numeric_send, sum));
-  StringInfoData fields{.data = VARDATA(sent), .len = static_cast<int>(VARSIZE(sent) - VARHDRSZ)};
-  pq_sendint32(state, pq_getmsgint(&fields, 2));                      // The number of digits.
-  pq_sendint32(state, static_cast<int16>(pq_getmsgint(&fields, 2)));  // The weight, which has a sign.
-  pq_sendint32(state, pq_getmsgint(&fields, 2));                      // The sign.
-  pq_sendint32(state, pq_getmsgint(&fields, 2));                      // The scale.
-  pq_sendbytes(state, fields.data + fields.cursor, fields.len - fields.cursor);
+// Days and months before or after an instant go by the time zone.
+const char* BoundSql(Node* offset, bool precedes, bool of_instants, Deparser& deparser) {
+  if (of_instants && !IsFixedInterval(offset)) return nullptr;
+  return Compose("%s %s", deparser.Sql(offset), precedes ? "PRECEDING" : "FOLLOWING");
 }
 
-// From PostgreSQL 19 on, a state holds a sum of integers in 128 bits.
-void AppendInt128(StringInfo state, Datum sum) {
-  const std::string_view text = DatumGetCString(DirectFunctionCall1(numeric_out, sum));
-  const bool negative = text.starts_with('-');
-  __uint128_t value = 0;
-  for (const char digit : text.substr(negative ? 1 : 0)) value = 10 * value + (digit - '0');
-  if (negative) value = -value;
-  pq_sendint64(state, static_cast<uint64>(value >> 64));
-  pq_sendint64(state, static_cast<uint64>(value));
+const char* FrameSql(const WindowClause& window, List* targets, Deparser& deparser) {
+  const auto has = [&](int option) { return (window.frameOptions & option) != 0; };
+  if (!has(FRAMEOPTION_NONDEFAULT)) return "";
+  const bool of_instants =
+      has(FRAMEOPTION_RANGE) && window.orderClause != NIL &&
+      getBaseType(exprType(get_sortgroupclause_expr(As<SortGroupClause>(linitial(window.orderClause)), targets))) ==
+          TIMESTAMPTZOID;
+  const char* start = has(FRAMEOPTION_START_CURRENT_ROW) ? "CURRENT ROW" : "UNBOUNDED PRECEDING";
+  if (has(FRAMEOPTION_START_OFFSET))
+    start = BoundSql(window.startOffset, has(FRAMEOPTION_START_OFFSET_PRECEDING), of_instants, deparser);
+  const char* end = has(FRAMEOPTION_END_UNBOUNDED_FOLLOWING) ? "UNBOUNDED FOLLOWING" : "CURRENT ROW";
+  if (has(FRAMEOPTION_END_OFFSET))
+    end = BoundSql(window.endOffset, has(FRAMEOPTION_END_OFFSET_PRECEDING), of_instants, deparser);
+  const char* const unit = has(FRAMEOPTION_RANGE) ? "RANGE" : has(FRAMEOPTION_ROWS) ? "ROWS" : "GROUPS";
+  const char* const excluded = has(FRAMEOPTION_EXCLUDE_CURRENT_ROW) ? " EXCLUDE CURRENT ROW"
+                               : has(FRAMEOPTION_EXCLUDE_GROUP)     ? " EXCLUDE GROUP"
+                               : has(FRAMEOPTION_EXCLUDE_TIES)      ? " EXCLUDE TIES"
+                                                                    : "";
+  return Compose(" %s BETWEEN %s AND %s%s", unit, start, end, excluded);
 }
 
 }  // namespace
 
-PartialAggregate DeparseAggregate(const Aggref& aggregate, Deparser& deparser) {
-  if (aggregate.aggfnoid >= FirstGenbkiObjectId || aggregate.aggkind != AGGKIND_NORMAL ||
-      aggregate.aggdistinct != NIL || aggregate.aggorder != NIL || list_length(aggregate.args) > 1) {
-    return {};
-  }
-  const char* const name = get_func_name(aggregate.aggfnoid);
-  const char* const filter = aggregate.aggfilter == nullptr
-                                 ? ""
-                                 : Compose(" FILTER (WHERE %s)", deparser.Sql(As(aggregate.aggfilter)));
-  const auto call = [&](const char* function, const char* argument) {
-    return Compose("pg_catalog.%s(%s)%s", function, argument, filter);
-  };
-  if (aggregate.aggstar) return {call(name, "*")};
-
-  Node* const argument = As(As<TargetEntry>(linitial(aggregate.args))->expr);
-  const bool orders = IsOneOf(name, {"min", "max"});
-  const char* const x = deparser.Branch([&] {
-    if (aggregate.aggfilter != nullptr) deparser.Assume(As(aggregate.aggfilter), IS_TRUE);
-    return orders ? deparser.OrderedSql(argument, aggregate.inputcollid) : deparser.Sql(argument);
-  });
-  if (orders) return {aggregate.aggtype == BYTEAOID ? nullptr : call(name, x)};  // Of bytea, new in 18.
-  const FormData_pg_aggregate definition = AggregateDefinition(aggregate.aggfnoid);
-  if (!OidIsValid(definition.aggfinalfn))  // The state is the result.
-    return {IsOneOf(name, {"count", "sum", "bool_and", "bool_or", "every", "bit_and", "bit_or"})
-                ? call(name, x)
-                : nullptr};
-
-  // Aggregates with the same transition function may share a state, so each state is complete, whatever part
-  // of it this aggregate needs.
-  const char* const count = call("count", x);
-  const auto sum = [&](const char* term) { return Compose("COALESCE(%s, '0')", call("sum", term)); };
-  if (definition.aggtransfn == F_INT2_AVG_ACCUM || definition.aggtransfn == F_INT4_AVG_ACCUM)
-    return {Compose("ARRAY[%s, %s]", count, sum(x))};
-  if (definition.aggtransfn == F_FLOAT4_ACCUM || definition.aggtransfn == F_FLOAT8_ACCUM) {
-    return {Compose("ARRAY[%s, %s, COALESCE(%s OPERATOR(pg_catalog.*) %s, '0')]::pg_catalog.float8[]", count,
-                    sum(Compose("%s::pg_catalog.float8", x)), call("var_pop", x), count)};
-  }
-  const Conversion conversion = ConversionFor(definition.aggserialfn);
-  if (conversion == Conversion::kNone) return {};
-  SqlList sums;
-  sums.Add(count);
-  sums.Add(sum(x));
-  if (HasSquares(conversion))
-    sums.Add(sum(Compose("%s::pg_catalog.numeric OPERATOR(pg_catalog.*) %s::pg_catalog.numeric", x, x)));
-  return {Compose("ARRAY[%s]::pg_catalog.numeric[]", sums.sql()), conversion};
+const char* SortKeySql(const char* value_sql, const SortGroupClause& key, Oid type) {
+  const TypeCacheEntry* const known = lookup_type_cache(type, TYPECACHE_LT_OPR | TYPECACHE_GT_OPR);
+  const char* const direction = key.sortop == known->lt_opr ? "ASC" : key.sortop == known->gt_opr ? "DESC" : nullptr;
+  return Compose("%s %s NULLS %s", value_sql, direction, key.nulls_first ? "FIRST" : "LAST");
 }
 
-Datum SerializeState(Conversion conversion, Datum sums) {
-  Datum* items = nullptr;
-  int length = 0;
-  deconstruct_array(DatumGetArrayTypeP(sums), NUMERICOID, -1, false, TYPALIGN_INT, &items, nullptr, &length);
-  if (length != (HasSquares(conversion) ? 3 : 2))
-    elog(ERROR, "a mirror sent %d sums for an aggregate", length);
+const char* GroupedSql(Node* value, Deparser& deparser) {
+  return EqualsByBytes(exprCollation(value)) ? deparser.EquatedSql(value) : nullptr;
+}
 
-  StringInfoData state;
-  pq_begintypsend(&state);
-  // A sum that is not finite is counted below, as one such value.
-  pq_sendint64(&state,
-               DatumGetInt64(DirectFunctionCall1(numeric_int8, items[0])) - (IsFinite(items[1]) ? 0 : 1));
-  const bool of_numerics = conversion == Conversion::kNumericSum || conversion == Conversion::kNumericSquares;
-  const auto append = of_numerics || PG_MAJORVERSION_NUM < 19 ? AppendSum : AppendInt128;
-  for (int i = 1; i < length; ++i) append(&state, items[i]);
-  if (of_numerics) {
-    pq_sendint32(&state, 0);  // maxScale and maxScaleCount, which only window functions use.
-    pq_sendint64(&state, 0);
-    const char* const sum = DatumGetCString(DirectFunctionCall1(numeric_out, items[1]));
-    for (const char* special : {"NaN", "Infinity", "-Infinity"})
-      pq_sendint64(&state, strcmp(sum, special) == 0 ? 1 : 0);
-  }
-  return PointerGetDatum(pq_endtypsend(&state));
+const char* AggregateSql(const Aggref& call, Deparser& deparser) {
+  if (call.agglevelsup != 0 || !IsListedAggregate(call.aggfnoid, call.aggtype)) return nullptr;
+  const char* const name = get_func_name(call.aggfnoid);
+  return FilteredCallSql(call.aggfnoid, call.aggfilter, deparser, [&] {
+    if (call.aggstar) return "*";
+    if (call.aggkind != AGGKIND_NORMAL) {
+      const char* const order = OrderSql(call.aggorder, call.args, deparser);
+      return Compose("%s) WITHIN GROUP (%s", ArgumentsSql(call.aggdirectargs, false, InvalidOid, deparser),
+                     order == nullptr ? nullptr : order + 1);
+    }
+    List* const arguments = get_tlist_exprs(call.args, false);
+    if (IsOneOf(name, {"count"}))
+      return Compose(call.aggdistinct == NIL ? "%s" : "DISTINCT %s", GroupedSql(As(linitial(arguments)), deparser));
+    // DISTINCT sorts the values, which shows in an array. Its ORDER BY must repeat the arguments.
+    const bool orders = IsOneOf(name, {"min", "max"}) || call.aggdistinct != NIL;
+    return Compose(call.aggdistinct == NIL ? "%s%s" : "DISTINCT %s%s",
+                   ArgumentsSql(arguments, orders, call.inputcollid, deparser),
+                   OrderSql(call.aggorder, call.args, deparser));
+  });
+}
+
+const char* WindowCallSql(const WindowFunc& call, const WindowClause& window, List* targets, Deparser& deparser) {
+  if (!IsListedAggregate(call.winfnoid, call.wintype) && !IsListedWindowFunction(call.winfnoid)) return nullptr;
+#if PG_VERSION_NUM >= 190000
+  if (call.ignore_nulls != NO_NULLTREATMENT) return nullptr;
+#endif
+  const bool orders = IsOneOf(get_func_name(call.winfnoid), {"min", "max"});
+  const char* const call_sql = FilteredCallSql(call.winfnoid, call.aggfilter, deparser, [&] {
+    return call.winstar ? "*" : ArgumentsSql(call.args, orders, call.inputcollid, deparser);
+  });
+  SqlList partition;
+  for (Node* value : Each<Node>(get_sortgrouplist_exprs(window.partitionClause, targets)))
+    partition.Add(GroupedSql(value, deparser));
+  const char* const over = Compose("%s%s%s", partition.Clause("PARTITION BY"),
+                                   OrderSql(window.orderClause, targets, deparser), FrameSql(window, targets, deparser));
+  return Compose("%s OVER (%s)", call_sql, over == nullptr ? nullptr : over + strspn(over, " "));
 }
 
 }  // namespace pgdiode::hub

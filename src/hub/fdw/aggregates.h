@@ -1,25 +1,18 @@
-// The first half of an aggregate, as a parallel worker would compute it.
-//
-// SQL cannot ask a server for an aggregate's transition state. So a mirror computes the counts and sums that
-// the state consists of, and PostgreSQL on the hub combines and finishes the states.
+// The aggregates and window functions that mean the same on every mirror as on the hub.
 #pragma once
 
 #include "hub/fdw/deparser.h"
 
 namespace pgdiode::hub {
 
-// How a value from a mirror becomes what the hub's plan expects. Each but the first is an array of numerics,
-// {count, sum} or {count, sum, sum of squares}, and is named for PostgreSQL's state that it is serialized as.
-enum class Conversion { kNone, kIntegerSum, kIntegerSquares, kNumericSum, kNumericSquares };
+// As in Deparser, these return null for what must stay on the hub.
+const char* AggregateSql(const Aggref& call, Deparser& deparser);
+// `targets` is the select list that the window's keys refer to.
+const char* WindowCallSql(const WindowFunc& call, const WindowClause& window, List* targets, Deparser& deparser);
 
-struct PartialAggregate {
-  const char* sql = nullptr;  // Null if the aggregate must stay on the hub.
-  Conversion conversion = Conversion::kNone;
-};
-
-PartialAggregate DeparseAggregate(const Aggref& aggregate, Deparser& deparser);
-
-// Returns the bytea that the aggregate's deserialization function takes.
-Datum SerializeState(Conversion conversion, Datum sums);
+// `value_sql` with the direction of `key`, which sorts values of `type`.
+const char* SortKeySql(const char* value_sql, const SortGroupClause& key, Oid type);
+// For a key of GROUP BY, DISTINCT or PARTITION BY.
+const char* GroupedSql(Node* value, Deparser& deparser);
 
 }  // namespace pgdiode::hub

@@ -1,5 +1,6 @@
 #include "hub/fdw/assumptions.h"
 
+#include "hub/fdw/fleet_table.h"
 #include "hub/fdw/options.h"
 #include "hub/fdw/own_tables.h"
 #include "hub/fdw/sql_text.h"
@@ -190,7 +191,7 @@ void Assumptions::AddSearch(Node* node) {
     AddName(searches_, NameStr(As<FormData_pg_ts_config>(GETSTRUCT(row))->cfgname));
 }
 
-const char* Assumptions::ObjectionsSql(Oid table, const List* columns) const {
+const char* Assumptions::ObjectionsSql(const List* tables) const {
   SqlList definitions(" UNION ALL ");
   // Those queries take long to plan, so these plain ones first ask whether any of them can give a row.
   SqlList candidates(" UNION ALL ");
@@ -207,9 +208,12 @@ const char* Assumptions::ObjectionsSql(Oid table, const List* columns) const {
   add(kOperatorsSql, "pg_operator", AmongSql("oprname", operators_), operators_);
   add(kTypesSql, "pg_type", AmongSql("typname", types_), types_);
   if (lists_labels_) add(kLabelsSql, "pg_enum", "true", only("enum labels"));
+  for (const TableUse* use : Each<TableUse>(tables)) {
+  const Oid table = use->table;
+  const List* const columns = use->columns;
   if (const Stub* stub = StubBehind(table))
     add(kResultsSql, "pg_proc", AmongSql("proname", only(stub->name)), only(stub->name));
-  if (columns != NIL && !IsCalledTable(table)) {
+  if (columns == NIL || IsCalledTable(table)) continue;
     const List* const options = GetForeignTable(table)->options;
     const char* const name = TextOption(options, "table_name");
     const char* const oid = TableOidSql(TextOption(options, "schema_name"), name);

@@ -15,9 +15,8 @@ class Assumptions {
   void AddFrom(Query* query);
 
   // Expressions for a mirror, with commas between them. One gives an objection if the plant hides a catalog,
-  // or has a definition that the hub has not followed. `columns` has the numbers of those that a scan of
-  // `table` uses.
-  const char* ObjectionsSql(Oid table, const List* columns) const;
+  // or has a definition that the hub has not followed. `tables` has each TableUse of the statement.
+  const char* ObjectionsSql(const List* tables) const;
 
  private:
   void AddSearch(Node* node);

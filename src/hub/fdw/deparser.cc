@@ -1,8 +1,5 @@
 #include "hub/fdw/deparser.h"
 
-#include <utility>
-
-#include "hub/fdw/fleet_table.h"
 #include "hub/fdw/query_tree.h"
 #include "hub/fdw/stubs.h"
 
@@ -13,6 +10,7 @@ extern "C" {
 #include <optimizer/optimizer.h>
 #include <parser/scansup.h>
 #include <pgtime.h>
+#include <rewrite/rewriteManip.h>
 #include <utils/datetime.h>
 #include <utils/fmgroids.h>
 #undef USE_ICU  // Or pg_locale.h would need ICU's headers. No field that is used here depends on it.
@@ -22,12 +20,37 @@ extern "C" {
 namespace pgdiode::hub {
 namespace {
 
-bool DependsOnRow(Node* node, void* /*context*/) {
-  if (node == nullptr) return false;
-  // Its CaseTestExpr stands for an element of its own argument.
-  if (IsA(node, ArrayCoerceExpr)) return DependsOnRow(As(As<ArrayCoerceExpr>(node)->arg), nullptr);
-  return IsA(node, Var) || IsA(node, PlaceHolderVar) || IsA(node, Aggref) || IsA(node, GroupingFunc) ||
-         IsA(node, WindowFunc) || IsA(node, CaseTestExpr) || AnyChild(node, DependsOnRow);
+// Whether `node` has no value outside the innermost `depth` + 1 queries around it. `inner` counts the
+// subqueries of its own that have been entered, and `in_test` says that it has the value that a placeholder stands for.
+bool DependsOnRow(Node* node, Index depth, Index inner = 0, bool in_test = false) {
+  switch (nodeTag(node)) {
+    case T_Var:
+      return As<Var>(node)->varlevelsup >= inner && As<Var>(node)->varlevelsup <= inner + depth;
+    case T_Param:
+      return inner == 0 && !in_test && As<Param>(node)->paramkind == PARAM_SUBLINK;
+    case T_PlaceHolderVar:
+    case T_SubPlan:
+    case T_AlternativeSubPlan:
+      return true;
+    case T_CaseTestExpr:
+      return inner == 0 && !in_test;
+    case T_RangeTblEntry: {  // The hub keeps the CTEs of the query that has the scan.
+      const auto* const entry = As<RangeTblEntry>(node);
+      return entry->rtekind == RTE_CTE && entry->ctelevelsup >= inner && entry->ctelevelsup < inner + depth;
+    }
+    default:
+      break;
+  }
+  if (IsA(node, Aggref) && As<Aggref>(node)->agglevelsup >= inner) return true;
+  if (IsA(node, GroupingFunc) && As<GroupingFunc>(node)->agglevelsup >= inner) return true;
+  if (inner == 0 && IsA(node, WindowFunc)) return true;
+  in_test |= IsA(node, SubLink) || IsA(node, CaseExpr) || IsA(node, ArrayCoerceExpr);
+  bool depends = false;
+  VisitChildren(node, [&](Node* child) {
+    depends = depends ||
+              DependsOnRow(child, depth, inner + (IsA(node, Query) ? 1 : 0), in_test);
+  });
+  return depends;
 }
 
 // Whether a mirror would have to choose between the collations of two columns.
@@ -35,9 +58,10 @@ bool CombinesCollations(Node* node) {
   List* parts = FunctionUse::Of(node).arguments;
   if (IsA(node, DistinctExpr) || IsA(node, NullIfExpr)) parts = As<OpExpr>(node)->args;
   if (IsA(node, CoalesceExpr)) parts = As<CoalesceExpr>(node)->args;
+  if (IsA(node, MinMaxExpr)) parts = As<MinMaxExpr>(node)->args;
   int count = 0;
   for (Node* part : Each<Node>(parts))
-    count += type_is_collatable(exprType(part)) && DependsOnRow(part, nullptr) ? 1 : 0;
+    count += !IsA(part, Const) && type_is_collatable(exprType(part)) ? 1 : 0;
   return count > 1 || IsA(node, CaseExpr);
 }
 
@@ -55,10 +79,15 @@ bool IsImmutableBuiltin(Oid function) {
 
 bool ComparesLabels(Oid op) { return get_opcode(op) == F_ENUM_EQ || get_opcode(op) == F_ENUM_NE; }
 
+bool IsReference(Node* node) {
+  return IsA(node, Var) || IsA(node, SubLink) || IsA(node, Aggref) || IsA(node, WindowFunc) ||
+         (IsA(node, Param) && As<Param>(node)->paramkind == PARAM_SUBLINK);
+}
+
 // Whether it is a column that a mirror's statement has already cast to text.
 bool CrossesAsText(Node* node) {
   const Oid type = exprType(node);
-  return IsA(node, Var) && !IsPortable(type) &&
+  return IsReference(node) && !IsPortable(type) &&
          (type_is_enum(type) || type == XMLOID || type == OpaqueType());
 }
 
@@ -134,6 +163,7 @@ bool IsPortableCall(const FuncExpr& call) {
   }
   if (call.funcid == F_EXTRACT_TEXT_TIMESTAMPTZ || call.funcid == F_DATE_PART_TEXT_TIMESTAMPTZ)
     return IsOneOf(ConstantText(Argument(call.args, 0)), {"epoch"});
+  if (call.funcid == F_TO_TIMESTAMP_FLOAT8) return true;
   if (!IsImmutableBuiltin(call.funcid) || !EqualsByBytes(call.inputcollid)) return false;
   const char* const name = get_func_name(call.funcid);
   if (IsOneOf(name, {"date_bin"})) return true;
@@ -150,49 +180,56 @@ bool IsPortableCall(const FuncExpr& call) {
 
 }  // namespace
 
-bool IsScanConstant(Node* node) {
-  return !DependsOnRow(node, nullptr) && !contain_subplans(node) && !contain_volatile_functions(node) &&
-         !expression_returns_set(node) && !ContainsStub(node);
+Node* HubValue(Node* node, Index depth) {
+  if (IsA(node, Const)) return node;
+  if (DependsOnRow(node, depth) || contain_volatile_functions(node) || expression_returns_set(node) ||
+      ContainsStub(node))
+    return nullptr;
+  if (depth == 0) return node;
+  Node* const value = Copy(node);
+  IncrementVarSublevelsUp(value, -static_cast<int>(depth), static_cast<int>(depth));
+  return value;
 }
 
-bool IsHistorianColumn(Node* node) {
-  while (IsA(node, RelabelType)) node = As(As<RelabelType>(node)->arg);
-  return IsA(node, Var) && As<Var>(node)->varattno == kHistorianColumn;
-}
-
-Var* ColumnOfTable(Oid table, Index varno, AttrNumber number) {
-  Var* const column = makeVar(static_cast<int>(varno), number, InvalidOid, -1, InvalidOid, 0);
-  get_atttypetypmodcoll(table, number, &column->vartype, &column->vartypmod, &column->varcollid);
-  return column;
+bool IsFixedInterval(Node* node) {
+  const auto* const constant = As<Const>(node);
+  if (!IsA(node, Const) || constant->consttype != INTERVALOID || constant->constisnull) return false;
+  const Interval& span = *DatumGetIntervalP(constant->constvalue);
+  return span.month == 0 && span.day == 0;
 }
 
 bool EqualsByBytes(Oid collation) {
   return !OidIsValid(collation) || get_collation_isdeterministic(collation);
 }
 
-// All that is sent goes by the bytes of text, so C can stand for the query's own collation. A column by
-// itself keeps the plant's, which its indexes have.
+Deparser::Deparser(const Needs& needs) : needs_(needs) {
+  for (List** list : {&needs_.parameters, &needs_.stubs, &needs_.zones}) *list = list_copy(*list);
+}
+
 const char* Deparser::Sql(Node* node) {
   const bool outer = names_collation_;
   names_collation_ = outer || CombinesCollations(node);
   const char* const sql = NodeSql(node);
   names_collation_ = outer;
-  return outer && IsA(node, Var) && type_is_collatable(exprType(node)) ? Compose("(%s%s)", sql, kByBytes)
-                                                                       : sql;
+  return sql;
+}
+
+// All that is sent goes by the bytes of text, so C can stand for the query's own collation. A column by
+// itself keeps the plant's, which its indexes have.
+const char* Deparser::CollatedSql(Node* reference, const char* sql) {
+  const bool may_clash =
+      names_collation_ && type_is_collatable(exprType(reference)) && HasOwnCollation(reference);
+  return may_clash ? Compose("(%s%s)", sql, kByBytes) : sql;
 }
 
 const char* Deparser::NodeSql(Node* node) {
   check_stack_depth();
   CHECK_FOR_INTERRUPTS();
   if (!IsPortable(getBaseType(exprType(node)))) return nullptr;
-  if (IsScanConstant(node)) return ParameterSql(node);
+  if (Node* value = ValueOnHub(node)) return ParameterSql(value);
+  if (const char* key = GroupKeySql(node)) return CollatedSql(node, key);
+  if (IsReference(node)) return CollatedSql(node, ReferenceSql(node));
   switch (nodeTag(node)) {
-    case T_Var: {
-      const auto* const var = As<Var>(node);
-      const bool ours =
-          static_cast<Index>(var->varno) == varno_ && var->varlevelsup == 0 && var->varattno > 0;
-      return ours ? ColumnSql(var->varattno) : nullptr;
-    }
     case T_RelabelType:
       return Compose("%s::%s", EquatedSql(As(As<RelabelType>(node)->arg)),
                      TypeSql(getBaseType(exprType(node))));
@@ -206,7 +243,7 @@ const char* Deparser::NodeSql(Node* node) {
       const auto* const test = As<ScalarArrayOpExpr>(node);
       if (ComparesLabels(test->opno))
         return LabelTestSql(test->opno, test->args, test->useOr ? "ANY " : "ALL ");
-      if (CountsCharacters(test->opno, test->args) && !encodings_.CountCharacters()) return nullptr;
+      if (CountsCharacters(test->opno, test->args) && !needs_.encodings.CountCharacters()) return nullptr;
       return OperatorSql(test->opno, test->inputcollid, Argument(test->args, 0),
                          Compose(test->useOr ? "ANY (%s)" : "ALL (%s)", Sql(Argument(test->args, 1))));
     }
@@ -239,6 +276,8 @@ const char* Deparser::NodeSql(Node* node) {
     }
     case T_CoalesceExpr:
       return Compose("COALESCE(%s)", ListSql(As<CoalesceExpr>(node)->args));
+    case T_MinMaxExpr:
+      return ExtremeSql(*As<MinMaxExpr>(node));
     case T_CaseExpr:
       return Branch([&] { return CaseSql(*As<CaseExpr>(node)); });
     case T_CaseTestExpr:
@@ -249,11 +288,7 @@ const char* Deparser::NodeSql(Node* node) {
 }
 
 const char* Deparser::EquatedSql(Node* node) {
-  if (CrossesAsText(node)) {
-    auto* const label = As<Var>(copyObjectImpl(node));
-    label->vartype = TEXTOID;
-    return Sql(As(label));
-  }
+  if (CrossesAsText(node) && ValueOnHub(node) == nullptr) return ReferenceSql(node);
   const Oid type = exprType(node);
   if (!type_is_enum(type) && !type_is_enum(get_element_type(type))) return Sql(node);
   auto* const labels = makeNode(CoerceViaIO);
@@ -272,7 +307,7 @@ const char* Deparser::OrderedSql(Node* node, Oid collation) {
   const Oid type = getBaseType(exprType(node));
   if (type == JSONBOID || type == JSONBARRAYOID) return nullptr;  // Its strings follow the database's locale.
   if (!OidIsValid(collation)) return Sql(node);
-  return OrdersByBytes(collation) && encodings_.AreHubs() ? Compose("(%s%s)", Sql(node), kByBytes) : nullptr;
+  return OrdersByBytes(collation) && needs_.encodings.AreHubs() ? Compose("(%s%s)", Sql(node), kByBytes) : nullptr;
 }
 
 const char* Deparser::OperatorSql(Oid op, Oid collation, Node* left, const char* right_sql) {
@@ -290,15 +325,22 @@ const char* Deparser::OperatorSql(Oid op, Oid collation, Node* left, const char*
   return Compose("(%s OPERATOR(pg_catalog.%s) %s)", left_sql, name, right_sql);
 }
 
-const char* Deparser::ColumnSql(AttrNumber column) {
-  if (column == kHistorianColumn) return psprintf("$%d", kHistorianParameter + 1);
-  columns_ = list_append_unique_int(columns_, column);
-  return psprintf("t.%s", Quoted(get_attname(table_, column, false)));
+Deparser::Comparison Deparser::SidesSql(OpExpr& comparison) {
+  const bool is_plain = ComparesLabels(comparison.opno) || IsImmutableBuiltin(get_opcode(comparison.opno));
+  if (!is_plain || list_length(comparison.args) != 2 || OperationSql(comparison) == nullptr) return {};
+  const char* const name = get_opname(comparison.opno);
+  Node* const left = Argument(comparison.args, 0);
+  const bool outer = std::exchange(names_collation_, true);
+  const Comparison sides{
+      IsOneOf(name, {"<", "<=", ">", ">="}) ? OrderedSql(left, comparison.inputcollid) : EquatedSql(left),
+      psprintf("OPERATOR(pg_catalog.%s)", name), EquatedSql(Argument(comparison.args, 1))};
+  names_collation_ = outer;
+  return sides;
 }
 
 int Deparser::AddParameter(Node* value) {
-  parameters_ = lappend(parameters_, value);
-  return kFixedParameters + list_length(parameters_) - 1;
+  needs_.parameters = lappend(needs_.parameters, value);
+  return kFixedParameters + list_length(needs_.parameters) - 1;
 }
 
 int Deparser::ReserveParameter(Oid type) {
@@ -307,9 +349,9 @@ int Deparser::ReserveParameter(Oid type) {
 }
 
 void Deparser::Assume(Node* condition, BoolTestType test) {
-  if (IsScanConstant(condition)) {
+  if (Node* value = ValueOnHub(condition)) {
     auto* const passes = makeNode(BooleanTest);
-    passes->arg = As<Expr>(condition);
+    passes->arg = As<Expr>(value);
     passes->booltesttype = test;
     assumptions_ = lappend(assumptions_, passes);
   } else if (test == IS_NOT_TRUE ? is_orclause(condition) : is_andclause(condition)) {
@@ -328,13 +370,13 @@ const char* Deparser::ParameterSql(Node* value) {
   if (IsA(value, Const)) {
     const auto* const constant = As<Const>(value);
     if (!constant->constisnull && (HoldsInfiniteInterval(constant->consttype, constant->constvalue) ||
-                                   !encodings_.CanRepresent(constant->consttype, constant->constvalue)))
+                                   !needs_.encodings.CanRepresent(constant->consttype, constant->constvalue)))
       return nullptr;
   } else if (assumptions_ != NIL) {
     value = NullUnless(make_ands_explicit(list_copy(assumptions_)), value);
   }
   int number = kFixedParameters;
-  for (const Node* each : Each<Node>(parameters_)) {
+  for (const Node* each : Each<Node>(needs_.parameters)) {
     ++number;
     if (equal(each, value)) return psprintf("$%d", number);
   }
@@ -342,12 +384,12 @@ const char* Deparser::ParameterSql(Node* value) {
 }
 
 ZoneRules Deparser::RulesOf(const char* zone) {
-  for (const DefElem* known : Each<DefElem>(zones_)) {
+  for (const DefElem* known : Each<DefElem>(needs_.zones)) {
     if (strcmp(known->defname, zone) == 0) return ZoneRules(intVal(known->arg));
   }
-  const int first = kFixedParameters + list_length(parameters_);
+  const int first = kFixedParameters + list_length(needs_.parameters);
   for (const Oid type : ZoneRules::kParameterTypes) ReserveParameter(type);
-  zones_ = lappend(zones_, makeDefElem(pstrdup(zone), As(makeInteger(first)), -1));
+  needs_.zones = lappend(needs_.zones, makeDefElem(pstrdup(zone), As(makeInteger(first)), -1));
   return ZoneRules(first);
 }
 
@@ -358,8 +400,12 @@ const char* Deparser::OperationSql(const OpExpr& operation) {
   if (list_length(operation.args) == 1)
     return IsOneOf(get_opname(operation.opno), {"-"}) ? Compose("(OPERATOR(pg_catalog.-) %s)", Sql(first))
                                                       : nullptr;
-  if (!IsImmutableBuiltin(get_opcode(operation.opno))) return ZonedComparisonSql(operation);
-  if (CountsCharacters(operation.opno, operation.args) && !encodings_.CountCharacters()) return nullptr;
+  const Oid function = get_opcode(operation.opno);
+  if ((function == F_TIMESTAMPTZ_PL_INTERVAL || function == F_TIMESTAMPTZ_MI_INTERVAL) &&
+      IsFixedInterval(Argument(operation.args, 1)))
+    return Compose("(%s)", ListSql(operation.args, psprintf(" OPERATOR(pg_catalog.%s) ", get_opname(operation.opno))));
+  if (!IsImmutableBuiltin(function)) return ZonedComparisonSql(operation);
+  if (CountsCharacters(operation.opno, operation.args) && !needs_.encodings.CountCharacters()) return nullptr;
   return OperatorSql(operation.opno, operation.inputcollid, first, Sql(Argument(operation.args, 1)));
 }
 
@@ -370,7 +416,7 @@ const char* Deparser::ZonedComparisonSql(const OpExpr& comparison) {
   List* instants = NIL;
   for (Node* side : Each<Node>(comparison.args)) {
     const Oid type = exprType(side);
-    if ((type == DATEOID || type == TIMESTAMPOID) && IsScanConstant(side) && !IsBeyondTimestamps(side)) {
+    if ((type == DATEOID || type == TIMESTAMPOID) && ValueOnHub(side) != nullptr && !IsBeyondTimestamps(side)) {
       side = As(makeFuncExpr(type == DATEOID ? F_TIMESTAMPTZ_DATE : F_TIMESTAMPTZ_TIMESTAMP, TIMESTAMPTZOID,
                              lappend(NIL, side), InvalidOid, InvalidOid, COERCE_EXPLICIT_CAST));
     } else if (type != TIMESTAMPTZOID) {
@@ -389,9 +435,8 @@ const char* Deparser::StubArgumentSql(Node* argument, const char* type_sql) {
   if (OidIsValid(collation) && collation != DEFAULT_COLLATION_OID &&
       !(IsA(bare, Var) && exprCollation(bare) == collation))
     return nullptr;
-  const bool outer = std::exchange(names_collation_, false);
-  const char* const sql = type_is_enum(exprType(argument)) ? EquatedSql(argument) : Sql(argument);
-  names_collation_ = outer;
+  const char* const sql =
+      Apart([&] { return type_is_enum(exprType(argument)) ? EquatedSql(argument) : Sql(argument); });
   return sql != nullptr && strstr(sql, kByBytes) != nullptr ? nullptr : Compose("%s::%s", sql, type_sql);
 }
 
@@ -399,7 +444,7 @@ const char* Deparser::StubArgumentSql(Node* argument, const char* type_sql) {
 const char* Deparser::StubSql(const Stub& stub, const List* arguments) {
   const int count = list_length(stub.types_sql);
   if (*stub.refusal != '\0' || list_length(arguments) < count) return nullptr;
-  stubs_ = list_append_unique_oid(stubs_, stub.function);
+  needs_.stubs = list_append_unique_oid(needs_.stubs, stub.function);
   const auto sql_of = [&](int place) {
     return StubArgumentSql(Argument(arguments, place), As<char>(list_nth(stub.types_sql, place)));
   };
@@ -425,7 +470,7 @@ const char* Deparser::FunctionSql(const FuncExpr& call) {
   if (const Stub* stub = FindStub(call.funcid))
     return Compose("%s::%s", StubSql(*stub, call.args), TypeSql(call.funcresulttype));
   if (!IsPortableCall(call)) return ZonedFunctionSql(call);
-  if (CountsCharacters(call) && !encodings_.CountCharacters()) return nullptr;
+  if (CountsCharacters(call) && !needs_.encodings.CountCharacters()) return nullptr;
   const char* const sql = Compose("pg_catalog.%s(%s)", get_func_name(call.funcid), ListSql(call.args));
   // A cast's function may give another type with the same bytes, as int4() does for a cast to oid.
   if (call.funcresulttype == get_func_rettype(call.funcid)) return sql;
@@ -488,6 +533,12 @@ const char* Deparser::TruncatedSql(const char* zone, Node* unit, Node* instant) 
       Compose("pg_catalog.date_trunc(%s, pg_catalog.timezone(%s, %s))", Sql(unit), offset, x);
   return Compose("pg_catalog.timezone(%s, %s)", below_day ? offset : rules.OffsetAtLocalTimeSql(local),
                  local);
+}
+
+const char* Deparser::ExtremeSql(const MinMaxExpr& extreme) {
+  SqlList values;
+  for (Node* value : Each<Node>(extreme.args)) values.Add(OrderedSql(value, extreme.inputcollid));
+  return Compose(extreme.op == IS_GREATEST ? "GREATEST(%s)" : "LEAST(%s)", values.sql());
 }
 
 const char* Deparser::LogicSql(const BoolExpr& logic) {

@@ -4,6 +4,8 @@
 // every name is qualified, and every value is a parameter, as are the rules of each time zone.
 #pragma once
 
+#include <utility>
+
 #include "hub/fdw/encodings.h"
 #include "hub/fdw/stubs.h"
 #include "hub/fdw/zone_rules.h"
@@ -13,24 +15,32 @@ namespace pgdiode::hub {
 // Every statement's first parameters, counted from 0.
 constexpr int kHistorianParameter = 0;
 constexpr int kFixedParameters = 1;
+constexpr const char* kHistorianSql = "$1";
 
-// Whether the hub can work `node` out once for a scan, as it can now() - interval '1 hour'.
-bool IsScanConstant(Node* node);
+// An expression for the hub to work out once for a scan, as it can now() - interval '1 hour', or null. `node`
+// stands `depth` levels below the query that has the scan, and the result stands in that query.
+Node* HubValue(Node* node, Index depth = 0);
 
-// Whether `node` is the column `historian`, given that it refers to no other table.
-bool IsHistorianColumn(Node* node);
-
-Var* ColumnOfTable(Oid table, Index varno, AttrNumber number);
+// Whether it is a constant that moves an instant by the same time in every zone.
+bool IsFixedInterval(Node* node);
 
 // Whether values under `collation`, which may be none, are equal only if their bytes are.
 bool EqualsByBytes(Oid collation);
 
-// Each method that returns SQL returns null if the expression must stay on the hub.
+// What a statement needs besides its text.
+struct Needs {
+  List* parameters = NIL;  // The expressions of those after the fixed ones.
+  List* stubs = NIL;       // The OIDs of those that it calls.
+  List* zones = NIL;       // DefElems of each time zone's name and first parameter.
+  List* tables = NIL;      // Of TableUse.
+  List* local_rows = NIL;  // Of LocalRowsUse.
+  PlantEncodings encodings;
+};
+
+// Each method that returns SQL returns null if the expression must stay on the hub. A subclass knows the
+// query around the expression.
 class Deparser {
  public:
-  // `varno` is the foreign table's place in the range table.
-  Deparser(Oid table, Index varno) : table_(table), varno_(varno), encodings_(table) {}
-
   const char* Sql(Node* node);
   // For a value that will only be tested for equality. An enum is then its label.
   const char* EquatedSql(Node* node);
@@ -38,7 +48,13 @@ class Deparser {
   const char* OrderedSql(Node* node, Oid collation);
   // `left operator right_sql`
   const char* OperatorSql(Oid op, Oid collation, Node* left, const char* right_sql);
-  const char* ColumnSql(AttrNumber column);
+  // The two sides of a comparison, and its operator, for a caller that puts them together.
+  struct Comparison {
+    const char* left;
+    const char* op;
+    const char* right;
+  };
+  Comparison SidesSql(OpExpr& comparison);
   // A call of the plant's own function, operator or cast. Arguments beyond the stub's are left out.
   const char* StubSql(const Stub& stub, const List* arguments);
   // Adds a parameter that is null until the scan sets it. Returns its place, counted from 0.
@@ -56,16 +72,36 @@ class Deparser {
     return sql;
   }
 
-  List* parameters() const { return parameters_; }  // The expressions of those after the fixed ones.
-  List* columns() const { return columns_; }        // The numbers of the plants' columns that were used.
-  List* stubs() const { return stubs_; }            // The OIDs of those that were called.
-  List* zones() const { return zones_; }            // DefElems of each time zone's name and first parameter.
+  const Needs& needs() const { return needs_; }
+
+ protected:
+  explicit Deparser(const Needs& needs);
+
+  // For what only the query can tell: a column, a subquery, an aggregate or a window function.
+  virtual const char* ReferenceSql(Node* node) = 0;
+  // Whether a text that ReferenceSql() gives may have a collation other than the plant's default.
+  virtual bool HasOwnCollation(Node* reference) = 0;
+  // If the query groups by `node`, the one way to write that.
+  virtual const char* GroupKeySql(Node* /*node*/) { return nullptr; }
+  virtual Node* ValueOnHub(Node* node) { return HubValue(node); }
+
+  // Returns `write()`, for a subquery, whose collations do not meet those around it.
+  template <typename Write>
+  const char* Apart(const Write& write) {
+    const bool outer = std::exchange(names_collation_, false);
+    const char* const sql = write();
+    names_collation_ = outer;
+    return sql;
+  }
+  int AddParameter(Node* value);
+
+  Needs needs_;
 
  private:
+  const char* CollatedSql(Node* reference, const char* sql);
   const char* NodeSql(Node* node);
   const char* ListSql(const List* nodes, const char* separator = ", ");
   const char* ParameterSql(Node* value);
-  int AddParameter(Node* value);
   ZoneRules RulesOf(const char* zone);
   const char* LabelTestSql(Oid op, const List* sides, const char* quantifier);
   const char* OperationSql(const OpExpr& operation);
@@ -75,19 +111,13 @@ class Deparser {
   const char* ZonedFunctionSql(const FuncExpr& call);
   const char* AtTimeZoneSql(const char* zone, Node* time);
   const char* TruncatedSql(const char* zone, Node* unit, Node* instant);
+  const char* ExtremeSql(const MinMaxExpr& extreme);
   const char* LogicSql(const BoolExpr& logic);
   const char* CaseSql(const CaseExpr& choice);
 
-  Oid table_;
-  Index varno_;
-  PlantEncodings encodings_;
-  List* parameters_ = NIL;
-  List* columns_ = NIL;
-  List* stubs_ = NIL;
-  List* zones_ = NIL;
   List* assumptions_ = NIL;           // Conditions that use no column.
   const char* case_value_ = nullptr;  // The x of the innermost CASE x WHEN.
-  bool names_collation_ = false;      // Whether columns of text are written with a collation.
+  bool names_collation_ = false;      // Whether a text with a collation of its own is written with C.
 };
 
 }  // namespace pgdiode::hub

@@ -28,6 +28,12 @@ bool CanConvert(char* text, int encoding) {
 PlantEncodings::PlantEncodings(Oid table)
     : names_(ListOption(GetForeignTable(table)->options, "encodings")) {}
 
+void PlantEncodings::Add(Oid table) {
+  for (char* name : Each<char>(PlantEncodings(table).names_)) {
+    if (!IsOneOf(name, names_)) names_ = lappend(list_copy(names_), name);
+  }
+}
+
 bool PlantEncodings::AreHubs() const {
   return list_length(names_) == 1 && IsOneOf(GetDatabaseEncodingName(), names_);
 }

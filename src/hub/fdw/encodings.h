@@ -7,7 +7,11 @@ namespace pgdiode::hub {
 
 class PlantEncodings {
  public:
+  PlantEncodings() = default;
   explicit PlantEncodings(Oid table);
+
+  // Includes those of the plants that have another table.
+  void Add(Oid table);
 
   const List* names() const { return names_; }  // As C strings.
   // Whether all are the hub's, so that bytes sort alike.
@@ -22,7 +26,7 @@ class PlantEncodings {
   bool CanRepresent(Oid type, Datum value) const;
 
  private:
-  const List* names_;
+  List* names_ = NIL;
 };
 
 }  // namespace pgdiode::hub

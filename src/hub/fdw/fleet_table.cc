@@ -1,6 +1,6 @@
 #include "hub/fdw/fleet_table.h"
 
-#include "hub/fdw/sql_text.h"
+#include "hub/fdw/deparser.h"
 #include "hub/fdw/stubs.h"
 
 extern "C" {
@@ -29,21 +29,78 @@ const char* OutputSql(const char* value) {
       value, BPCHAROID);
 }
 
+// Only a name in quotes has text of the user's.
+const char* WithSlotsFilled(const char* sql, std::span<const char* const> slots) {
+  StringInfoData filled;
+  initStringInfo(&filled);
+  bool quoted = false;
+  for (const char* rest = sql; *rest != '\0';) {
+    if (*rest == '{' && !quoted) {
+      char* end = nullptr;
+      appendStringInfoString(&filled, slots[strtoul(rest + 1, &end, 10)]);
+      rest = end + 1;
+      continue;
+    }
+    quoted ^= *rest == '"';
+    const size_t length = 1 + strcspn(rest + 1, "{\"");
+    appendBinaryStringInfo(&filled, rest, static_cast<int>(length));
+    rest += length;
+  }
+  return filled.data;
+}
+
+// One row with the columns of both queries, either of which may be null.
+const char* SideBySideSql(const char* one, const char* other) {
+  if (one == nullptr || other == nullptr) return one == nullptr ? other : one;
+  return psprintf("SELECT * FROM (%s) a, (%s) b", one, other);
+}
+
+// Adds the checks of another table.
+void AddChecks(Question& all, const Question& one) {
+  if (strstr(all.table, one.table) == nullptr)
+    all.table = *all.table == '\0' ? one.table : psprintf("%s or %s", all.table, one.table);
+  if (one.lacks != nullptr && (all.lacks == nullptr || (one.warns_of_lack && !all.warns_of_lack))) {
+    all.lacks = one.lacks;
+    all.lacks_table = one.lacks_table;
+    all.warns_of_lack = one.warns_of_lack;
+  }
+  if (all.missing == nullptr) all.missing = one.missing;
+  if (all.encodings == NIL) all.encodings = one.encodings;
+  all.columns_sql = SideBySideSql(all.columns_sql, one.columns_sql);
+  all.columns = list_concat(all.columns, one.columns);
+  all.labels_sql = SideBySideSql(all.labels_sql, one.labels_sql);
+  all.enums = list_concat(all.enums, one.enums);
+  if (one.absence_sql == nullptr) return;
+  all.absence_sql = all.absence_sql == nullptr ? one.absence_sql : psprintf("%s UNION ALL %s", all.absence_sql, one.absence_sql);
+}
+
 }  // namespace
 
-FleetTable::FleetTable(Oid table, const List* columns, bool only, const char* call_sql)
-    : schema_(RequiredOption(table, "schema_name")),
-      name_(RequiredOption(table, "table_name")),
+const char* TableUse::ColumnSql(AttrNumber column) {
+  if (column == kHistorianColumn) {
+    names_historian = true;
+    return "historian";
+  }
+  columns = list_append_unique_int(columns, column);
+  return Quoted(get_attname(table, column, false));
+}
+
+const char* TableSlotSql(int place) { return psprintf("{%d}", place); }
+
+FleetTable::FleetTable(const TableUse& use)
+    : schema_(RequiredOption(use.table, "schema_name")),
+      name_(RequiredOption(use.table, "table_name")),
       name_sql_(psprintf("%s.%s", Quoted(schema_), Quoted(name_))),
-      only_(only),
-      call_sql_(IsCalledTable(table) ? call_sql : nullptr),
-      lacks_(Lacks::In(GetForeignTable(table)->options)),
-      unlike_at_(ListOption(GetForeignTable(table)->options, "unlike_at")),
-      encodings_(table),
-      columns_(NewArray<Column>(list_length(columns))) {
+      only_(use.only),
+      names_historian_(use.names_historian),
+      call_sql_(IsCalledTable(use.table) ? use.call_sql : nullptr),
+      lacks_(Lacks::In(GetForeignTable(use.table)->options)),
+      unlike_at_(ListOption(GetForeignTable(use.table)->options, "unlike_at")),
+      encodings_(use.table),
+      columns_(NewArray<Column>(list_length(use.columns))) {
   int i = 0;
   for (Column& column : columns_)
-    column = ColumnOf(table, static_cast<AttrNumber>(list_nth_int(columns, i++)));
+    column = ColumnOf(use.table, static_cast<AttrNumber>(list_nth_int(use.columns, i++)));
 }
 
 FleetTable::Lacks FleetTable::Lacks::In(const List* options) {
@@ -100,10 +157,15 @@ bool FleetTable::IsAt(const Historian& historian) const {
          !IsOneOf(historian.name, lacks_.missing_at);
 }
 
+SqlList FleetTable::NewSelectList() const {
+  SqlList list;
+  if (names_historian_) list.Add(psprintf("%s AS historian", kHistorianSql));
+  return list;
+}
+
 // The columns of a function's rows are named by their places. The check of assumptions.h covers their types.
-Question FleetTable::QuestionOfCall(Historian* historian, const char* select_list,
-                                    const char* clauses) const {
-  SqlList converted;
+const char* FleetTable::CallSql() const {
+  SqlList converted = NewSelectList();
   AttrNumber last = kHistorianColumn;
   for (const Column& column : columns_) {
     converted.Add(psprintf("%s%s", column.value_sql, column.conversion_sql));
@@ -114,22 +176,38 @@ Question FleetTable::QuestionOfCall(Historian* historian, const char* select_lis
   const char* const source = *call_sql_ == '\0' ? ""
                                                 : psprintf(names.empty() ? " FROM %s f%s" : " FROM %s f (%s)",
                                                            call_sql_, names.sql());
-  return {.historian = historian,
-          .table = name_sql_,
-          .rows_sql =
-              psprintf("SELECT %s FROM (SELECT %s%s) t%s", select_list, converted.sql(), source, clauses)};
+  return psprintf("SELECT %s%s", converted.sql(), source);
 }
 
-Question FleetTable::QuestionFor(Historian* historian, const char* select_list, const char* clauses) const {
-  if (call_sql_ != nullptr) return QuestionOfCall(historian, select_list, clauses);
+// Each row stems from one of the tables, so a plant that has none of them is not sent the statement.
+Question FleetTable::QuestionFor(Historian* historian, const char* sql, std::span<FleetTable* const> tables) {
+  Question all{.historian = historian};
+  const auto slots = NewArray<const char*>(tables.size());
+  bool has_any = false;
+  for (size_t i = 0; i < tables.size(); ++i) {
+    const Question one = tables[i]->QuestionOfTable(historian);
+    slots[i] = one.rows_sql;
+    has_any |= !one.lacks_table;
+    AddChecks(all, one);
+  }
+  if (has_any) all.rows_sql = WithSlotsFilled(sql, slots);
+  return all;
+}
+
+Question FleetTable::QuestionOfTable(Historian* historian) const {
+  if (call_sql_ != nullptr) return {.table = name_sql_, .rows_sql = CallSql()};
   const auto listed_in = [&](const List* names) {
     return historian != nullptr && IsOneOf(historian->name, names);
   };
-  Question question{.historian = historian, .table = name_sql_};
+  Question question{.table = name_sql_};
+  SqlList converted = NewSelectList();
   if (listed_in(lacks_.absent_at)) {
     question.warns_of_lack = listed_in(lacks_.warned_at);
     question.absence_sql = AbsenceSql(nullptr);
     question.lacks = name_sql_;
+    question.lacks_table = true;
+    for (const Column& column : columns_) converted.Add(psprintf("NULL%s", column.conversion_sql));
+    question.rows_sql = psprintf("SELECT %s WHERE false", converted.sql());
     return question;
   }
 
@@ -138,7 +216,6 @@ Question FleetTable::QuestionFor(Historian* historian, const char* select_list, 
 
   SqlList present;
   SqlList absent;
-  SqlList converted;
   SqlList labels;
   SqlList collations(" ");
   for (const Column& column : columns_) {
@@ -176,8 +253,7 @@ Question FleetTable::QuestionFor(Historian* historian, const char* select_list, 
   question.encodings = encodings_.names();
   // Without an alias, the name of a dropped column could be taken for the table's whole row.
   question.columns_sql = psprintf("SELECT %s FROM %s AS \"pgdiode table\"", present.sql(), name_sql_);
-  question.rows_sql = psprintf("SELECT %s FROM (SELECT %s FROM %s%s) t%s", select_list, converted.sql(),
-                               only_ ? "ONLY " : "", name_sql_, clauses);
+  question.rows_sql = psprintf("SELECT %s FROM %s%s", converted.sql(), only_ ? "ONLY " : "", name_sql_);
   return question;
 }
 
@@ -220,7 +296,7 @@ void SetLocksSql(std::span<Question> questions, const List* tables) {
   for (int i = 0; i < list_length(tables); ++i) {
     // A function's query that has failed no longer keeps its table from being dropped.
     if (get_rel_name(list_nth_oid(tables, i)) != nullptr)
-      known = lappend(known, New<FleetTable>(list_nth_oid(tables, i), NIL, false));
+      known = lappend(known, New<FleetTable>(TableUse{list_nth_oid(tables, i)}));
   }
   for (Question& question : questions) {
     if (!begins(question)) continue;

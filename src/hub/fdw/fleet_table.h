@@ -3,27 +3,41 @@
 
 #include "hub/fdw/encodings.h"
 #include "hub/fdw/question.h"
+#include "hub/fdw/sql_text.h"
 
 namespace pgdiode::hub {
 
 // The column `historian` comes first, in a foreign table and in the rows of every scan.
 constexpr AttrNumber kHistorianColumn = 1;
 
+// One use of a foreign table in a statement.
+struct TableUse {
+  // The name of that column in the table's slot, which then has it.
+  const char* ColumnSql(AttrNumber column);
+
+  Oid table;
+  bool only = false;          // The rows of the table's children are left out.
+  const char* call_sql = "";  // Empty unless the table has the rows of a plant's function.
+  // The numbers of the plants' columns that are used. No other is named, since the reader may have no right to it.
+  List* columns = NIL;
+  bool names_historian = false;
+};
+
+// Stands in a statement's text for a query of the table that is used at that place among its uses. That query
+// differs between historians.
+const char* TableSlotSql(int place);
+
 class FleetTable {
  public:
-  // `columns` has the numbers of those that a query uses. No other is named, since the reader may have no
-  // right to it. With `only`, the rows of the table's children are left out. `call_sql` is empty unless the
-  // table has the rows of a plant's function.
-  FleetTable(Oid table, const List* columns, bool only, const char* call_sql = "");
+  explicit FleetTable(const TableUse& use);
 
-  // Asks for `SELECT select_list FROM (the table) t clauses`. A null `historian` is one that lacks nothing.
-  Question QuestionFor(Historian* historian, const char* select_list, const char* clauses) const;
+  // Asks for `sql`, whose slots stand for `tables`. A null `historian` is one that lacks nothing.
+  static Question QuestionFor(Historian* historian, const char* sql, std::span<FleetTable* const> tables);
 
   const char* schema() const { return schema_; }
   const char* name() const { return name_; }
   const char* name_sql() const { return name_sql_; }
   bool IsAt(const Historian& historian) const;
-  PlantEncodings encodings() const { return encodings_; }
 
  private:
   // The historians without a table or a column, as pgdiode.lacks() gives them.
@@ -48,7 +62,10 @@ class FleetTable {
   };
 
   static Column ColumnOf(Oid table, AttrNumber number);
-  Question QuestionOfCall(Historian* historian, const char* select_list, const char* clauses) const;
+  SqlList NewSelectList() const;
+  const char* CallSql() const;
+  // Its `rows_sql` is for the table's slot.
+  Question QuestionOfTable(Historian* historian) const;
   const char* OtherCollationSql(const Column& column, const Historian& historian) const;
   const char* AbsenceSql(const char* column_literals) const;
 
@@ -56,6 +73,7 @@ class FleetTable {
   const char* name_;
   const char* name_sql_;
   bool only_;
+  bool names_historian_;
   const char* call_sql_;  // Null for a plant's table.
   Lacks lacks_;
   const List* unlike_at_;

@@ -132,6 +132,16 @@ std::span<Historian*> Historians() {
   return historians;
 }
 
+int PlaceOfHistorian(Datum name, std::span<Historian*> historians) {
+  char* const wanted = TextDatumGetCString(name);
+  void* const found = bsearch(
+      wanted, historians.data(), historians.size(), sizeof(void*), [](const void* text, const void* item) {
+        return strcmp(static_cast<const char*>(text), (*static_cast<Historian* const*>(item))->name);
+      });
+  pfree(wanted);
+  return found == nullptr ? -1 : static_cast<int>(As<Historian*>(found) - historians.data());
+}
+
 bool IsOrWasHistorian(const char* name) {
   const auto is_named = [&](const Historian* historian) { return strcmp(historian->name, name) == 0; };
   return std::ranges::any_of(Historians(), is_named) ||

@@ -44,6 +44,9 @@ struct Historian {
 // Every historian, sorted by strcmp() of its name. The array is in the current memory context.
 std::span<Historian*> Historians();
 
+// The place of the one whose name is that text, or -1. `historians` is sorted as by Historians().
+int PlaceOfHistorian(Datum name, std::span<Historian*> historians);
+
 // Whether the hub has a historian of that name, or lists it as retired.
 bool IsOrWasHistorian(const char* name);
 

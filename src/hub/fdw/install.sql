@@ -47,6 +47,23 @@ CREATE FUNCTION pgdiode.exact_as_real(anyelement, text) RETURNS anyelement
 CREATE FUNCTION pgdiode.whole_as_name(anyelement, text) RETURNS anyelement
   LANGUAGE c IMMUTABLE STRICT AS 'pgdiode_hub', 'pgdiode_whole_as_name';
 
+-- Stands in FROM for a part of a query that runs on the mirrors. Only the planner can call it, and adds the parameters as arguments.
+CREATE FUNCTION pgdiode.part(internal) RETURNS SETOF record
+  LANGUAGE c STABLE PARALLEL RESTRICTED AS 'pgdiode_hub', 'pgdiode_stub';
+
+-- The second halves of aggregates, for which PostgreSQL has none. See halves.h.
+CREATE FUNCTION pgdiode.keep_first(anyelement, anyelement) RETURNS anyelement IMMUTABLE STRICT LANGUAGE sql AS 'SELECT $1';
+CREATE AGGREGATE pgdiode.sole(anyelement) (SFUNC = pgdiode.keep_first, STYPE = anyelement);
+CREATE FUNCTION pgdiode.add_spread(state float8[], n int8, total float8, variance float8) RETURNS float8[]
+  IMMUTABLE STRICT RETURN float8_combine(state, ARRAY[n, total, variance * n]);
+CREATE AGGREGATE pgdiode.spread(int8, float8, float8) (SFUNC = pgdiode.add_spread, STYPE = float8[], INITCOND = '{0, 0, 0}');
+-- These two give the digits of numeric_stddev_internal() in PostgreSQL. `lost` is 1 for a sample, and otherwise 0.
+CREATE FUNCTION pgdiode.variance_of(n numeric, total numeric, squares numeric, lost int) RETURNS numeric IMMUTABLE
+  RETURN CASE WHEN n > lost THEN
+    CASE WHEN n * squares - total * total <= 0 THEN 0 ELSE (n * squares - total * total) / (n * (n - lost)) END END;
+CREATE FUNCTION pgdiode.deviation_of(variance numeric) RETURNS numeric IMMUTABLE
+  RETURN coalesce(round(sqrt(round(variance, scale(variance) + 30)), scale(variance)), variance);
+
 CREATE TYPE pgdiode.answer AS (
   historian text, outcome text, state text, reason text, data_from timestamptz, lsn pg_lsn, mirror text,
   rows bigint, attempts int, lacks text

@@ -30,13 +30,8 @@ JoinKeys::JoinKeys(PlanState* source, const List* keys, std::span<Historian*> hi
 
 JoinKeys::Group* JoinKeys::GroupOf(const TupleTableSlot& row) const {
   if (historian_key_ == -1) return groups_.data();
-  char* const name = TextDatumGetCString(row.tts_values[historian_key_]);
-  void* const found = bsearch(
-      name, historians_.data(), historians_.size(), sizeof(void*), [](const void* wanted, const void* item) {
-        return strcmp(static_cast<const char*>(wanted), (*static_cast<Historian* const*>(item))->name);
-      });
-  pfree(name);
-  return found == nullptr ? nullptr : &groups_[As<Historian*>(found) - historians_.data()];
+  const int place = PlaceOfHistorian(row.tts_values[historian_key_], historians_);
+  return place < 0 ? nullptr : &groups_[place];
 }
 
 void JoinKeys::Add(const TupleTableSlot& row) {

@@ -179,6 +179,7 @@ void _PG_init() {                                          // NOLINT(bugprone-re
   pgdiode::hub::InstallRoutes();
   pgdiode::hub::DefineSettings();
   pgdiode::hub::InstallJoinPlanner();
+  pgdiode::hub::InstallPartPlanner();
   pgdiode::hub::InstallPlantRules();
   pgdiode::hub::InstallPlantViews();
   pgdiode::hub::InstallReadings();

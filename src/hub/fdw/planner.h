@@ -1,4 +1,4 @@
-// Plans scans of foreign tables, with their conditions, their limits and the first half of their aggregates.
+// Plans the scans of foreign tables and of parts, with their conditions.
 #pragma once
 
 #include "hub/fdw/statement.h"
@@ -10,8 +10,9 @@ extern "C" {
 namespace pgdiode::hub {
 
 void SetPlannerCallbacks(FdwRoutine& routine);
+void InstallPartPlanner();
 
-// Null unless `rel` is one of the wrapper's tables, and not a member of a UNION ALL or of an inheritance
+// Null unless `rel` is a part or one of the wrapper's tables, and not a member of a UNION ALL or of an inheritance
 // tree.
 const FleetRelation* AsFleetRelation(const RelOptInfo& rel);
 

@@ -4,10 +4,13 @@
 
 #include "hub/fdw/assumptions.h"
 #include "hub/fdw/constants.h"
+#include "hub/fdw/halves.h"
 #include "hub/fdw/mixed_reals.h"
 #include "hub/fdw/oid_check.h"
 #include "hub/fdw/opaque_check.h"
+#include "hub/fdw/parts.h"
 #include "hub/fdw/setting_check.h"
+#include "hub/fdw/settings.h"
 #include "hub/fdw/stub_check.h"
 #include "hub/fdw/text_check.h"
 #include "hub/fdw/ties.h"
@@ -66,7 +69,7 @@ Findings CheckRules(Query* query) {
     has_code = has_code || CodeOf(FunctionUse::Of(node).function) != nullptr;
   });
   if (tables == NIL && !(has_code && IsReadersSession())) return {};
-  RequireStubsInPlace(query, tables != NIL);
+  if (tables == NIL) RequireStubsInPlace(query, false);
   Findings found{.reads_plants = tables != NIL, .settings = SettingsOfValues(query)};
   RequireChosenSettings(found.settings);
   if (has_code) settings_of_code |= found.settings;
@@ -83,10 +86,24 @@ Findings CheckRules(Query* query) {
 
 // The planner's other arguments differ between versions.
 template <typename... Others>
-PlannedStmt* CheckRulesAndPlan(Query* query, const char* text, Others... others) {
+PlannedStmt* PlanInParts(Query* query, const char* text, int options, ParamListInfo parameters, Others... others) {
+  auto* const global = makeNode(PlannerGlobal);
+  global->boundParams = parameters;
+  Query* const cut = planned_query.reads_plants && settings.pushdown ? CutParts(query, global) : nullptr;
+  if (planned_query.reads_plants) RequireStubsInPlace(cut != nullptr ? cut : query, true);
+  PlannedStmt* const plan = planner_after_rules(cut != nullptr ? cut : query, text, options, parameters, others...);
+  if (cut == nullptr) return plan;
+  plan->invalItems = list_concat(plan->invalItems, global->invalItems);
+  ForgetHalves(plan->invalItems);
+  plan->dependsOnRole |= global->dependsOnRole;
+  return plan;
+}
+
+template <typename... Others>
+PlannedStmt* CheckRulesAndPlan(Query* query, Others... others) {
   const Findings outer = std::exchange(planned_query, CheckRules(query));
   PlannedStmt* plan = nullptr;
-  Finally([&] { plan = planner_after_rules(query, text, others...); }, [&] { planned_query = outer; });
+  Finally([&] { plan = PlanInParts(query, others...); }, [&] { planned_query = outer; });
   return plan;
 }
 
@@ -112,8 +129,8 @@ bool PlannedQueryReadsPlants() { return planned_query.reads_plants; }
 
 SettingSet SettingsOfPlannedQuery() { return planned_query.settings; }
 
-const char* ObjectionsToPlannedScanSql(Oid table, const List* columns) {
-  return planned_query.assumptions.ObjectionsSql(table, columns);
+const char* ObjectionsToPlannedScanSql(const List* tables) {
+  return planned_query.assumptions.ObjectionsSql(tables);
 }
 
 // A plan's invalItems list the functions that are not built in.

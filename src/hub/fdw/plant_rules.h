@@ -1,4 +1,4 @@
-// Checks each query that may use the plants' rows before it is planned.
+// Checks each query that may use the plants' rows before it is planned, and has its parts cut out.
 #pragma once
 
 #include "hub/fdw/query_tree.h"
@@ -20,7 +20,7 @@ bool PlannedQueryReadsPlants();
 // The settings that it may depend on.
 SettingSet SettingsOfPlannedQuery();
 // As Assumptions::ObjectionsSql().
-const char* ObjectionsToPlannedScanSql(Oid table, const List* columns);
+const char* ObjectionsToPlannedScanSql(const List* tables);
 
 // The settings that the functions which run `plan`, or which it calls, may depend on.
 SettingSet SettingsOfCodeAround(const PlannedStmt& plan);

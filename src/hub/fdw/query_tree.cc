@@ -9,6 +9,7 @@ extern "C" {
 #include <optimizer/optimizer.h>
 #include <optimizer/tlist.h>
 #include <parser/parsetree.h>
+#include <rewrite/rewriteManip.h>
 }
 
 namespace pgdiode::hub {
@@ -195,12 +196,47 @@ QueryScope InlinedBody(const RangeTblEntry& entry, const QueryScope& caller) {
   auto* const root = makeNode(PlannerInfo);
   root->glob = makeNode(PlannerGlobal);
   root->parse = caller.query;
+  return {.query = InlineFunction(root, copy), .outer = &caller, .function = call->funcid};
+}
+
+Query* InlineFunction(PlannerInfo* root, RangeTblEntry* entry) {
 #if PG_VERSION_NUM >= 190000
-  Query* const body = inline_function_in_from(root, copy);
+  return inline_function_in_from(root, entry);
 #else
-  Query* const body = inline_set_returning_function(root, copy);
+  return inline_set_returning_function(root, entry);
 #endif
-  return {.query = body, .outer = &caller, .function = call->funcid};
+}
+
+List* Conjuncts(Node* clause) {
+  if (!is_andclause(clause)) return clause == nullptr ? NIL : lappend(NIL, clause);
+  List* all = NIL;
+  for (Node* part : Each<Node>(As<BoolExpr>(clause)->args)) all = list_concat(all, Conjuncts(part));
+  return all;
+}
+
+Node* AllOf(List* conditions) { return conditions == NIL ? nullptr : As(make_ands_explicit(conditions)); }
+
+bool IsGrouped(const Query& query) {
+  return query.hasAggs || query.groupClause != NIL || query.groupingSets != NIL || query.havingQual != nullptr;
+}
+
+bool ReadsPlants(Node* node) {
+  return Contains(node, [](Node* part, Index /*depth*/) {
+    return IsA(part, RangeTblEntry) && IsPlantTable(*As<RangeTblEntry>(part));
+  });
+}
+
+CommonTableExpr* CteOf(const RangeTblEntry& entry, const Query& owner) {
+  for (CommonTableExpr* cte : Each<CommonTableExpr>(owner.cteList)) {
+    if (strcmp(cte->ctename, entry.ctename) == 0) return cte;
+  }
+  elog(ERROR, "could not find CTE \"%s\"", entry.ctename);
+}
+
+Node* JoinedValue(const Var& column, const RangeTblEntry& join) {
+  Node* const value = Copy(As(list_nth(join.joinaliasvars, column.varattno - 1)));
+  IncrementVarSublevelsUp(value, static_cast<int>(column.varlevelsup), 0);
+  return value;
 }
 
 bool IsPlantTable(const RangeTblEntry& entry) {

@@ -3,6 +3,10 @@
 
 #include "hub/fdw/server.h"
 
+extern "C" {
+#include <nodes/pathnodes.h>
+}
+
 namespace pgdiode::hub {
 
 // Where an expression stands.
@@ -44,6 +48,55 @@ bool IsPlantTable(const RangeTblEntry& entry);
 
 // Visits the children of an expression or a Query that are not null. A Query's include its RangeTblEntries.
 void VisitChildren(Node* node, Callback<Node*> visit);
+
+// Whether `test(node, depth)` holds for `node` or anything below it. The depth counts the queries between.
+template <typename Test>
+bool Contains(Node* node, const Test& test, Index depth = 0) {
+  if (node == nullptr) return false;
+  bool found = test(node, depth);
+  const Index below = depth + (IsA(node, Query) ? 1 : 0);
+  if (!found) VisitChildren(node, [&](Node* child) { found = found || Contains(child, test, below); });
+  return found;
+}
+
+// A copy of an expression or a Query, in which `map` has replaced each child.
+template <typename Map>
+Node* MapChildren(Node* node, const Map& map) {
+  check_stack_depth();
+  Node* (*const typed)(Node*, void*) = [](Node* child, void* context) -> Node* {
+    return child == nullptr ? nullptr : (*static_cast<const Map*>(context))(child);
+  };
+#if PG_VERSION_NUM >= 160000
+  const auto mutator = typed;
+#else
+  const auto mutator = reinterpret_cast<Node* (*)()>(reinterpret_cast<void (*)()>(typed));
+#endif
+  void* const context = const_cast<Map*>(&map);
+  return IsA(node, Query) ? As(query_tree_mutator(As<Query>(node), mutator, context, 0))
+                          : expression_tree_mutator(node, mutator, context);
+}
+
+template <typename T>
+T* Copy(const T* node) {
+  return static_cast<T*>(copyObjectImpl(node));
+}
+
+// The conditions that `clause`, which may be null, joins by AND.
+List* Conjuncts(Node* clause);
+// Null if there are none.
+Node* AllOf(List* conditions);
+
+bool IsGrouped(const Query& query);
+bool ReadsPlants(Node* node);
+
+// The CTE that `entry` reads. `owner` is the query that defines it.
+CommonTableExpr* CteOf(const RangeTblEntry& entry, const Query& owner);
+
+// What a column of a join stands for, as seen from where `column` is.
+Node* JoinedValue(const Var& column, const RangeTblEntry& join);
+
+// The planner's own inlining of a function in FROM. Null if that cannot be done.
+Query* InlineFunction(PlannerInfo* root, RangeTblEntry* entry);
 
 // The query that the planner may put in place of a function in FROM. It is null if there is none.
 QueryScope InlinedBody(const RangeTblEntry& entry, const QueryScope& caller);

@@ -62,6 +62,7 @@ struct Question {
   // Returns the name of anything that the plant has and the hub does not expect, and what is new about it.
   const char* absence_sql = nullptr;
   const char* lacks = nullptr;  // What the hub believes this plant to lack, in words.
+  bool lacks_table = false;     // That is a whole table, and not some of its columns.
   bool warns_of_lack = false;   // The configuration does not say that it may.
   // A table or column that the plant is asked for, though it had none when last surveyed. In words.
   const char* missing = nullptr;

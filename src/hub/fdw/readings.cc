@@ -231,21 +231,21 @@ Readings& Readings::Of(const EState& executor) {
 
 // Whether the statement is one plain query, whose only scan runs once. A plan's invalItems list the functions
 // that are not built in, which may scan too.
-bool Readings::IsLastFetch(const ForeignScanState& scan) const {
-  const EState& executor = *scan.ss.ps.state;
+bool Readings::IsLastFetch(const ScanState& scan) const {
+  const EState& executor = *scan.ps.state;
   const PlannedStmt& plan = *executor.es_plannedstmt;
   for (const OpenQuery* each = open_queries; each != nullptr; each = each->next) {
     if (each->snapshot == executor.es_snapshot && each->runs_queries) return false;
   }
   return scans_ == 1 && UnfinishedQueriesWith(executor.es_snapshot) == 1 &&
-         bms_is_empty(scan.ss.ps.plan->allParam) && plan.commandType == CMD_SELECT && !plan.hasModifyingCTE &&
+         bms_is_empty(scan.ps.plan->allParam) && plan.commandType == CMD_SELECT && !plan.hasModifyingCTE &&
          plan.rowMarks == NIL && plan.invalItems == NIL;
 }
 
-void Readings::CountScan(Oid table) {
+void Readings::CountScan(const List* tables) {
   ++scans_;
   MemoryContext caller = MemoryContextSwitchTo(memory_);
-  tables_ = list_append_unique_oid(tables_, table);
+  tables_ = list_concat_unique_oid(tables_, tables);
   MemoryContextSwitchTo(caller);
 }
 
@@ -256,9 +256,9 @@ Reading* Readings::Find(const Historian* historian) const {
   return nullptr;
 }
 
-void Readings::Attach(std::span<Question> questions, const ForeignScanState& scan, Oid table,
+void Readings::Attach(std::span<Question> questions, const ScanState& scan, Oid table,
                       bool may_repeat) {
-  Snapshot snapshot = scan.ss.ps.state->es_snapshot;
+  Snapshot snapshot = scan.ps.state->es_snapshot;
   const bool may_catch = IsSubTransaction() && UnfinishedQueriesWith(snapshot) > 1;
   MemoryContext caller = MemoryContextSwitchTo(memory_);
   for (Question& question : questions) {

@@ -33,10 +33,11 @@ class Readings {
 
   explicit Readings(MemoryContext memory) : memory_(memory) {}
 
-  void CountScan(Oid table);
+  // `tables` has the OIDs of those that it reads.
+  void CountScan(const List* tables);
   // Sets each question's `reading`, and what it does in that transaction. `may_repeat` says that the scan may
   // ask again after an error.
-  void Attach(std::span<Question> questions, const ForeignScanState& scan, Oid table, bool may_repeat);
+  void Attach(std::span<Question> questions, const ScanState& scan, Oid table, bool may_repeat);
   // Notes the answers that a scan goes by. They are as AskAll() returns them.
   void Record(std::span<const Question> questions, const List* answers, Tolerance tolerance);
   // Raises an error if the scans that have not looked for redefinitions may have met one.
@@ -48,7 +49,7 @@ class Readings {
 
  private:
   Reading* Find(const Historian* historian) const;
-  bool IsLastFetch(const ForeignScanState& scan) const;
+  bool IsLastFetch(const ScanState& scan) const;
 
   MemoryContext memory_;
   List* tables_ = NIL;  // The OIDs of those that its scans read.

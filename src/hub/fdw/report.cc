@@ -155,7 +155,7 @@ void WarnOfLack(const Question& question) {
   if (std::exchange(WarnedInStatement(*question.historian).of_lack, true)) return;
   ereport(WARNING,
           errmsg("historian \"%s\" lacks %s, and gives %s for it", question.historian->name, question.lacks,
-                 question.rows_sql == nullptr ? "no rows" : "null"),
+                 question.lacks_table ? "no rows" : "null"),
           errhint("If that is meant, the hub's operator can list it in may_lack."));
 }
 

@@ -6,6 +6,7 @@
 #include "hub/fdw/custom_settings.h"
 #include "hub/fdw/fleet_table.h"
 #include "hub/fdw/join_keys.h"
+#include "hub/fdw/local_rows.h"
 #include "hub/fdw/plant_rules.h"
 #include "hub/fdw/readings.h"
 #include "hub/fdw/report.h"
@@ -35,15 +36,44 @@ const Answer* LackOfOffsets(const List* answers) {
   return nullptr;
 }
 
+void RequireOneMoment() {
+  if (IsolationUsesXactSnapshot()) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("the plants' tables cannot be read under REPEATABLE READ or SERIALIZABLE"),
+            errdetail("Historians share no snapshot, and each statement sees their latest data."),
+            errhint("Use READ COMMITTED. To read the same rows twice, copy them to a temporary table."));
+  }
+  if (IsParallelWorker()) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("the plants' tables cannot be read by a parallel worker"),
+            errdetail("It would not see the same moment as the rest of the statement."),
+            errhint("Mark the function that reads them PARALLEL RESTRICTED."));
+  }
+}
+
 class FleetScan {
  public:
-  explicit FleetScan(ForeignScanState* node)
+  // `expressions` has the test of the historian, and then the parameters.
+  FleetScan(ScanState* node, const List* statement, const List* expressions)
       : node_(node),
-        statement_(Statement::FromNodes(plan().fdw_private)),
-        table_(statement_.table, statement_.columns, statement_.only, statement_.call_sql),
-        historian_test_(ExecInitQual(lappend(NIL, linitial(plan().fdw_exprs)), &node->ss.ps)),
-        parameters_(ExecInitExprList(list_copy_tail(plan().fdw_exprs, 1), &node->ss.ps)),
-        memory_(NewMemoryContext(CurrentMemoryContext, "pgdiode scan")) {}
+        statement_(Statement::FromNodes(statement)),
+        tables_(NewArray<FleetTable*>(list_length(statement_.needs.tables))),
+        historian_test_(ExecInitQual(lappend(NIL, linitial(expressions)), &node->ps)),
+        parameters_(ExecInitExprList(list_copy_tail(expressions, 1), &node->ps)),
+        memory_(NewMemoryContext(CurrentMemoryContext, "pgdiode scan")) {
+    size_t count = 0;
+    for (const TableUse* use : Each<TableUse>(statement_.needs.tables)) {
+      tables_[count++] = New<FleetTable>(*use);
+      table_oids_ = lappend_oid(table_oids_, use->table);
+    }
+  }
+
+  void Begin(int flags) const {
+    if ((flags & EXEC_FLAG_EXPLAIN_ONLY) != 0) return;
+    RequireOneMoment();
+    Readings::Of(*node_->ps.state).CountScan(table_oids_);
+    BeginReport();
+  }
 
   TupleTableSlot* Next() {
     if (rows_ == nullptr) Fetch();
@@ -51,18 +81,14 @@ class FleetScan {
     if (historian == nullptr) return ExecClearTuple(slot());
     StartRow(*historian);
     for (int i = 0; i < list_length(statement_.targets); ++i) {
-      NullableDatum item = rows_->Value(i);
-      if (conversion(i) != Conversion::kNone && !item.isnull)
-        item.value = SerializeState(conversion(i), item.value);
+      const NullableDatum item = rows_->Value(i);
       slot()->tts_values[target(i)] = item.value;
       slot()->tts_isnull[target(i)] = item.isnull;
     }
     return slot();
   }
 
-  Oid table() const { return statement_.table; }
-
-  void Rescan() { rows_ != nullptr && node_->ss.ps.chgParam == nullptr ? rows_->Rewind() : End(); }
+  void Rescan() { rows_ != nullptr && node_->ps.chgParam == nullptr ? rows_->Rewind() : End(); }
 
   void End() {
     if (rows_ != nullptr) rows_->End();
@@ -71,19 +97,13 @@ class FleetScan {
   }
 
   void Explain(ExplainState* output) const {
-    ExplainPropertyText("Mirror SQL",
-                        table_.QuestionFor(nullptr, statement_.select_list, statement_.clauses).rows_sql,
-                        output);
+    ExplainPropertyText("Mirror SQL", FleetTable::QuestionFor(nullptr, statement_.sql, tables_).rows_sql, output);
   }
 
  private:
-  const ForeignScan& plan() const { return *As<ForeignScan>(node_->ss.ps.plan); }
-  TupleTableSlot* slot() const { return node_->ss.ss_ScanTupleSlot; }
-  ExprContext* context() const { return node_->ss.ps.ps_ExprContext; }
+  TupleTableSlot* slot() const { return node_->ss_ScanTupleSlot; }
+  ExprContext* context() const { return node_->ps.ps_ExprContext; }
   int target(int item) const { return list_nth_int(statement_.targets, item) - 1; }
-  Conversion conversion(int item) const {
-    return static_cast<Conversion>(list_nth_int(statement_.conversions, item));
-  }
 
   // Leaves a row in the slot that has only its historian.
   void StartRow(const Historian& historian) const {
@@ -100,15 +120,22 @@ class FleetScan {
     return ExecQual(historian_test_, context());
   }
 
-  Parameters EvaluateParameters(bool& has_infinite_interval) const {
+  // Adds the LocalArrays of each of the statement's local rows to `arrays`.
+  Parameters EvaluateParameters(std::span<Historian*> historians, List*& arrays, bool& has_infinite_interval) const {
     const Parameters parameters = Parameters::OfCount(kFixedParameters + list_length(parameters_));
     int place = kFixedParameters;
     for (ExprState* expression : Each<ExprState>(parameters_)) {
       bool is_null = false;
       const Datum value = ExecEvalExprSwitchContext(expression, context(), &is_null);
-      has_infinite_interval |= PG_VERSION_NUM >= 170000 && !is_null &&
-                               HoldsInfiniteInterval(exprType(As(expression->expr)), value);
-      parameters.Set(place++, exprType(As(expression->expr)), value, is_null);
+      Oid type = exprType(As(expression->expr));
+      for (const LocalRowsUse* use : Each<LocalRowsUse>(statement_.needs.local_rows)) {
+        if (use->rows_parameter != place) continue;
+        arrays = lappend(arrays, New<LocalArrays>(*use, value, historians));
+        type = BOOLOID;
+        is_null = true;
+      }
+      has_infinite_interval |= PG_VERSION_NUM >= 170000 && !is_null && HoldsInfiniteInterval(type, value);
+      parameters.Set(place++, type, value, is_null);
     }
     return parameters;
   }
@@ -116,7 +143,7 @@ class FleetScan {
   void SetZoneRules(std::span<const Question> questions, ZoneYears years) const {
     if (questions.empty()) return;
     const Parameters& first = questions[0].parameters;
-    for (const DefElem* zone : Each<DefElem>(statement_.zones)) {
+    for (const DefElem* zone : Each<DefElem>(statement_.needs.zones)) {
       const int place = intVal(zone->arg);
       ZoneRules(place).SetParameters(zone->defname, years, first);
       for (const Question& question : questions.subspan(1)) {
@@ -130,7 +157,7 @@ class FleetScan {
 
   MirrorSettings OnMirrors(const char* objections) const {
     return MirrorSettings::For(
-        statement_.settings | SettingsOfCodeAround(*node_->ss.ps.state->es_plannedstmt), objections);
+        statement_.settings | SettingsOfCodeAround(*node_->ps.state->es_plannedstmt), objections);
   }
 
   // A custom setting may change between rescans.
@@ -141,8 +168,10 @@ class FleetScan {
     const auto has_route = [](const Question& question) { return HasRoute(question.historian->name); };
     if (*functions != '\0' && !std::ranges::all_of(questions, has_route))
       objections.Add(AnyTextSql(RouteObjectionsSql(functions)));
-    if (const char* custom = CustomSettingObjectionsSql(table_.schema(), table_.name(), functions))
-      objections.Add(AnyTextSql(custom));
+    for (const FleetTable* table : tables_) {
+      if (const char* custom = CustomSettingObjectionsSql(table->schema(), table->name(), functions))
+        objections.Add(AnyTextSql(custom));
+    }
     return objections.sql();
   }
 
@@ -167,17 +196,20 @@ class FleetScan {
     if (chosen == 0) return {};  // A parameter may fail where the conditions do not hold.
     historians = historians.first(chosen);
     bool has_infinite_interval = false;
-    const Parameters parameters = EvaluateParameters(has_infinite_interval);
+    List* local_arrays = NIL;
+    const Parameters parameters = EvaluateParameters(historians, local_arrays, has_infinite_interval);
     const JoinKeys* const keys =
         statement_.keys == NIL
             ? nullptr
-            : New<JoinKeys>(outerPlanState(node_), statement_.keys, historians, table_.encodings());
+            : New<JoinKeys>(outerPlanState(node_), statement_.keys, historians, statement_.needs.encodings);
     const auto questions = NewArray<Question>(historians.size());
     size_t count = 0;
     for (size_t i = 0; i < historians.size(); ++i) {
-      if (keys != nullptr && !keys->SetParameters(i, parameters)) continue;
+      bool may_have_rows = keys == nullptr || keys->SetParameters(i, parameters);
+      for (const LocalArrays* arrays : Each<LocalArrays>(local_arrays)) may_have_rows &= arrays->SetParameters(i, parameters);
+      if (!may_have_rows) continue;
       parameters.Set(kHistorianParameter, TEXTOID, historians[i]->name_as_text, false);
-      questions[count] = table_.QuestionFor(historians[i], statement_.select_list, statement_.clauses);
+      questions[count] = FleetTable::QuestionFor(historians[i], statement_.sql, tables_);
       questions[count].has_infinite_interval = has_infinite_interval;
       questions[count++].parameters = parameters.Copy();
     }
@@ -187,19 +219,17 @@ class FleetScan {
   void Fetch() {
     MemoryContext caller = MemoryContextSwitchTo(memory_);
     List* types = NIL;
-    for (int i = 0; i < list_length(statement_.targets); ++i) {
-      const Oid type = TupleDescAttr(slot()->tts_tupleDescriptor, target(i))->atttypid;
-      types = lappend_oid(types, conversion(i) == Conversion::kNone ? type : NUMERICARRAYOID);
-    }
+    for (int i = 0; i < list_length(statement_.targets); ++i)
+      types = lappend_oid(types, TupleDescAttr(slot()->tts_tupleDescriptor, target(i))->atttypid);
     const Tolerance tolerance{settings.allow_stale, settings.allow_partial};
     auto* const rows = New<RowStore>(types);
-    Readings& readings = Readings::Of(*node_->ss.ps.state);
+    Readings& readings = Readings::Of(*node_->ps.state);
     const std::span<Question> questions = WriteQuestions();
     const char* const objections = CurrentObjections(questions);
     const uint64 digest = hash_bytes_extended(reinterpret_cast<const unsigned char*>(objections),
                                               static_cast<int>(strlen(objections)), 0);
     const auto ask = [&](ZoneYears years) {
-      readings.Attach(questions, *node_, statement_.table, /*may_repeat=*/statement_.zones != NIL);
+      readings.Attach(questions, *node_, linitial_oid(table_oids_), /*may_repeat=*/statement_.needs.zones != NIL);
       SetSettings(questions, objections, digest);
       SetZoneRules(questions, years);
       return AskAll(questions, tolerance, *rows);
@@ -224,9 +254,10 @@ class FleetScan {
     MemoryContextSwitchTo(caller);
   }
 
-  ForeignScanState* node_;
+  ScanState* node_;
   Statement statement_;
-  FleetTable table_;
+  std::span<FleetTable*> tables_;
+  List* table_oids_ = NIL;
   ExprState* historian_test_;
   List* parameters_;      // Of ExprState.
   MemoryContext memory_;  // For one fetch.
@@ -236,25 +267,49 @@ class FleetScan {
 FleetScan& ScanOf(ForeignScanState* node) { return *As<FleetScan>(node->fdw_state); }
 
 void BeginScan(ForeignScanState* node, int flags) {
-  node->fdw_state = New<FleetScan>(node);
-  if ((flags & EXEC_FLAG_EXPLAIN_ONLY) != 0) return;
-  if (IsolationUsesXactSnapshot()) {
-    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-            errmsg("the plants' tables cannot be read under REPEATABLE READ or SERIALIZABLE"),
-            errdetail("Historians share no snapshot, and each statement sees their latest data."),
-            errhint("Use READ COMMITTED. To read the same rows twice, copy them to a temporary table."));
-  }
-  if (IsParallelWorker()) {
-    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-            errmsg("the plants' tables cannot be read by a parallel worker"),
-            errdetail("It would not see the same moment as the rest of the statement."),
-            errhint("Mark the function that reads them PARALLEL RESTRICTED."));
-  }
-  Readings::Of(*node->ss.ps.state).CountScan(ScanOf(node).table());
-  BeginReport();
+  const auto& plan = *As<ForeignScan>(node->ss.ps.plan);
+  node->fdw_state = New<FleetScan>(&node->ss, plan.fdw_private, plan.fdw_exprs);
+  ScanOf(node).Begin(flags);
 }
 
+struct PartScanState {
+  CustomScanState node;
+  FleetScan* scan;
+};
+
+FleetScan& ScanOfPart(void* node) { return *As<PartScanState>(node)->scan; }
+
+// Its outer plan, if any, yields a join's keys.
+constexpr CustomExecMethods kPartExecution = {
+    .CustomName = "Part",
+    .BeginCustomScan =
+        [](CustomScanState* node, EState* executor, int flags) {
+          const auto& plan = *As<CustomScan>(node->ss.ps.plan);
+          outerPlanState(node) = ExecInitNode(outerPlan(&plan), executor, flags);
+          As<PartScanState>(node)->scan = New<FleetScan>(&node->ss, plan.custom_private, plan.custom_exprs);
+          ScanOfPart(node).Begin(flags);
+        },
+    .ExecCustomScan =
+        [](CustomScanState* node) {
+          return ExecScan(
+              &node->ss, [](ScanState* scan) { return ScanOfPart(scan).Next(); },
+              [](ScanState*, TupleTableSlot*) { return true; });
+        },
+    .EndCustomScan =
+        [](CustomScanState* node) {
+          ScanOfPart(node).End();
+          ExecEndNode(outerPlanState(node));
+        },
+    .ReScanCustomScan = [](CustomScanState* node) { ScanOfPart(node).Rescan(); },
+    .ExplainCustomScan = [](CustomScanState* node, List*, ExplainState* output) { ScanOfPart(node).Explain(output); }};
+
 }  // namespace
+
+const CustomScanMethods kPartScanMethods = {"Part", [](CustomScan*) {
+                                              auto* const state = As<PartScanState>(newNode(sizeof(PartScanState), T_CustomScanState));
+                                              state->node.methods = &kPartExecution;
+                                              return As(state);
+                                            }};
 
 void SetScanCallbacks(FdwRoutine& routine) {
   routine.BeginForeignScan = BeginScan;

@@ -5,10 +5,13 @@
 
 extern "C" {
 #include <foreign/fdwapi.h>
+#include <nodes/extensible.h>
 }
 
 namespace pgdiode::hub {
 
 void SetScanCallbacks(FdwRoutine& routine);
+
+extern const CustomScanMethods kPartScanMethods;
 
 }  // namespace pgdiode::hub

@@ -108,6 +108,12 @@ class Each {
   const List* list_;
 };
 
+inline List* ListOf(std::initializer_list<void*> items) {
+  List* list = NIL;
+  for (void* item : items) list = lappend(list, item);
+  return list;
+}
+
 // A node as one of its base or derived types.
 template <typename T = Node>
 T* As(void* node) {

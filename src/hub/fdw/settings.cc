@@ -31,6 +31,13 @@ void DefineSettings() {
         if (settings.allow_mixed_joins && !allowed) ResetPlanCache();
       },
       nullptr);
+  DefineCustomBoolVariable(
+      "pgdiode.pushdown", "Runs joins, groups, windows and limits on the mirrors.", nullptr, &settings.pushdown,
+      true, PGC_USERSET, 0, nullptr,
+      [](bool on, void* /*extra*/) {
+        if (settings.pushdown != on) ResetPlanCache();
+      },
+      nullptr);
   define_limit("pgdiode.max_pull", "The most that a session may hold of the mirrors' rows.",
                &settings.max_pull_kb, GUC_UNIT_KB);
   define_limit("pgdiode.idle_connection_timeout", "How long an unused connection to a mirror stays open.",

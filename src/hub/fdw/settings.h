@@ -14,6 +14,7 @@ struct Settings {
   bool allow_partial = false;
   bool use_audit_mirrors = false;
   bool allow_mixed_joins = false;
+  bool pushdown = true;
   int max_pull_kb = 1 << 20;
   int idle_connection_timeout_ms = 60'000;
   char* unhealthy_mirrors = nullptr;

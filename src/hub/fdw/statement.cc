@@ -1,6 +1,6 @@
 #include "hub/fdw/statement.h"
 
-#include "hub/fdw/fleet_table.h"
+#include "hub/fdw/local_rows.h"
 #include "hub/fdw/plant_rules.h"
 #include "hub/fdw/stub_check.h"
 
@@ -9,7 +9,6 @@ extern "C" {
 #include <catalog/pg_operator.h>
 #include <optimizer/clauses.h>
 #include <optimizer/optimizer.h>
-#include <utils/typcache.h>
 }
 
 namespace pgdiode::hub {
@@ -23,47 +22,75 @@ bool DependsOnlyOnHistorian(Node* node, const FleetRelation& relation) {
          !ContainsStub(node);
 }
 
+ScanDeparser::ScanDeparser(const FleetRelation& relation)
+    : Deparser(relation.part != nullptr ? relation.part->needs : Needs{}), relation_(relation) {
+  if (relation.part != nullptr) return;
+  table_ = New<TableUse>(TableUse{relation.table, relation.only});
+  needs_.tables = lappend(NIL, table_);
+  needs_.encodings.Add(relation.table);
+}
+
+const char* ScanDeparser::ColumnSql(AttrNumber column) {
+  if (column == kHistorianColumn) return kHistorianSql;
+  return table_ == nullptr ? psprintf("t.c%d", column) : psprintf("t.%s", table_->ColumnSql(column));
+}
+
+const char* ScanDeparser::SourceSql() {
+  if (table_ == nullptr) return psprintf("(%s) t", relation_.part->sql);
+  if (const Stub* stub = StubBehind(relation_.table))
+    table_->call_sql = StubSql(*stub, list_copy_tail(relation_.arguments, 1));
+  return psprintf("(%s) t", TableSlotSql(0));
+}
+
+const char* ScanDeparser::ReferenceSql(Node* node) {
+  const auto* const column = As<Var>(node);
+  const bool ours = IsA(node, Var) && static_cast<Index>(column->varno) == relation_.varno &&
+                    column->varlevelsup == 0 && column->varattno > 0;
+  return ours ? ColumnSql(column->varattno) : nullptr;
+}
+
 List* Statement::ToNodes() const {
-  List* nodes = NIL;
-  for (void* node : std::initializer_list<void*>{
-           makeString(pstrdup(select_list)), makeString(pstrdup(clauses)), lappend_oid(NIL, table), zones,
-           columns, targets, conversions, keys, makeBoolean(only), makeInteger(static_cast<int>(settings)),
-           makeString(pstrdup(objections_sql)), makeString(pstrdup(call_sql)),
-           makeString(pstrdup(functions_sql))}) {
-    nodes = lappend(nodes, node);
+  List* tables = NIL;
+  for (const TableUse* use : Each<TableUse>(needs.tables)) {
+    tables = lappend(tables, ListOf({lappend_oid(NIL, use->table), makeBoolean(use->only), makeString(pstrdup(use->call_sql)),
+                                     use->columns, makeBoolean(use->names_historian)}));
   }
-  return nodes;
+  List* local_rows = NIL;
+  for (const LocalRowsUse* use : Each<LocalRowsUse>(needs.local_rows)) {
+    local_rows = lappend(local_rows, ListOf({makeInteger(use->rows_parameter), makeInteger(use->columns),
+                                             makeBoolean(use->has_key), makeBoolean(use->needed)}));
+  }
+  return ListOf({makeString(pstrdup(sql)), needs.zones, tables, local_rows, targets, keys,
+                 makeInteger(static_cast<int>(settings)), makeString(pstrdup(objections_sql)),
+                 makeString(pstrdup(functions_sql))});
 }
 
 Statement Statement::FromNodes(const List* nodes) {
   const auto list = [&](int place) { return As<List>(list_nth(nodes, place)); };
-  return {strVal(list_nth(nodes, 0)),
-          strVal(list_nth(nodes, 1)),
-          linitial_oid(list(2)),
-          list(3),
-          list(4),
-          list(5),
-          list(6),
-          list(7),
-          boolVal(list_nth(nodes, 8)),
-          static_cast<SettingSet>(intVal(list_nth(nodes, 9))),
-          strVal(list_nth(nodes, 10)),
-          strVal(list_nth(nodes, 11)),
-          strVal(list_nth(nodes, 12))};
+  Needs needs{.zones = list(1)};
+  for (const List* use : Each<List>(list(2))) {
+    const Oid table = linitial_oid(As<List>(linitial(use)));
+    needs.tables = lappend(needs.tables, New<TableUse>(TableUse{table, boolVal(lsecond(use)), strVal(lthird(use)),
+                                                                As<List>(lfourth(use)), boolVal(llast(use))}));
+    needs.encodings.Add(table);
+  }
+  for (const List* use : Each<List>(list(3))) {
+    needs.local_rows = lappend(needs.local_rows, New<LocalRowsUse>(LocalRowsUse{intVal(linitial(use)), intVal(lsecond(use)),
+                                                                                boolVal(lthird(use)), boolVal(lfourth(use))}));
+  }
+  return {strVal(linitial(nodes)), needs, list(4), list(5), static_cast<SettingSet>(intVal(list_nth(nodes, 6))),
+          strVal(list_nth(nodes, 7)), strVal(list_nth(nodes, 8))};
 }
 
 StatementWriter::StatementWriter(const FleetRelation& relation)
-    : relation_(relation), deparser_(relation.table, relation.varno) {
-  if (const Stub* stub = StubBehind(relation.table))
-    statement_.call_sql = deparser_.StubSql(*stub, list_copy_tail(relation.arguments, 1));
+    : relation_(relation), deparser_(relation), scan_values_(list_copy(relation.part_columns)) {
   for (const RestrictInfo* condition : Each<RestrictInfo>(relation.on_mirrors))
     conditions_.Add(deparser_.Sql(As(condition->clause)));
 }
 
-void StatementWriter::Select(const char* sql, int target, Conversion conversion) {
+void StatementWriter::Select(const char* sql, int target) {
   select_list_.Add(sql);
   statement_.targets = lappend_int(statement_.targets, target);
-  statement_.conversions = lappend_int(statement_.conversions, static_cast<int>(conversion));
 }
 
 void StatementWriter::SelectRows(const RelOptInfo& rel) {
@@ -98,61 +125,21 @@ void StatementWriter::SelectCalls(const RelOptInfo& rel, const List* calls) {
   for (const Var* column : Each<Var>(pull_var_clause(As(needed), PVC_RECURSE_PLACEHOLDERS))) {
     if (column->varattno <= 0) return;
   }
-  for (AttrNumber column = kHistorianColumn; column <= rel.max_attr; ++column)
-    scan_values_ = lappend(scan_values_, ColumnOfTable(relation_.table, relation_.varno, column));
+  for (AttrNumber column = kHistorianColumn; relation_.part == nullptr && column <= rel.max_attr; ++column) {
+    Var* const value = makeVar(static_cast<int>(relation_.varno), column, InvalidOid, -1, InvalidOid, 0);
+    get_atttypetypmodcoll(relation_.table, column, &value->vartype, &value->vartypmod, &value->varcollid);
+    scan_values_ = lappend(scan_values_, value);
+  }
   for (Node* call : Each<Node>(calls)) {
     scan_values_ = lappend(scan_values_, call);
     Select(deparser_.Sql(call), list_length(scan_values_));
   }
 }
 
-void StatementWriter::SelectGroups(const List* values) {
-  scan_values_ = lappend(NIL, ColumnOfTable(relation_.table, relation_.varno, kHistorianColumn));
-  SqlList groups;
-  for (Node* value : Each<Node>(values)) {
-    // The hub must compute these. PostgreSQL would make an equal parameter or test of the historian read the
-    // scan's
-    // column, and those are evaluated before there is a row.
-    if (DependsOnlyOnHistorian(value, relation_) || list_member(scan_values_, value)) continue;
-    scan_values_ = lappend(scan_values_, value);
-    if (IsA(value, Aggref)) {
-      const PartialAggregate partial = DeparseAggregate(*As<Aggref>(value), deparser_);
-      Select(partial.sql, list_length(scan_values_), partial.conversion);
-    } else {
-      Select(deparser_.EquatedSql(value), list_length(scan_values_));
-      groups.Add(psprintf("%d", list_length(statement_.targets)));
-    }
-  }
-  // A historian without rows must not make a group.
-  last_clauses_ =
-      groups.empty() ? " HAVING pg_catalog.count(*) OPERATOR(pg_catalog.>) 0" : groups.Clause("GROUP BY");
-}
-
-void StatementWriter::KeepFirstRows(const Query& query) {
-  SqlList order;
-  for (SortGroupClause* key : Each<SortGroupClause>(query.sortClause)) {
-    Node* const value = get_sortgroupclause_expr(key, query.targetList);
-    if (DependsOnlyOnHistorian(value, relation_)) continue;
-    const TypeCacheEntry* const type =
-        lookup_type_cache(exprType(value), TYPECACHE_LT_OPR | TYPECACHE_GT_OPR);
-    const char* const direction = key->sortop == type->lt_opr   ? "ASC"
-                                  : key->sortop == type->gt_opr ? "DESC"
-                                                                : nullptr;
-    order.Add(Compose("%s %s NULLS %s", deparser_.OrderedSql(value, exprCollation(value)), direction,
-                      key->nulls_first ? "FIRST" : "LAST"));
-  }
-  const char* count = deparser_.Sql(query.limitCount);
-  if (query.limitOffset != nullptr) {
-    const char* const sum = Compose("(%s::pg_catalog.numeric OPERATOR(pg_catalog.+) COALESCE(%s, 0))", count,
-                                    deparser_.Sql(query.limitOffset));
-    count =
-        Compose("CASE WHEN %s OPERATOR(pg_catalog.<) 1e18 THEN %s END", sum, sum);  // Or it might overflow.
-  }
-  last_clauses_ = Compose("%s LIMIT %s", order.Clause("ORDER BY"), count);
-}
-
 void StatementWriter::MatchKeys(Node* value, Oid op, Oid collation, Oid key_type) {
-  if (IsHistorianColumn(value) && op == TextEqualOperator && EqualsByBytes(collation)) {
+  Node* bare = value;
+  while (IsA(bare, RelabelType)) bare = As(As<RelabelType>(bare)->arg);
+  if (IsA(bare, Var) && As<Var>(bare)->varattno == kHistorianColumn && op == TextEqualOperator && EqualsByBytes(collation)) {
     statement_.keys = lappend_int(statement_.keys, kHistorianKey);
     return;
   }
@@ -167,22 +154,16 @@ void StatementWriter::MatchKeys(Node* value, Oid op, Oid collation, Oid key_type
 }
 
 PlannedStatement* StatementWriter::Finish() {
-  statement_.select_list = select_list_.sql();
-  statement_.clauses = Compose("%s%s", conditions_.Clause("WHERE"), last_clauses_);
-  if (statement_.select_list == nullptr || statement_.clauses == nullptr) return nullptr;
+  statement_.sql = Compose("SELECT %s FROM %s%s", select_list_.sql(), deparser_.SourceSql(), conditions_.Clause("WHERE"));
+  if (statement_.sql == nullptr) return nullptr;
   if (list_length(statement_.targets) >= MaxTupleAttributeNumber) return nullptr;  // RowStore adds a column.
-  statement_.table = relation_.table;
-  statement_.only = relation_.only;
+  const Needs& needs = statement_.needs = deparser_.needs();
   statement_.settings = SettingsOfPlannedQuery();
-  statement_.zones = deparser_.zones();
-  statement_.columns = deparser_.columns();
-  statement_.objections_sql = ObjectionsToPlannedScanSql(relation_.table, statement_.columns);
+  statement_.objections_sql = ObjectionsToPlannedScanSql(needs.tables);
   SqlList functions(" UNION ALL ");
-  for (int i = 0; i < list_length(deparser_.stubs()); ++i)
-    functions.Add(FunctionsBehindSql(*FindStub(list_nth_oid(deparser_.stubs(), i))));
+  for (int i = 0; i < list_length(needs.stubs); ++i) functions.Add(FunctionsBehindSql(*FindStub(list_nth_oid(needs.stubs, i))));
   statement_.functions_sql = functions.sql();
-  return New<PlannedStatement>(
-      PlannedStatement{&relation_, statement_, deparser_.parameters(), scan_values_});
+  return New<PlannedStatement>(PlannedStatement{&relation_, statement_, scan_values_});
 }
 
 }  // namespace pgdiode::hub

@@ -1,7 +1,8 @@
 // The statement that each mirror runs for a scan: how the planner writes it, and how the executor finds it.
 #pragma once
 
-#include "hub/fdw/aggregates.h"
+#include "hub/fdw/deparser.h"
+#include "hub/fdw/fleet_table.h"
 #include "hub/fdw/session_settings.h"
 
 extern "C" {
@@ -10,7 +11,15 @@ extern "C" {
 
 namespace pgdiode::hub {
 
-// A foreign table in a query, with its conditions as lists of RestrictInfo. It is the RelOptInfo's
+// A query that runs whole on the mirrors. Its columns are c2, c3 and so on, since `historian` comes first.
+struct Part {
+  const char* sql;
+  Needs needs;
+  List* ctes = NIL;  // The CommonTableExprs that it has a copy of.
+  int stages = 0;    // How much of the query's work it does.
+};
+
+// A foreign table or a part in a query, with its conditions as lists of RestrictInfo. It is the RelOptInfo's
 // fdw_private.
 struct FleetRelation {
   Oid table = InvalidOid;
@@ -22,6 +31,25 @@ struct FleetRelation {
   List* on_hub = NIL;
   List* historian_tests = NIL;  // Expressions that choose whom to ask. They use no column but `historian`.
   List* arguments = NIL;        // As ArgumentsGivenBy(), if the table has the rows of a plant's function.
+  const Part* part = nullptr;
+  List* part_columns = NIL;  // Vars.
+};
+
+// For expressions over the relation's rows.
+class ScanDeparser : public Deparser {
+ public:
+  explicit ScanDeparser(const FleetRelation& relation);
+
+  const char* ColumnSql(AttrNumber column);
+  // The item of FROM that has those columns.
+  const char* SourceSql();
+
+ private:
+  const char* ReferenceSql(Node* node) override;
+  bool HasOwnCollation(Node* /*reference*/) override { return true; }
+
+  FleetRelation relation_;
+  TableUse* table_ = nullptr;  // Null for a part.
 };
 
 // Whether `node` has one value in all of a historian's rows, given that it refers to no other table.
@@ -35,19 +63,13 @@ struct Statement {
   List* ToNodes() const;
   static Statement FromNodes(const List* nodes);
 
-  const char* select_list = "";
-  const char* clauses = "";
-  Oid table = InvalidOid;
-  List* zones = NIL;  // As Deparser::zones().
+  const char* sql = "";  // It has a slot for each of the tables.
+  Needs needs;           // A plan keeps only its zones, tables and local rows here.
   // These are lists of integers.
-  List* columns = NIL;      // The table's columns that the statement uses.
-  List* targets = NIL;      // For each item of the select list, its column in the scan's rows.
-  List* conversions = NIL;  // For each item, its Conversion.
-  List* keys = NIL;         // For each column of the scan's outer plan, the parameter that lists its values.
-  bool only = false;        // As FleetRelation::only.
+  List* targets = NIL;  // For each item of the select list, its column in the scan's rows.
+  List* keys = NIL;     // For each column of the scan's outer plan, the parameter that lists its values.
   SettingSet settings = 0;  // Those that the whole query may depend on.
   const char* objections_sql = "";  // As Assumptions::ObjectionsSql().
-  const char* call_sql = "";        // The call that stands in the table's place, if any.
   const char* functions_sql = "";   // FunctionsBehindSql() of all the stubs that it calls, if any.
 };
 
@@ -55,7 +77,6 @@ struct Statement {
 struct PlannedStatement {
   const FleetRelation* relation;
   Statement statement;
-  List* parameters;   // Their expressions.
   List* scan_values;  // The expressions of the scan's rows. NIL if those are the table's rows.
 };
 
@@ -68,10 +89,6 @@ class StatementWriter {
   void SelectRows(const RelOptInfo& rel);
   // Then also selects these expressions, which call stubs.
   void SelectCalls(const RelOptInfo& rel, const List* calls);
-  // Selects each partial Aggref among `values`, and groups by the others.
-  void SelectGroups(const List* values);
-  // Keeps the rows that can be among the first that `query` asks for.
-  void KeepFirstRows(const Query& query);
   // Keeps the rows whose `value` equals, by `op`, a value of type `key_type` in the outer plan's next column.
   // Call it last.
   void MatchKeys(Node* value, Oid op, Oid collation, Oid key_type);
@@ -80,15 +97,14 @@ class StatementWriter {
   PlannedStatement* Finish();
 
  private:
-  void Select(const char* sql, int target, Conversion conversion = Conversion::kNone);
+  void Select(const char* sql, int target);
 
   const FleetRelation& relation_;
-  Deparser deparser_;
+  ScanDeparser deparser_;
   Statement statement_;
   List* scan_values_ = NIL;
   SqlList select_list_;
   SqlList conditions_{" AND "};
-  const char* last_clauses_ = "";
 };
 
 }  // namespace pgdiode::hub

@@ -192,9 +192,7 @@ class Generator:
         if shape == "rows":
             values += choose([[], [], ["r.id"], ["r::text"]])
         elif shape == "other":
-            values[0] = choose(
-                ["DISTINCT {int}", "count(*) OVER ()", "generate_series(1, r.tag % 2)"]
-            ).format_map(self)
+            values[0] = self._other().format_map(self)
         else:
             values = values[:2] if shape == "groups" else []
             if values:
@@ -216,8 +214,72 @@ class Generator:
         limit = choose(["", "LIMIT 7", "LIMIT 20", "LIMIT 5 OFFSET 30", "LIMIT (SELECT 3)", ties])
         return f"{query} ORDER BY {', '.join(order)} {limit}"
 
+    def _other(self):
+        return self.random.choice(["DISTINCT {int}", "count(*) OVER ()", "generate_series(1, r.tag % 2)"])
+
     def _value(self):
         return self[self.random.choice(list(_COLUMNS))]
+
+
+_TIED = "(x.historian, x.tag) = (r.historian, r.tag)"
+_TIED_SOURCES = [
+    "readings r JOIN (SELECT historian, tag FROM setpoints) s USING (historian, tag)",
+    "readings r JOIN readings s ON (r.historian, r.label, r.id) = (s.historian, s.label, s.id + 1)",
+    "readings r JOIN recent s ON (r.historian, r.mode, r.code, r.id) = (s.historian, s.mode, s.code, s.id - 1)",
+    "readings r JOIN readings s ON r.historian = s.historian AND r.id = s.id - 1 AND r.note = s.label",
+    "setpoints s LEFT JOIN readings r ON (r.historian, r.id) = (s.historian, s.tag * 60)",
+    "guarded r FULL JOIN (SELECT historian, id FROM recent) s USING (historian, id)",
+    "setpoints s, LATERAL (SELECT * FROM readings x WHERE (x.historian, x.tag) = (s.historian, s.tag)"
+    " ORDER BY ts DESC, id LIMIT 9) r",
+    "assets a, LATERAL (SELECT * FROM readings x WHERE (x.historian, x.tag) = (a.historian, a.tag)"
+    " ORDER BY label DESC, id LIMIT 9) r",
+    "readings r JOIN assets a USING (historian, label)",
+    "(SELECT DISTINCT ON (historian, label, mode) * FROM readings ORDER BY historian, label, mode, id) r",
+    "(SELECT * FROM readings WHERE historian = 'south' ORDER BY value, id LIMIT 50) r",
+    "(SELECT * FROM guarded UNION ALL SELECT * FROM recent) r JOIN setpoints s USING (historian, tag)",
+    f"(SELECT * FROM readings r WHERE NOT EXISTS (SELECT FROM guarded x WHERE {_TIED} AND x.label = r.label)) r",
+    f"(SELECT * FROM readings r WHERE label IN (SELECT note FROM guarded x WHERE {_TIED})) r",
+    f"(SELECT * FROM readings r WHERE mode <> ALL (SELECT mode FROM guarded x WHERE {_TIED} AND id < 9)) r",
+    f"(SELECT * FROM readings r WHERE label = (SELECT max(label) FROM guarded x WHERE {_TIED})) r",
+]
+_ORDERED_AGGREGATES = [
+    "count(DISTINCT {text})",
+    "count(DISTINCT r.mode)",
+    "sum(DISTINCT {int})",
+    "array_agg(DISTINCT {text})",
+    "string_agg({text}, ',' ORDER BY r.ts DESC, r.historian, r.id)",
+    "percentile_cont(0.3) WITHIN GROUP (ORDER BY {float})",
+    "percentile_disc(0.6) WITHIN GROUP (ORDER BY {text} {collate} DESC)",
+    "mode() WITHIN GROUP (ORDER BY {int})",
+]
+_WINDOWS = [
+    "rank() OVER (PARTITION BY r.historian, {text} ORDER BY {float} DESC)",
+    "dense_rank() OVER (PARTITION BY r.historian, r.mode ORDER BY {text} {collate} NULLS FIRST)",
+    "sum({int}) FILTER (WHERE {bool}) OVER (PARTITION BY r.historian ORDER BY {date})",
+    "max({text}) OVER (PARTITION BY r.historian ORDER BY r.tag GROUPS 1 PRECEDING EXCLUDE GROUP)",
+    "count(*) OVER (PARTITION BY r.historian ORDER BY r.ts RANGE '300 hours' PRECEDING)",
+    "count(*) OVER (PARTITION BY r.historian ORDER BY r.ts RANGE BETWEEN CURRENT ROW AND '30 days' FOLLOWING)",
+    "avg({numeric}) OVER (PARTITION BY {bool}, r.historian)",
+]
+
+
+class TiedGenerator(Generator):
+    """Its joins and subqueries are tied by `historian`, and so are most of its groups and windows."""
+
+    forms = _FORMS | {"time": [*_FORMS["time"], "({time} - interval '36 hours')", "least({time}, {time})"]}
+    sources = _TIED_SOURCES
+    aggregates = [*_AGGREGATES, *_ORDERED_AGGREGATES]
+
+    def _new(self, kind):
+        """A hub refuses to compare `historian` with a constant that names none."""
+        value = super()._new(kind)
+        return f"({value} || '')" if kind == "text" and value.startswith("'") else value
+
+    def _value(self):
+        return "r.historian" if self.random.random() < 0.4 else super()._value()
+
+    def _other(self):
+        return self.random.choice([*_WINDOWS, "DISTINCT {text}", "DISTINCT r.historian"])
 
 
 _MORE_FORMS = {

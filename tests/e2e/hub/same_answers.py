@@ -61,8 +61,13 @@ def _same(kind, a, b):
     return kind == "numeric" and decimal.Decimal(a.decode()) == decimal.Decimal(b.decode())
 
 
-def compare(sessions, query, context=""):
+def compare_unordered(sessions, query, context=""):
+    return compare(sessions, query, context, arrange=lambda found: sorted(found, key=repr))
+
+
+def compare(sessions, query, context="", arrange=list):
     (wanted_types, wanted), (types, got) = (answer(session, query) for session in reversed(sessions))
+    wanted, got = arrange(wanted), arrange(got)
     assert (types, len(got)) == (wanted_types, len(wanted)), f"{context} {query}"
     for row, wanted_row in zip(got, wanted):
         assert row == wanted_row or all(map(_same, types, row, wanted_row)), f"{context} {query}"

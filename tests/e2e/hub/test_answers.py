@@ -8,9 +8,10 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from generated_queries import ZONES, Generator
+from generated_queries import ZONES, Generator, TiedGenerator
+from generated_shapes import ShapeGenerator
 from hub_tools import BY_AGE, HUB_SERVERS, fails, hub_over, last_query, needs_hub, rows
-from same_answers import answer, compare
+from same_answers import answer, compare, compare_unordered
 
 from lab import wait_for
 from lab.hub import login_of, major_of
@@ -83,6 +84,13 @@ _PLANTS = {
     "east": dict(tag="int8", value="float8", zone="Europe/Oslo", style="ISO", drift=""),
 }
 
+# For generated_shapes.py. One plant lacks a table, one a column, and one has an empty table and a narrower type.
+_SMALL = "k int, v {tag}, s text {collate}"
+_SMALL_TABLE = """CREATE TABLE {table} ({columns});
+INSERT INTO {table} SELECT nullif(floor(random() * 5), 4), nullif(floor(random() * 9), 8), pick('north', 'south', 'x')
+  FROM generate_series(1, 5);"""
+_SMALL_DRIFT = {"north": "DROP TABLE c", "south": "ALTER TABLE a DROP s", "east": "TRUNCATE b"}
+
 _VALUES = {
     "bool": "t",
     "oid": "4000000000",
@@ -154,9 +162,12 @@ INSERT INTO assets VALUES ('north', 1, 'pump', 'a'), ('north', 2, 'valve', 'B'),
   ('south', 2, 'pump', 'é'), ('south', 2, 'pump', 'é'), ('east', NULL, 'pump', NULL),
   ('east', 7, 'valve', 'z'), ('gone', 3, 'pump', 'b');
 CREATE TABLE kinds AS SELECT unnest('{pump,fan}'::text[]) AS kind;
+CREATE TABLE l (historian text, k int, v int8, s varchar);
+INSERT INTO l VALUES ('north', 1, 2, 'south'), ('south', 2, 3, 'x'), ('south', 1, NULL, 'south'), (NULL, 1, 5, 'east'),
+  ('gone', 0, 1, NULL), ('east', NULL, 7, 'north');
 GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC;
 GRANT UPDATE ON assets TO PUBLIC;
-ANALYZE assets, kinds;
+ANALYZE assets, kinds, l;
 """
 _HAS_ICU = "SELECT EXISTS (SELECT FROM pg_collation WHERE collname = 'en-x-icu')"
 
@@ -172,19 +183,23 @@ def labs(create_plant):
         columns = _COLUMNS.format(**_PLANTS[name], quality="quality", collate=collate)
         lab.historian.primary.sql(_PLANT.format(**_PLANTS[name], columns=columns, seed=seed / 10))
         lab.historian.primary.sql(f"{_TYPED}; {_INSTANTS}; {_COMPOSITES}")
+        columns = _SMALL.format(tag=_PLANTS[name]["tag"], collate=collate)
+        small = "".join(_SMALL_TABLE.format(table=table, columns=columns) for table in "abc")
+        lab.historian.primary.sql(f"SELECT setseed({seed / 7}); {small} {_SMALL_DRIFT[name]}")
     return labs
 
 
 def _copy_union(labs, union):
     """Fills tables with what each plant itself shows the reader."""
     tables = {"readings": _COLUMNS.format(**_ON_HUB), "setpoints": "tag int"}
+    tables |= dict.fromkeys("abc", _SMALL.format(**_ON_HUB))
     union.execute("CREATE TYPE mode AS ENUM ('manual', 'auto')")
     for table, columns in tables.items():
         union.execute(f"CREATE TABLE {table} (historian text, {columns})")
     for name, lab in labs.items():
         with lab.historian.primary.connect(**login_of(lab.historian.mirrors[0])) as plant:
             plant.execute("SET extra_float_digits = 3")
-            for table in tables:
+            for table in [table for table in tables if (name, table) != ("north", "c")]:
                 granted = "tag" if table == "setpoints" else "*"
                 ((content,),) = rows(
                     plant, f"SELECT json_agg(t)::text FROM (SELECT {granted} FROM {table}) t"
@@ -202,7 +217,7 @@ def hub(request, labs):
     own = dict(
         datestyle="iso, mdy", extra_float_digits=1, timezone_abbreviations="Default", search_path="public"
     )
-    chosen = {"postgres.locale": "C", "postgres.timezone": "UTC", "postgres.settings": own}
+    chosen = {"postgres.locale": "C", "postgres.timezone": "UTC", "postgres.settings": own, "may_lack": ["c", "public.a.s"]}
     with hub_over(labs, request.param, allow_stale=True, **chosen) as hub:
         (hub.sql_dir / "local.sql").write_text(_LOCAL)
         hub.reload()
@@ -234,6 +249,47 @@ def test_generated_queries_equal_those_of_a_local_union(hub, sessions, count):
             session.execute(zone)
         with_rows += bool(compare(sessions, generator.query(), zone))
     assert with_rows > count * 0.6
+
+
+def _is_one_part(session, query):
+    plan = str(rows(session, f"EXPLAIN {query}"))
+    return "(Part)" in plan and plan.count("Mirror SQL") == 1
+
+
+def _compare_both_ways(sessions, query, check):
+    for pushdown in ("off", "on"):
+        sessions[0].execute(f"SET pgdiode.pushdown = {pushdown}")
+        got = check(sessions, query, f"With pushdown {pushdown}:")
+    return got
+
+
+@pytest.mark.parametrize("count", [100, pytest.param(5000, marks=pytest.mark.long)])
+def test_generated_expressions_mean_the_same_within_parts(hub, sessions, count):
+    generator = TiedGenerator(f"{hub.major} {count}", ["C", "english"] if hub.value(_HAS_ICU) else ["C"])
+    with_rows = whole = 0
+    for _ in range(count):
+        zone = f"SET timezone = '{generator.random.choice(ZONES)}'"
+        for session in sessions:
+            session.execute(zone)
+        query = generator.query()
+        with_rows += bool(_compare_both_ways(sessions, query, compare))
+        whole += _is_one_part(sessions[0], query)
+    assert with_rows > count * 0.5 and whole > count * 0.4
+
+
+@pytest.mark.parametrize("count", [200, pytest.param(5000, marks=pytest.mark.long)])
+def test_generated_shapes_near_the_edge_of_the_rule(hub, sessions, count):
+    """Without pushdown, some would scan the mirrors thousands of times. So only the shallow ones run that way."""
+    with_rows = whole = 0
+    for session in sessions:
+        session.execute("SET jit = off")
+    for number in range(count):
+        depth = number % 3
+        query = ShapeGenerator(f"{hub.major} {count} {number}").query(depth)
+        got = _compare_both_ways(sessions, query, compare_unordered) if depth < 2 else compare_unordered(sessions, query)
+        with_rows += bool(got)
+        whole += _is_one_part(sessions[0], query)
+    assert with_rows > count * 0.4 and whole > count * 0.3
 
 
 def test_awkward_queries_do_too(sessions):
@@ -400,6 +456,8 @@ def test_a_join_is_right_with_too_many_keys_and_with_keys_that_cannot_be_read_tw
             "CREATE TEMP TABLE many AS SELECT repeat(i::text, 1 << 20) label FROM generate_series(10, 19) i"
         )
         session.execute("INSERT INTO many VALUES ('a'); CREATE TEMP SEQUENCE turns")
+    compare(sessions, "SELECT count(*) FROM readings JOIN many USING (label)")
+    sessions[0].execute("SET pgdiode.pushdown = off")  # Or the table would travel.
     compare(sessions, "SELECT count(*) FROM readings JOIN many USING (label)")
     assert set(last_query(sessions[0], "rows").values()) == {200}
     compare(

@@ -1,0 +1,207 @@
+#include "hub/fdw/plain_form.h"
+
+#include "hub/fdw/stubs.h"
+
+extern "C" {
+#include <optimizer/optimizer.h>
+#include <parser/parsetree.h>
+#include <rewrite/rewriteManip.h>
+}
+
+namespace pgdiode::hub {
+namespace {
+
+// In a set of a subquery's columns, it stands for all.
+constexpr int kWholeRow = 0;
+
+bool CanInline(const CommonTableExpr& cte) {
+  if (cte.cterecursive || cte.ctematerialized == CTEMaterializeAlways ||
+      (cte.ctematerialized == CTEMaterializeDefault && cte.cterefcount > 1))
+    return false;
+  const auto has_effect = [](Node* node, Index /*depth*/) {
+    if (IsA(node, RangeTblEntry)) return As<RangeTblEntry>(node)->self_reference;
+    return IsA(node, Query) && (As<Query>(node)->commandType != CMD_SELECT || As<Query>(node)->rowMarks != NIL);
+  };
+  return !Contains(cte.ctequery, has_effect) && !contain_volatile_functions(cte.ctequery);
+}
+
+// As inline_cte() in PostgreSQL.
+void InlineCtes(Query& query) {
+  if (query.hasRecursive || query.commandType != CMD_SELECT) return;
+  for (CommonTableExpr* cte : Each<CommonTableExpr>(list_copy(query.cteList))) {
+    if (!CanInline(*cte)) continue;
+    query.cteList = list_delete_ptr(query.cteList, cte);
+    for (RangeTblEntry* use : Each<RangeTblEntry>(UsesOfCte(As(&query), *cte))) {
+      use->rtekind = RTE_SUBQUERY;
+      use->subquery = Copy(As<Query>(cte->ctequery));
+      IncrementVarSublevelsUp(As(use->subquery), static_cast<int>(use->ctelevelsup), 1);
+      use->ctename = nullptr;
+      use->ctelevelsup = 0;
+      use->coltypes = use->coltypmods = use->colcollations = NIL;
+    }
+  }
+}
+
+// As simplify_EXISTS_query() in PostgreSQL.
+void KeepOnlyExistence(Query& query) {
+  const auto* const limit = As<Const>(query.limitCount);
+  if (query.setOperations != nullptr || IsGrouped(query) || query.hasWindowFuncs || query.hasTargetSRFs ||
+      query.limitOffset != nullptr || query.rowMarks != NIL ||
+      (limit != nullptr && (!IsA(limit, Const) || (!limit->constisnull && DatumGetInt64(limit->constvalue) <= 0))))
+    return;
+  query.targetList = query.distinctClause = query.sortClause = query.windowClause = NIL;
+  query.hasDistinctOn = false;
+  query.limitCount = nullptr;
+}
+
+// As remove_unused_subquery_outputs() in PostgreSQL.
+void DropUnusedColumns(Query& query, const Bitmapset* used) {
+  if (bms_is_member(kWholeRow, used) || query.setOperations != nullptr ||
+      (query.distinctClause != NIL && !query.hasDistinctOn))
+    return;
+  for (TargetEntry* target : Each<TargetEntry>(query.targetList)) {
+    Node* const value = As(target->expr);
+    if (target->ressortgroupref == 0 && !bms_is_member(target->resno, used) && !expression_returns_set(value) &&
+        !contain_volatile_functions(value))
+      target->expr = As<Expr>(makeNullConst(exprType(value), exprTypmod(value), exprCollation(value)));
+  }
+}
+
+class Simplifier {
+ public:
+  Simplifier(Query& query, PlannerGlobal* global)
+      : query_(query), root_(makeNode(PlannerInfo)), used_(NewArray<Bitmapset*>(list_length(query.rtable) + 1)) {
+    root_->glob = global;
+    root_->parse = &query;
+  }
+
+  // `wanted` has the columns that the query around it uses.
+  void Run(const Bitmapset* wanted, bool tests_existence = false) {
+    check_stack_depth();
+    InlineCtes(query_);
+    if (query_.commandType == CMD_SELECT && query_.groupingSets == NIL) {
+      query_.limitCount = Simple(query_.limitCount);
+      if (tests_existence) KeepOnlyExistence(query_);
+      FlattenGroups();
+      DropUnusedColumns(query_, wanted);
+      SimplifyExpressions();
+    }
+    if (HasNoRows(query_)) return;
+    // A subquery's own references to this query count only once it is plain. Those in FROM refer to the left.
+    const auto walker = AsWalker([](Node* node, void* self) { return As<Simplifier>(self)->Visit(node), false; });
+    if (!IsUnionAll(query_) || query_.sortClause != NIL) wanted = bms_make_singleton(kWholeRow);
+    query_tree_walker(&query_, walker, this, QTW_IGNORE_RT_SUBQUERIES | QTW_IGNORE_JOINALIASES);
+    for (int place = list_length(query_.rtable); place > 0; --place) {
+      RangeTblEntry& entry = *rt_fetch(place, query_.rtable);
+      if (entry.rtekind == RTE_FUNCTION && !bms_is_member(kWholeRow, used_[place])) InlineIfOfPlants(entry);
+      if (entry.rtekind != RTE_SUBQUERY) continue;
+      Simplifier(*entry.subquery, root_->glob).Run(query_.setOperations != nullptr ? wanted : used_[place]);
+      if (entry.lateral) NoteUses(As(entry.subquery));
+    }
+  }
+
+ private:
+  template <typename T>
+  T* Simple(T* expression) {
+    Node* const simple = eval_const_expressions(root_, As(expression));
+    if (ContainsStub(simple)) RemoveAnchors(simple);
+    return As<T>(simple);
+  }
+
+  // From PostgreSQL 18 on, a query refers to its groups' keys by an entry of the range table, which is the last.
+  void FlattenGroups() {
+#if PG_VERSION_NUM >= 180000
+    if (!query_.hasGroupRTE || As<RangeTblEntry>(llast(query_.rtable))->rtekind != RTE_GROUP) return;
+    query_.targetList = As<List>(flatten_group_exprs(nullptr, &query_, As(query_.targetList)));
+    query_.havingQual = flatten_group_exprs(nullptr, &query_, query_.havingQual);
+    query_.rtable = list_delete_last(query_.rtable);
+    query_.hasGroupRTE = false;
+#endif
+  }
+
+  void SimplifyExpressions() {
+    query_.jointree = Simple(query_.jointree);
+    query_.targetList = Simple(query_.targetList);
+    query_.havingQual = Simple(query_.havingQual);
+    query_.limitOffset = Simple(query_.limitOffset);
+    for (WindowClause* window : Each<WindowClause>(query_.windowClause)) {
+      window->startOffset = Simple(window->startOffset);
+      window->endOffset = Simple(window->endOffset);
+    }
+  }
+
+  void InlineIfOfPlants(RangeTblEntry& entry) {
+    RangeTblEntry* const copy = Copy(&entry);
+    copy->functions = As<List>(eval_const_expressions(root_, As(copy->functions)));
+    Query* const body = InlineFunction(root_, copy);
+    if (body == nullptr) return;
+    bool of_plants = false;
+    VisitQuery(body, [&](Node* node, const QueryScope& /*scope*/) {
+      of_plants |= IsA(node, RangeTblEntry) && IsPlantTable(*As<RangeTblEntry>(node));
+    });
+    if (!of_plants) return;
+    entry.rtekind = RTE_SUBQUERY;
+    entry.subquery = body;
+    entry.functions = NIL;
+  }
+
+  void Visit(Node* node) {
+    if (node == nullptr) return;
+    if (IsA(node, Var)) return NoteUses(node);
+    const bool is_link = IsA(node, SubLink);
+    if (!is_link && !IsA(node, Query)) return VisitChildren(node, [&](Node* child) { Visit(child); });
+    auto* const subquery = As<Query>(is_link ? As<SubLink>(node)->subselect : node);
+    if (is_link) Visit(As<SubLink>(node)->testexpr);
+    Simplifier(*subquery, root_->glob)
+        .Run(bms_make_singleton(kWholeRow), is_link && As<SubLink>(node)->subLinkType == EXISTS_SUBLINK);
+    NoteUses(As(subquery));
+  }
+
+  void NoteUses(Node* within) {
+    Contains(within, [&](Node* node, Index depth) {
+      const auto* const column = As<Var>(node);
+      if (!IsA(node, Var) || column->varlevelsup != depth) return false;
+      used_[column->varno] = bms_add_member(used_[column->varno], Max(column->varattno, kWholeRow));
+      const RangeTblEntry& entry = *rt_fetch(column->varno, query_.rtable);
+      if (entry.rtekind == RTE_JOIN)
+        NoteUses(As(column->varattno > 0 ? list_nth(entry.joinaliasvars, column->varattno - 1) : entry.joinaliasvars));
+      return false;
+    });
+  }
+
+  Query& query_;
+  PlannerInfo* root_;
+  std::span<Bitmapset*> used_;  // Each entry's columns, by its place in the range table.
+};
+
+}  // namespace
+
+void MakePlain(Query* query, PlannerGlobal* global) { Simplifier(*query, global).Run(bms_make_singleton(kWholeRow)); }
+
+bool HasNoRows(const Query& query) {
+  const auto* const condition = As<Const>(query.jointree == nullptr ? nullptr : query.jointree->quals);
+  return condition != nullptr && IsA(condition, Const) &&
+         (condition->constisnull || !DatumGetBool(condition->constvalue));
+}
+
+bool IsUnionAll(const Query& query) {
+  return query.setOperations != nullptr && !Contains(query.setOperations, [](Node* node, Index /*depth*/) {
+    const auto* const both = As<SetOperationStmt>(node);
+    return IsA(node, SetOperationStmt) && (both->op != SETOP_UNION || !both->all);
+  });
+}
+
+List* UsesOfCte(Node* node, const CommonTableExpr& cte) {
+  List* uses = NIL;
+  const Index own = node != nullptr && IsA(node, Query) ? 1 : 0;
+  Contains(node, [&](Node* part, Index depth) {
+    auto* const entry = As<RangeTblEntry>(part);
+    if (IsA(part, RangeTblEntry) && entry->rtekind == RTE_CTE && entry->ctelevelsup + own == depth &&
+        strcmp(entry->ctename, cte.ctename) == 0)
+      uses = lappend(uses, entry);
+    return false;
+  });
+  return uses;
+}
+
+}  // namespace pgdiode::hub
