@@ -52,14 +52,19 @@ class Hub(Node, Database):
     @classmethod
     @contextlib.contextmanager
     def over(
-        cls, site: Site, historians: dict[str, Historian], pg_bin: str, **settings: Any
+        cls, site: Site, historians: dict[str, Historian], pg_bin: str, program: Path | None = None, **settings: Any
     ) -> Iterator[Self]:
-        """A running hub of those historians, under those names. They may be of several labs."""
+        """A running hub of those historians, under those names. They may be of several labs.
+
+        `program` is another build's pgdiode.
+        """
         with ports.claim() as port:
             hub = cls(site, f"hub-{port}", port, secrets.token_hex(12))
             try:
                 hub.create(historians, pg_bin)
                 hub.configure(settings)
+                if program:
+                    hub.command = [program.resolve(), *hub.command()[1:]].copy  # type: ignore[assignment]
                 hub.start()
                 hub.wait_for_historians()
                 yield hub

@@ -161,7 +161,8 @@ bool IsPortableCall(const FuncExpr& call) {
     const int32 typmod = exprTypmod(reinterpret_cast<const Node*>(&call)) - VARHDRSZ;
     return (typmod & 0xffff) <= typmod >> 16;
   }
-  if (call.funcid == F_EXTRACT_TEXT_TIMESTAMPTZ || call.funcid == F_DATE_PART_TEXT_TIMESTAMPTZ)
+  if (call.funcid == F_EXTRACT_TEXT_TIMESTAMPTZ || call.funcid == F_DATE_PART_TEXT_TIMESTAMPTZ ||
+      call.funcid == F_EXTRACT_TEXT_INTERVAL || call.funcid == F_DATE_PART_TEXT_INTERVAL)
     return IsOneOf(ConstantText(Argument(call.args, 0)), {"epoch"});
   if (call.funcid == F_TO_TIMESTAMP_FLOAT8) return true;
   if (!IsImmutableBuiltin(call.funcid) || !EqualsByBytes(call.inputcollid)) return false;

@@ -242,6 +242,11 @@ _TIED_SOURCES = [
     f"(SELECT * FROM readings r WHERE mode <> ALL (SELECT mode FROM guarded x WHERE {_TIED} AND id < 9)) r",
     f"(SELECT * FROM readings r WHERE label = (SELECT max(label) FROM guarded x WHERE {_TIED})) r",
 ]
+_TIED_FORMS = {
+    "time": ["({time} - interval '36 hours')", "least({time}, {time})", "to_timestamp(r.counter)"],
+    "numeric": ["extract(epoch FROM {time} - {time} + interval '14 months')"],
+    "text": ["greatest({text}, {text} {collate})"],
+}
 _ORDERED_AGGREGATES = [
     "count(DISTINCT {text})",
     "count(DISTINCT r.mode)",
@@ -266,7 +271,7 @@ _WINDOWS = [
 class TiedGenerator(Generator):
     """Its joins and subqueries are tied by `historian`, and so are most of its groups and windows."""
 
-    forms = _FORMS | {"time": [*_FORMS["time"], "({time} - interval '36 hours')", "least({time}, {time})"]}
+    forms = {kind: [*forms, *_TIED_FORMS.get(kind, ())] for kind, forms in _FORMS.items()}
     sources = _TIED_SOURCES
     aggregates = [*_AGGREGATES, *_ORDERED_AGGREGATES]
 

@@ -1,0 +1,31 @@
+"""Each everyday query is one statement for each mirror, and pulls only the rows that the plant's own form gives."""
+
+import pytest
+from hub_tools import HUB_SERVERS, hub_over, last_query, needs_hub, rows
+
+from lab import Options, everyday
+
+pytestmark = needs_hub
+
+
+@pytest.fixture(scope="module")
+def labs(create_plant):
+    labs = {name: create_plant(primary_settings={"timezone": "UTC"}) for name in ("h2", "h3")}
+    for name, lab in labs.items():
+        everyday.fill(lab.historian, int(name[1:]), Options.pg_bin, tags=100, thin=50)
+    return labs
+
+
+@pytest.fixture(scope="module")
+def alice(labs):
+    with hub_over(labs, HUB_SERVERS[-1], allow_stale=True, **everyday.HUB_SETTINGS) as hub, hub.session() as session:
+        yield session
+
+
+def test_each_pulls_what_the_plants_would_give(labs, alice):
+    for query in everyday.queries():
+        answers = {name: labs[name].historian.primary.sql(query.on_plant(name)) for name in query.asks(list(labs))}
+        assert any(answers.values()), query.name
+        assert everyday.same_rows(rows(alice, query.on_hub), query.merged(answers)), query.name
+        assert last_query(alice, "rows") == {name: len(found) for name, found in answers.items()}, query.name
+        assert set(last_query(alice, "attempts").values()) == {1}, query.name
