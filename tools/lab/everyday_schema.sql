@@ -10,7 +10,7 @@ CREATE TABLE tags (id int PRIMARY KEY, name text NOT NULL UNIQUE, bay text NOT N
 COMMENT ON TABLE tags IS 'Every measured point of this substation';
 INSERT INTO tags
 SELECT row_number() OVER (ORDER BY random()), format('BAY%s.%s', to_char(n / 10, 'FM00'), kind),
-       format('BAY%s', to_char(n / 10, 'FM00')), kind, unit, 139.9
+       format('BAY%s', to_char(n / 10, 'FM00')), kind, unit, 140 - 0.1 * :thin
 FROM generate_series(0, :tags - 1) n
 JOIN (VALUES (0, 'MW', 'MW'), (1, 'MVAR', 'Mvar'), (2, 'KV', 'kV'), (3, 'IA', 'A'), (4, 'IB', 'A'), (5, 'IC', 'A'),
              (6, 'OIL_TEMP', 'degC'), (7, 'WINDING_TEMP', 'degC'), (8, 'SF6', 'kPa'), (9, 'TAP', '')) k(i, kind, unit)

@@ -151,6 +151,18 @@ bool CountsCharacters(Oid op, const List* sides) {
   return *pattern == '\0' || strchr(pattern, '_') != nullptr;
 }
 
+// Whether a regular expression has no class of characters, no option and no escape but of a sign, so that neither
+// the locale nor the version counts.
+bool IsPlainPattern(const char* pattern) {
+  for (const char* escape = pattern; (escape = strchr(escape, '\\')) != nullptr; escape += 2) {
+    if (escape[1] == '\0' || strchr(R"(\.^$|?*+()[]{}/-)", escape[1]) == nullptr) return false;
+  }
+  for (const char* special : {"[:", "[=", "[.", "(?", "***"}) {
+    if (strstr(pattern, special) != nullptr) return false;
+  }
+  return *pattern != '\0';
+}
+
 // Whether every supported version has the function, and gives the same result whatever the locale.
 bool IsPortableCall(const FuncExpr& call) {
   if (call.funcid == F_TIMEZONE_TEXT_TIMESTAMPTZ || call.funcid == F_TIMEZONE_TEXT_TIMESTAMP)
@@ -402,9 +414,14 @@ const char* Deparser::OperationSql(const OpExpr& operation) {
     return IsOneOf(get_opname(operation.opno), {"-"}) ? Compose("(OPERATOR(pg_catalog.-) %s)", Sql(first))
                                                       : nullptr;
   const Oid function = get_opcode(operation.opno);
-  if ((function == F_TIMESTAMPTZ_PL_INTERVAL || function == F_TIMESTAMPTZ_MI_INTERVAL) &&
-      IsFixedInterval(Argument(operation.args, 1)))
-    return Compose("(%s)", ListSql(operation.args, psprintf(" OPERATOR(pg_catalog.%s) ", get_opname(operation.opno))));
+  if (function == F_TIMESTAMPTZ_PL_INTERVAL || function == F_TIMESTAMPTZ_MI_INTERVAL)
+    return MovedSql(first, get_opname(operation.opno), Argument(operation.args, 1));
+  if (function == F_TEXTREGEXEQ || function == F_TEXTREGEXNE) {
+    const bool is_plain = IsPlainPattern(ConstantText(Argument(operation.args, 1))) &&
+                          needs_.encodings.AreHubs() && EqualsByBytes(operation.inputcollid);
+    return is_plain ? Compose("(%s)", ListSql(operation.args, psprintf(" OPERATOR(pg_catalog.%s) ", get_opname(operation.opno))))
+                    : nullptr;
+  }
   if (!IsImmutableBuiltin(function)) return ZonedComparisonSql(operation);
   if (CountsCharacters(operation.opno, operation.args) && !needs_.encodings.CountCharacters()) return nullptr;
   return OperatorSql(operation.opno, operation.inputcollid, first, Sql(Argument(operation.args, 1)));
@@ -516,6 +533,26 @@ const char* Deparser::AtTimeZoneSql(const char* zone, Node* time) {
   const char* const offset =
       exprType(time) == TIMESTAMPTZOID ? rules.OffsetAtInstantSql(x) : rules.OffsetAtLocalTimeSql(x);
   return Compose("pg_catalog.timezone(%s, %s)", offset, x);
+}
+
+// As timestamptz_pl_interval() in PostgreSQL: months and then days move the local time, and the rest the instant.
+const char* Deparser::MovedSql(Node* instant, const char* op, Node* interval) {
+  const auto* const constant = As<Const>(interval);
+  if (!IsA(interval, Const) || constant->constisnull || HoldsInfiniteInterval(INTERVALOID, constant->constvalue))
+    return nullptr;
+  const auto moved = [&](const char* time, const Interval& by) {
+    Const* const amount = makeConst(INTERVALOID, -1, InvalidOid, sizeof by, IntervalPGetDatum(New<Interval>(by)), false, false);
+    return Compose("(%s OPERATOR(pg_catalog.%s) %s)", time, op, ParameterSql(As(amount)));
+  };
+  const Interval& span = *DatumGetIntervalP(constant->constvalue);
+  const char* sql = Sql(instant);
+  for (const Interval& by : {Interval{.month = span.month}, Interval{.day = span.day}}) {
+    if (by.month == 0 && by.day == 0) continue;
+    const ZoneRules rules = RulesOf(kSessionZone);
+    const char* const local = moved(Compose("pg_catalog.timezone(%s, %s)", rules.OffsetAtInstantSql(IfShort(sql)), sql), by);
+    sql = Compose("pg_catalog.timezone(%s, %s)", rules.OffsetAtLocalTimeSql(local), local);
+  }
+  return moved(sql, {.time = span.time});
 }
 
 // As timestamptz_trunc_internal() in PostgreSQL: below a day, the result keeps the instant's own offset.

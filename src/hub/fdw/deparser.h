@@ -110,6 +110,7 @@ class Deparser {
   const char* FunctionSql(const FuncExpr& call);
   const char* ZonedFunctionSql(const FuncExpr& call);
   const char* AtTimeZoneSql(const char* zone, Node* time);
+  const char* MovedSql(Node* instant, const char* op, Node* interval);
   const char* TruncatedSql(const char* zone, Node* unit, Node* instant);
   const char* ExtremeSql(const MinMaxExpr& extreme);
   const char* LogicSql(const BoolExpr& logic);

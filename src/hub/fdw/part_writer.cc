@@ -89,14 +89,15 @@ class PartWriter : public Deparser {
     bool has_groups = false;  // What is being written stands above the groups.
   };
 
-  // An item of FROM, or a CTE.
+  // An item of FROM, a CTE, or a subquery in an expression.
   struct Item {
     const void* source;
     int number;
     Bitmapset* columns = nullptr;
     List* local_columns = NIL;  // Vars.
     TableUse* table = nullptr;
-    bool is_read = false;
+    bool is_read = false;       // Of a CTE.
+    const char* sql = nullptr;  // Of a subquery in an expression.
   };
 
   template <typename Write>
@@ -145,7 +146,10 @@ class PartWriter : public Deparser {
 
   const char* ReferenceSql(Node* node) override {
     if (IsA(node, Var)) return VarSql(*As<Var>(node));
-    if (IsA(node, SubLink)) return LinkSql(*As<SubLink>(node));
+    if (IsA(node, SubLink)) {  // A mirror must see that a key's uses are the same.
+      Item& item = ItemOf(node);
+      return item.sql != nullptr ? item.sql : item.sql = LinkSql(*As<SubLink>(node));
+    }
     if (IsA(node, Param)) return psprintf("q.c%d", As<Param>(node)->paramid);
     if (IsA(node, WindowFunc)) {
       for (const WindowClause* window : Each<WindowClause>(query().windowClause)) {
@@ -422,7 +426,7 @@ class PartWriter : public Deparser {
         list.Add(wanted.types == NIL ? TargetSql(*target, wanted) : nullptr);
       }
     }
-    if (list.empty() && query().hasDistinctOn) list.Add("NULL");
+    if (list.empty() && (query().hasDistinctOn || wanted.types != NIL)) list.Add("NULL");
     return Compose(IsDistinct() ? " DISTINCT %s" : list.empty() ? "%s" : " %s", list.sql());
   }
 

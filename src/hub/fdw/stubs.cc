@@ -72,8 +72,7 @@ void RefuseCallOnHub(const Stub* stub) {
       ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
       errmsg("the plants' own %s runs only on a plant, and the hub cannot send this use of it",
              Describe(*stub)),
-      errhint("Apply it to the columns of one plant's table, before any join, window or aggregate, as in a "
-              "subquery with OFFSET 0. If it needs no table, select it FROM pgdiode.plants. %s",
+      errhint("Apply it to one historian's rows: join on historian, and group by it. If it needs no table, select it FROM pgdiode.plants. %s",
               WayRound(*stub)));
 }
 

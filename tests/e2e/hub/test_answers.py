@@ -346,8 +346,8 @@ def test_local_time_follows_the_hubs_rules_whatever_a_mirrors_are(sessions):
         named = zone if "/" in zone else "UTC"
         for years in ("WHERE ts BETWEEN '1802-01-01' AND '2099-01-01'", ""):
             query = f"""SELECT ts, ts::timestamp, date_trunc('Hours', ts), date_trunc('day', ts),
-                date_trunc('year', ts, '{named}'), local AT TIME ZONE '{named}'
-                FROM instants {years} GROUP BY 1, 2, 3, 4, 5, 6 ORDER BY 1"""
+                date_trunc('year', ts, '{named}'), local AT TIME ZONE '{named}', ts - interval '1 day -1 hour'
+                FROM instants {years} GROUP BY 1, 2, 3, 4, 5, 6, 7 ORDER BY 1"""
             compare(sessions, query, zone)
             assert "GROUP BY" in str(rows(sessions[0], f"EXPLAIN {query}"))
 

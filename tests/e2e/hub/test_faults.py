@@ -221,7 +221,7 @@ def test_memory_does_not_grow_with_an_answer_and_the_pull_has_a_limit(hub, mirro
         with open(f"/proc/{session.info.backend_pid}/status") as status:
             return next(int(line.split()[1]) for line in status if line.startswith("VmHWM"))
 
-    pull = "SELECT sum(length(filler)) FROM (SELECT filler FROM large WHERE n <= {} OFFSET 0) l"
+    pull = "SELECT sum(octet_length(filler)) FROM large WHERE n <= {}"  # That function is not sent.
     with hub.admin.connect() as session:
         session.execute(pull.format(1))
         before = peak_kb()

@@ -103,6 +103,13 @@ def alice(shared_hub):
         "SELECT {h} tag FROM readings GROUP BY {h} tag HAVING max(to_kv(value)) > 11",
         "SELECT * FROM (SELECT {h} id FROM readings UNION ALL SELECT {h} id FROM readings) u"
         " WHERE to_kv(id) = 6",
+        "SELECT {h} to_kv(max(value)) FROM readings GROUP BY {h} tag HAVING to_kv(min(value)) > 3",
+        "SELECT {h} array_agg(to_kv(value) ORDER BY id) FROM readings GROUP BY {h} tag",
+        "SELECT {h} to_kv(lag(value) OVER (PARTITION BY {h} tag ORDER BY id)) FROM readings",
+        "SELECT {h} to_kv(a.value + b.value) FROM readings a JOIN readings b USING ({h} tag)",
+        "SELECT {h} to_kv(top) FROM (SELECT {h} max(value) top FROM readings GROUP BY {h} tag) g"
+        " WHERE to_kv(top) > 11",
+        "SELECT {h} i, steps FROM generate_series(1, 2) i, steps(i)",
     ],
 )
 def test_each_plant_gives_its_own_answer(labs, alice, query):
@@ -122,6 +129,8 @@ def test_calls_go_with_the_rest_of_a_query(alice):
         assert set(last_query(alice, "rows").values()) == {pulled}
     join = "SELECT count(*) FROM readings a JOIN readings b USING (historian, id) WHERE a.id > factor()"
     assert rows(alice, join) == [(7,)]
+    each = "SELECT count(*) FROM readings r, steps(r.id) s WHERE s.historian = r.historian"
+    assert rows(alice, each) == [(105,)]
     assert rows(alice, "SELECT (SELECT count(*) FROM steps(i)) FROM generate_series(1, 2) i") == [(5,), (10,)]
 
 
@@ -146,7 +155,7 @@ def test_a_condition_chooses_whom_to_call(alice):
         ("SELECT factor(), count(*) FROM readings WHERE id < 0", "runs only on a plant"),
         ("SELECT factor()", "FROM pgdiode.plants"),
         ("""SELECT label(tag COLLATE "POSIX", q) FROM readings""", "runs only on a plant"),
-        ("SELECT * FROM generate_series(1, 2) i, steps(i)", "cannot send these arguments"),
+        ("SELECT * FROM generate_series(1, 99999) i, steps(i)", "cannot send these arguments"),
         ("""SELECT * FROM "Reports".trend((SELECT 'tag1'))""", "Call it in FROM"),
         ("SELECT steps(1)", "plain item of FROM"),
         ("SELECT steps(1) FROM readings WHERE id = 1", "plain item of FROM"),
