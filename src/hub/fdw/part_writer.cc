@@ -166,7 +166,8 @@ class PartWriter : public Deparser {
   }
 
   const char* VarSql(Var& column) {
-    if (list_member_ptr(verdict_.historians, &column)) return kHistorianSql;
+    if (list_member_ptr(verdict_.historians, &column))
+      return column.vartype == TEXTOID ? kHistorianSql : psprintf("%s::%s", kHistorianSql, TypeSql(getBaseType(column.vartype)));
     if (column.varlevelsup > level_->depth || column.varattno <= 0) return nullptr;
     Level& own = level_->Above(column.varlevelsup);
     const RangeTblEntry* entry = rt_fetch(column.varno, own.scope.query->rtable);
