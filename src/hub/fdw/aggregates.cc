@@ -14,17 +14,17 @@ bool IsListedAggregate(Oid function, Oid result) {
   if (function >= FirstGenbkiObjectId) return false;
   const char* const name = get_func_name(function);
   if (IsOneOf(name, {"min", "max"})) return result != BYTEAOID;  // Of bytea, they are new in 18.
-  return IsOneOf(name, {"count",      "sum",        "avg",         "bool_and",        "bool_or",
-                        "every",      "bit_and",    "bit_or",      "stddev",          "stddev_pop",
-                        "stddev_samp", "variance",  "var_pop",     "var_samp",        "corr",
-                        "covar_pop",  "covar_samp", "regr_slope",  "regr_intercept",  "regr_r2",
-                        "array_agg",  "string_agg", "mode",        "percentile_cont", "percentile_disc"});
+  return IsOneOf(name, {"count",       "sum",        "avg",        "bool_and",        "bool_or",
+                        "every",       "bit_and",    "bit_or",     "stddev",          "stddev_pop",
+                        "stddev_samp", "variance",   "var_pop",    "var_samp",        "corr",
+                        "covar_pop",   "covar_samp", "regr_slope", "regr_intercept",  "regr_r2",
+                        "array_agg",   "string_agg", "mode",       "percentile_cont", "percentile_disc"});
 }
 
 bool IsListedWindowFunction(Oid function) {
   return function < FirstGenbkiObjectId &&
-         IsOneOf(get_func_name(function), {"row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile",
-                                           "lag", "lead", "first_value", "last_value", "nth_value"});
+         IsOneOf(get_func_name(function), {"row_number", "rank", "dense_rank", "percent_rank", "cume_dist",
+                                           "ntile", "lag", "lead", "first_value", "last_value", "nth_value"});
 }
 
 // Two texts could have different collations on a plant.
@@ -52,7 +52,8 @@ const char* OrderSql(const List* keys, List* targets, Deparser& deparser) {
 // `write` gives what stands between the call's parentheses.
 template <typename Write>
 const char* FilteredCallSql(Oid function, Expr* filter, Deparser& deparser, const Write& write) {
-  const char* const filter_sql = filter == nullptr ? "" : Compose(" FILTER (WHERE %s)", deparser.Sql(As(filter)));
+  const char* const filter_sql =
+      filter == nullptr ? "" : Compose(" FILTER (WHERE %s)", deparser.Sql(As(filter)));
   const char* const arguments = deparser.Branch([&] {
     if (filter != nullptr) deparser.Assume(As(filter), IS_TRUE);
     return write();
@@ -71,8 +72,8 @@ const char* FrameSql(const WindowClause& window, List* targets, Deparser& depars
   if (!has(FRAMEOPTION_NONDEFAULT)) return "";
   const bool of_instants =
       has(FRAMEOPTION_RANGE) && window.orderClause != NIL &&
-      getBaseType(exprType(get_sortgroupclause_expr(As<SortGroupClause>(linitial(window.orderClause)), targets))) ==
-          TIMESTAMPTZOID;
+      getBaseType(exprType(get_sortgroupclause_expr(As<SortGroupClause>(linitial(window.orderClause)),
+                                                    targets))) == TIMESTAMPTZOID;
   const char* start = has(FRAMEOPTION_START_CURRENT_ROW) ? "CURRENT ROW" : "UNBOUNDED PRECEDING";
   if (has(FRAMEOPTION_START_OFFSET))
     start = BoundSql(window.startOffset, has(FRAMEOPTION_START_OFFSET_PRECEDING), of_instants, deparser);
@@ -91,7 +92,9 @@ const char* FrameSql(const WindowClause& window, List* targets, Deparser& depars
 
 const char* SortKeySql(const char* value_sql, const SortGroupClause& key, Oid type) {
   const TypeCacheEntry* const known = lookup_type_cache(type, TYPECACHE_LT_OPR | TYPECACHE_GT_OPR);
-  const char* const direction = key.sortop == known->lt_opr ? "ASC" : key.sortop == known->gt_opr ? "DESC" : nullptr;
+  const char* const direction = key.sortop == known->lt_opr   ? "ASC"
+                                : key.sortop == known->gt_opr ? "DESC"
+                                                              : nullptr;
   return Compose("%s %s NULLS %s", value_sql, direction, key.nulls_first ? "FIRST" : "LAST");
 }
 
@@ -111,7 +114,8 @@ const char* AggregateSql(const Aggref& call, Deparser& deparser) {
     }
     List* const arguments = get_tlist_exprs(call.args, false);
     if (IsOneOf(name, {"count"}))
-      return Compose(call.aggdistinct == NIL ? "%s" : "DISTINCT %s", GroupedSql(As(linitial(arguments)), deparser));
+      return Compose(call.aggdistinct == NIL ? "%s" : "DISTINCT %s",
+                     GroupedSql(As(linitial(arguments)), deparser));
     // DISTINCT sorts the values, which shows in an array. Its ORDER BY must repeat the arguments.
     const bool orders = IsOneOf(name, {"min", "max"}) || call.aggdistinct != NIL;
     return Compose(call.aggdistinct == NIL ? "%s%s" : "DISTINCT %s%s",
@@ -120,8 +124,10 @@ const char* AggregateSql(const Aggref& call, Deparser& deparser) {
   });
 }
 
-const char* WindowCallSql(const WindowFunc& call, const WindowClause& window, List* targets, Deparser& deparser) {
-  if (!IsListedAggregate(call.winfnoid, call.wintype) && !IsListedWindowFunction(call.winfnoid)) return nullptr;
+const char* WindowCallSql(const WindowFunc& call, const WindowClause& window, List* targets,
+                          Deparser& deparser) {
+  if (!IsListedAggregate(call.winfnoid, call.wintype) && !IsListedWindowFunction(call.winfnoid))
+    return nullptr;
 #if PG_VERSION_NUM >= 190000
   if (call.ignore_nulls != NO_NULLTREATMENT) return nullptr;
 #endif
@@ -132,8 +138,9 @@ const char* WindowCallSql(const WindowFunc& call, const WindowClause& window, Li
   SqlList partition;
   for (Node* value : Each<Node>(get_sortgrouplist_exprs(window.partitionClause, targets)))
     partition.Add(GroupedSql(value, deparser));
-  const char* const over = Compose("%s%s%s", partition.Clause("PARTITION BY"),
-                                   OrderSql(window.orderClause, targets, deparser), FrameSql(window, targets, deparser));
+  const char* const over =
+      Compose("%s%s%s", partition.Clause("PARTITION BY"), OrderSql(window.orderClause, targets, deparser),
+              FrameSql(window, targets, deparser));
   return Compose("%s OVER (%s)", call_sql, over == nullptr ? nullptr : over + strspn(over, " "));
 }
 

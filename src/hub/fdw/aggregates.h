@@ -8,7 +8,8 @@ namespace pgdiode::hub {
 // As in Deparser, these return null for what must stay on the hub.
 const char* AggregateSql(const Aggref& call, Deparser& deparser);
 // `targets` is the select list that the window's keys refer to.
-const char* WindowCallSql(const WindowFunc& call, const WindowClause& window, List* targets, Deparser& deparser);
+const char* WindowCallSql(const WindowFunc& call, const WindowClause& window, List* targets,
+                          Deparser& deparser);
 
 // `value_sql` with the direction of `key`, which sorts values of `type`.
 const char* SortKeySql(const char* value_sql, const SortGroupClause& key, Oid type);

@@ -209,11 +209,11 @@ const char* Assumptions::ObjectionsSql(const List* tables) const {
   add(kTypesSql, "pg_type", AmongSql("typname", types_), types_);
   if (lists_labels_) add(kLabelsSql, "pg_enum", "true", only("enum labels"));
   for (const TableUse* use : Each<TableUse>(tables)) {
-  const Oid table = use->table;
-  const List* const columns = use->columns;
-  if (const Stub* stub = StubBehind(table))
-    add(kResultsSql, "pg_proc", AmongSql("proname", only(stub->name)), only(stub->name));
-  if (columns == NIL || IsCalledTable(table)) continue;
+    const Oid table = use->table;
+    const List* const columns = use->columns;
+    if (const Stub* stub = StubBehind(table))
+      add(kResultsSql, "pg_proc", AmongSql("proname", only(stub->name)), only(stub->name));
+    if (columns == NIL || IsCalledTable(table)) continue;
     const List* const options = GetForeignTable(table)->options;
     const char* const name = TextOption(options, "table_name");
     const char* const oid = TableOidSql(TextOption(options, "schema_name"), name);

@@ -21,7 +21,8 @@ namespace pgdiode::hub {
 namespace {
 
 // Whether `node` has no value outside the innermost `depth` + 1 queries around it. `inner` counts the
-// subqueries of its own that have been entered, and `in_test` says that it has the value that a placeholder stands for.
+// subqueries of its own that have been entered, and `in_test` says that it has the value that a placeholder
+// stands for.
 bool DependsOnRow(Node* node, Index depth, Index inner = 0, bool in_test = false) {
   switch (nodeTag(node)) {
     case T_Var:
@@ -47,8 +48,7 @@ bool DependsOnRow(Node* node, Index depth, Index inner = 0, bool in_test = false
   in_test |= IsA(node, SubLink) || IsA(node, CaseExpr) || IsA(node, ArrayCoerceExpr);
   bool depends = false;
   VisitChildren(node, [&](Node* child) {
-    depends = depends ||
-              DependsOnRow(child, depth, inner + (IsA(node, Query) ? 1 : 0), in_test);
+    depends = depends || DependsOnRow(child, depth, inner + (IsA(node, Query) ? 1 : 0), in_test);
   });
   return depends;
 }
@@ -151,8 +151,8 @@ bool CountsCharacters(Oid op, const List* sides) {
   return *pattern == '\0' || strchr(pattern, '_') != nullptr;
 }
 
-// Whether a regular expression has no class of characters, no option and no escape but of a sign, so that neither
-// the locale nor the version counts.
+// Whether a regular expression has no class of characters, no option and no escape but of a sign, so that
+// neither the locale nor the version counts.
 bool IsPlainPattern(const char* pattern) {
   for (const char* escape = pattern; (escape = strchr(escape, '\\')) != nullptr; escape += 2) {
     if (escape[1] == '\0' || strchr(R"(\.^$|?*+()[]{}/-)", escape[1]) == nullptr) return false;
@@ -320,7 +320,8 @@ const char* Deparser::OrderedSql(Node* node, Oid collation) {
   const Oid type = getBaseType(exprType(node));
   if (type == JSONBOID || type == JSONBARRAYOID) return nullptr;  // Its strings follow the database's locale.
   if (!OidIsValid(collation)) return Sql(node);
-  return OrdersByBytes(collation) && needs_.encodings.AreHubs() ? Compose("(%s%s)", Sql(node), kByBytes) : nullptr;
+  return OrdersByBytes(collation) && needs_.encodings.AreHubs() ? Compose("(%s%s)", Sql(node), kByBytes)
+                                                                : nullptr;
 }
 
 const char* Deparser::OperatorSql(Oid op, Oid collation, Node* left, const char* right_sql) {
@@ -419,7 +420,8 @@ const char* Deparser::OperationSql(const OpExpr& operation) {
   if (function == F_TEXTREGEXEQ || function == F_TEXTREGEXNE) {
     const bool is_plain = IsPlainPattern(ConstantText(Argument(operation.args, 1))) &&
                           needs_.encodings.AreHubs() && EqualsByBytes(operation.inputcollid);
-    return is_plain ? Compose("(%s)", ListSql(operation.args, psprintf(" OPERATOR(pg_catalog.%s) ", get_opname(operation.opno))))
+    return is_plain ? Compose("(%s)", ListSql(operation.args, psprintf(" OPERATOR(pg_catalog.%s) ",
+                                                                       get_opname(operation.opno))))
                     : nullptr;
   }
   if (!IsImmutableBuiltin(function)) return ZonedComparisonSql(operation);
@@ -434,7 +436,8 @@ const char* Deparser::ZonedComparisonSql(const OpExpr& comparison) {
   List* instants = NIL;
   for (Node* side : Each<Node>(comparison.args)) {
     const Oid type = exprType(side);
-    if ((type == DATEOID || type == TIMESTAMPOID) && ValueOnHub(side) != nullptr && !IsBeyondTimestamps(side)) {
+    if ((type == DATEOID || type == TIMESTAMPOID) && ValueOnHub(side) != nullptr &&
+        !IsBeyondTimestamps(side)) {
       side = As(makeFuncExpr(type == DATEOID ? F_TIMESTAMPTZ_DATE : F_TIMESTAMPTZ_TIMESTAMP, TIMESTAMPTZOID,
                              lappend(NIL, side), InvalidOid, InvalidOid, COERCE_EXPLICIT_CAST));
     } else if (type != TIMESTAMPTZOID) {
@@ -535,13 +538,16 @@ const char* Deparser::AtTimeZoneSql(const char* zone, Node* time) {
   return Compose("pg_catalog.timezone(%s, %s)", offset, x);
 }
 
-// As timestamptz_pl_interval() in PostgreSQL: months and then days move the local time, and the rest the instant.
+// As timestamptz_pl_interval() in PostgreSQL: months and then days move the local time, and the rest the
+// instant.
 const char* Deparser::MovedSql(Node* instant, const char* op, Node* interval) {
   const auto* const constant = As<Const>(interval);
-  if (!IsA(interval, Const) || constant->constisnull || HoldsInfiniteInterval(INTERVALOID, constant->constvalue))
+  if (!IsA(interval, Const) || constant->constisnull ||
+      HoldsInfiniteInterval(INTERVALOID, constant->constvalue))
     return nullptr;
   const auto moved = [&](const char* time, const Interval& by) {
-    Const* const amount = makeConst(INTERVALOID, -1, InvalidOid, sizeof by, IntervalPGetDatum(New<Interval>(by)), false, false);
+    Const* const amount =
+        makeConst(INTERVALOID, -1, InvalidOid, sizeof by, IntervalPGetDatum(New<Interval>(by)), false, false);
     return Compose("(%s OPERATOR(pg_catalog.%s) %s)", time, op, ParameterSql(As(amount)));
   };
   const Interval& span = *DatumGetIntervalP(constant->constvalue);
@@ -549,7 +555,8 @@ const char* Deparser::MovedSql(Node* instant, const char* op, Node* interval) {
   for (const Interval& by : {Interval{.month = span.month}, Interval{.day = span.day}}) {
     if (by.month == 0 && by.day == 0) continue;
     const ZoneRules rules = RulesOf(kSessionZone);
-    const char* const local = moved(Compose("pg_catalog.timezone(%s, %s)", rules.OffsetAtInstantSql(IfShort(sql)), sql), by);
+    const char* const local =
+        moved(Compose("pg_catalog.timezone(%s, %s)", rules.OffsetAtInstantSql(IfShort(sql)), sql), by);
     sql = Compose("pg_catalog.timezone(%s, %s)", rules.OffsetAtLocalTimeSql(local), local);
   }
   return moved(sql, {.time = span.time});

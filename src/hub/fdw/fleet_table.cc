@@ -71,7 +71,9 @@ void AddChecks(Question& all, const Question& one) {
   all.labels_sql = SideBySideSql(all.labels_sql, one.labels_sql);
   all.enums = list_concat(all.enums, one.enums);
   if (one.absence_sql == nullptr) return;
-  all.absence_sql = all.absence_sql == nullptr ? one.absence_sql : psprintf("%s UNION ALL %s", all.absence_sql, one.absence_sql);
+  all.absence_sql = all.absence_sql == nullptr
+                        ? one.absence_sql
+                        : psprintf("%s UNION ALL %s", all.absence_sql, one.absence_sql);
 }
 
 }  // namespace

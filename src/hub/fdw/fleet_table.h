@@ -18,7 +18,8 @@ struct TableUse {
   Oid table;
   bool only = false;          // The rows of the table's children are left out.
   const char* call_sql = "";  // Empty unless the table has the rows of a plant's function.
-  // The numbers of the plants' columns that are used. No other is named, since the reader may have no right to it.
+  // The numbers of the plants' columns that are used. No other is named, since the reader may have no right
+  // to it.
   List* columns = NIL;
   bool names_historian = false;
 };

@@ -17,14 +17,13 @@ namespace {
 
 // A name in the schema pgdiode has one function.
 Oid OwnFunction(const char* name) {
-  return LookupFuncName(ListOf({makeString(pstrdup("pgdiode")), makeString(pstrdup(name))}), -1,
-                        nullptr, false);
+  return LookupFuncName(ListOf({makeString(pstrdup("pgdiode")), makeString(pstrdup(name))}), -1, nullptr,
+                        false);
 }
 
 Oid BuiltinAggregate(const char* name, Oid type) {
   if (IsOneOf(name, {"count"})) return F_COUNT_ANY;
-  return LookupFuncName(SystemFuncName(pstrdup(name)), 1,
-                        &type, false);
+  return LookupFuncName(SystemFuncName(pstrdup(name)), 1, &type, false);
 }
 
 Aggref* NewAggregate(Oid function, Oid type, std::initializer_list<Node*> arguments) {
@@ -55,11 +54,13 @@ Node* FirstHalf(const Aggref& like, const char* name, Node* value) {
 Node* NewCall(Oid function, std::initializer_list<Node*> arguments) {
   List* list = NIL;
   for (Node* argument : arguments) list = lappend(list, argument);
-  return As(makeFuncExpr(function, get_func_rettype(function), list, InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL));
+  return As(
+      makeFuncExpr(function, get_func_rettype(function), list, InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL));
 }
 
 Node* CastTo(Oid type, Node* value) {
-  return coerce_to_target_type(nullptr, value, exprType(value), type, -1, COERCION_EXPLICIT, COERCE_EXPLICIT_CAST, -1);
+  return coerce_to_target_type(nullptr, value, exprType(value), type, -1, COERCION_EXPLICIT,
+                               COERCE_EXPLICIT_CAST, -1);
 }
 
 Node* OrZero(Node* count) {
@@ -70,8 +71,9 @@ Node* OrZero(Node* count) {
 }
 
 Node* Squared(Node* number) {
-  Node* const square = As(make_opclause(OpernameGetOprid(SystemFuncName(pstrdup("*")), NUMERICOID, NUMERICOID),
-                                        NUMERICOID, false, As<Expr>(number), As<Expr>(number), InvalidOid, InvalidOid));
+  Node* const square =
+      As(make_opclause(OpernameGetOprid(SystemFuncName(pstrdup("*")), NUMERICOID, NUMERICOID), NUMERICOID,
+                       false, As<Expr>(number), As<Expr>(number), InvalidOid, InvalidOid));
   set_opfuncid(As<OpExpr>(square));
   return square;
 }
@@ -119,10 +121,11 @@ Node* Halves::Spread(const Aggref& call, Node* value) const {
 
 Node* Halves::Split(Aggref* call) const {
   const char* const name = get_func_name(call->aggfnoid);
-  if (IsOneOf(name, {"count"})) return OrZero(CastTo(INT8OID, As(NewAggregate("sum", on_hub_(context_, As(call))))));
+  if (IsOneOf(name, {"count"}))
+    return OrZero(CastTo(INT8OID, As(NewAggregate("sum", on_hub_(context_, As(call))))));
   if (sole_ || IsItsOwnSecondHalf(name)) {
-    Aggref* const second =
-        NewAggregate(sole_ ? OwnFunction("sole") : call->aggfnoid, call->aggtype, {on_hub_(context_, As(call))});
+    Aggref* const second = NewAggregate(sole_ ? OwnFunction("sole") : call->aggfnoid, call->aggtype,
+                                        {on_hub_(context_, As(call))});
     second->aggcollid = call->aggcollid;
     second->inputcollid = call->aggcollid;
     return As(second);

@@ -1,4 +1,5 @@
-// Splits an aggregate whose groups span historians: each mirror computes its first half, and the hub the second.
+// Splits an aggregate whose groups span historians: each mirror computes its first half, and the hub the
+// second.
 #pragma once
 
 #include "hub/fdw/server.h"

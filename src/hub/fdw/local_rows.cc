@@ -66,7 +66,8 @@ bool LocalRows::AreIn(RangeTblEntry& entry) {
 
 bool LocalRows::AreFew() const {
 #if PG_VERSION_NUM >= 190000
-  return standard_planner(QueryOf(*this), nullptr, 0, nullptr, nullptr)->planTree->plan_rows <= kMostLocalRows;
+  return standard_planner(QueryOf(*this), nullptr, 0, nullptr, nullptr)->planTree->plan_rows <=
+         kMostLocalRows;
 #else
   return standard_planner(QueryOf(*this), nullptr, 0, nullptr)->planTree->plan_rows <= kMostLocalRows;
 #endif

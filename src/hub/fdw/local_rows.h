@@ -1,5 +1,5 @@
-// The hub's own rows that travel with a part: those of a small local table, of VALUES or of a function. The hub
-// works them out, and a mirror gets an array for each column.
+// The hub's own rows that travel with a part: those of a small local table, of VALUES or of a function. The
+// hub works them out, and a mirror gets an array for each column.
 #pragma once
 
 #include "hub/fdw/historians.h"
@@ -48,7 +48,8 @@ class LocalArrays {
 
  private:
   LocalRowsUse use_;
-  std::span<std::span<ArrayBuildState*>> groups_;  // For each historian, or one for all. Empty if it has no rows.
+  std::span<std::span<ArrayBuildState*>>
+      groups_;  // For each historian, or one for all. Empty if it has no rows.
 };
 
 }  // namespace pgdiode::hub

@@ -30,7 +30,9 @@ struct RuleOrigin {
 // Unless it is null, the value is the historian of that origin's row.
 struct HistorianKey {
   bool IsUndecided() const { return origin->local != nullptr && origin->local->key == LocalRows::kUndecided; }
-  bool IsValid() const { return origin != nullptr && (origin->local == nullptr || origin->local->key == column); }
+  bool IsValid() const {
+    return origin != nullptr && (origin->local == nullptr || origin->local->key == column);
+  }
   bool IsSure() const { return IsValid() && !nullable; }
 
   RuleOrigin* origin = nullptr;
@@ -61,7 +63,9 @@ struct RuleLevel {
         keys(NewArray<std::span<HistorianKey>>(list_length(own->rtable) + 1)) {}
 
   // Null for a level that is the hub's.
-  RuleLevel* Above(Index levels) { return levels > depth ? nullptr : levels == 0 ? this : outer->Above(levels - 1); }
+  RuleLevel* Above(Index levels) {
+    return levels > depth ? nullptr : levels == 0 ? this : outer->Above(levels - 1);
+  }
 
   HistorianKey KeyOf(Node* value) {
     while (IsA(value, RelabelType) && EqualsByBytes(exprCollation(value)) &&
@@ -102,20 +106,22 @@ struct RuleLevel {
   RuleLevel* outer;
   Index depth;
   std::span<std::span<HistorianKey>> keys;  // By place in the range table, and by column.
-  Bitmapset* nullable = nullptr;   // The places that the joins so far may have filled with nulls.
+  Bitmapset* nullable = nullptr;            // The places that the joins so far may have filled with nulls.
 };
 
 namespace {
 
 OpExpr* AsEquality(Node* condition) {
   auto* const test = As<OpExpr>(condition);
-  return IsA(condition, OpExpr) && test->opno == TextEqualOperator && EqualsByBytes(test->inputcollid) ? test : nullptr;
+  return IsA(condition, OpExpr) && test->opno == TextEqualOperator && EqualsByBytes(test->inputcollid)
+             ? test
+             : nullptr;
 }
 
 bool NamesHistorian(Node* test) { return contain_vars_of_level(test, 0); }
 
-// `value` as the hub can work it out for a historian, or null. `is_historian` tells which columns stand for that.
-// They become `historian`, or nulls if that is null.
+// `value` as the hub can work it out for a historian, or null. `is_historian` tells which columns stand for
+// that. They become `historian`, or nulls if that is null.
 template <typename Test>
 Node* ForHistorian(Node* value, Index depth, const Test& is_historian, bool as_null = false) {
   const auto needs_row = [&](Node* node, Index inner) {
@@ -131,7 +137,8 @@ Node* ForHistorian(Node* value, Index depth, const Test& is_historian, bool as_n
   if (Contains(value, needs_row)) return nullptr;
   const auto map = [&](Node* node, Index inner, bool nulls, const auto& self) -> Node* {
     if (!IsA(node, Var))
-      return MapChildren(node, [&](Node* child) { return self(child, inner + (IsA(node, Query) ? 1 : 0), nulls, self); });
+      return MapChildren(
+          node, [&](Node* child) { return self(child, inner + (IsA(node, Query) ? 1 : 0), nulls, self); });
     Var* const column = Copy(As<Var>(node));
     if (column->varlevelsup > inner + depth) {
       column->varlevelsup -= depth;
@@ -164,11 +171,12 @@ class Rule {
     }
     if (Node* name = home->name) {
       found_->is_pinned = true;
-      rows.tests = lcons(make_opclause(TextEqualOperator, BOOLOID, false, As<Expr>(HistorianOfPart()), As<Expr>(name),
-                                       InvalidOid, DEFAULT_COLLATION_OID),
+      rows.tests = lcons(make_opclause(TextEqualOperator, BOOLOID, false, As<Expr>(HistorianOfPart()),
+                                       As<Expr>(name), InvalidOid, DEFAULT_COLLATION_OID),
                          rows.tests);
     }
-    // A query may keep a historian from being asked for a table that it lacks, or that the reader may not read.
+    // A query may keep a historian from being asked for a table that it lacks, or that the reader may not
+    // read.
     for (Node* test : Each<Node>(side_tests_)) {
       if (NamesHistorian(test) && !list_member(rows.tests, test)) return nullptr;
     }
@@ -282,12 +290,11 @@ class Rule {
   LocalRows* OwnerOf(Node* condition, const RuleLevel& level, const RuleRows& filtered) const {
     int place = 0;
     const bool uses_more = found_->local_rows == NIL || Contains(condition, [&](Node* node, Index /*depth*/) {
-      if (!IsA(node, Var)) return IsA(node, SubLink);
-      if (place == 0) place = As<Var>(node)->varno;
-      return As<Var>(node)->varlevelsup > 0 || As<Var>(node)->varno != place;
-    });
-    if (uses_more || place == 0 || ContainsStub(condition) ||
-        contain_volatile_functions(condition))
+                             if (!IsA(node, Var)) return IsA(node, SubLink);
+                             if (place == 0) place = As<Var>(node)->varno;
+                             return As<Var>(node)->varlevelsup > 0 || As<Var>(node)->varno != place;
+                           });
+    if (uses_more || place == 0 || ContainsStub(condition) || contain_volatile_functions(condition))
       return nullptr;
     LocalRows* const local = found_->LocalRowsIn(*rt_fetch(place, level.query->rtable));
     return list_member_ptr(filtered.needed, local) ? local : nullptr;
@@ -424,7 +431,8 @@ class Rule {
     RuleLevel* const owner = entry.rtekind == RTE_CTE ? level.Above(entry.ctelevelsup) : nullptr;
     if (owner == nullptr || CteOf(entry, *owner->query)->cterecursive) return false;
     ++open_ctes_;
-    const bool passes = Subquery(As<Query>(CteOf(entry, *owner->query)->ctequery), *owner, rows, level.keys[place]);
+    const bool passes =
+        Subquery(As<Query>(CteOf(entry, *owner->query)->ctequery), *owner, rows, level.keys[place]);
     --open_ctes_;
     return passes;
   }
@@ -458,7 +466,8 @@ class Rule {
   // Each row comes from one arm, so the arms' origins can stand for each other.
   bool UnionAll(RuleLevel& level, RuleRows& into, std::span<HistorianKey>& keys) {
     const Query& query = *level.query;
-    if (!IsUnionAll(query) || query.sortClause != NIL || query.limitCount != nullptr || query.limitOffset != nullptr)
+    if (!IsUnionAll(query) || query.sortClause != NIL || query.limitCount != nullptr ||
+        query.limitOffset != nullptr)
       return false;
     RuleRows all;
     bool first = true;
@@ -479,7 +488,8 @@ class Rule {
       for (size_t i = 0; i < keys.size(); ++i) {
         const bool same = i < own.size() && keys[i].IsValid() && own[i].IsValid() &&
                           own[i].origin->Root() == keys[i].origin->Root();
-        keys[i] = same ? HistorianKey{keys[i].origin, keys[i].nullable || own[i].nullable, keys[i].column} : HistorianKey{};
+        keys[i] = same ? HistorianKey{keys[i].origin, keys[i].nullable || own[i].nullable, keys[i].column}
+                       : HistorianKey{};
       }
       all.tests = list_intersection(all.tests, rows.tests);
       all.of_plant &= rows.of_plant;
@@ -506,8 +516,8 @@ class Rule {
       }
       // The order of a subquery's rows shows in the query around it.
       if ((IsGrouped(*query) && !level.HasKey(query->groupClause, origin)) ||
-          (query->distinctClause != NIL && !level.HasKey(query->distinctClause, origin)) || CutsRows(*query) ||
-          (query->sortClause != NIL && !query->hasDistinctOn))
+          (query->distinctClause != NIL && !level.HasKey(query->distinctClause, origin)) ||
+          CutsRows(*query) || (query->sortClause != NIL && !query->hasDistinctOn))
         return false;
     }
     found_->has_order |= query->sortClause != NIL;
@@ -523,11 +533,12 @@ class Rule {
   static bool CutsRows(const Query& query) {
     const auto* const offset = As<Const>(query.limitOffset);
     return query.limitCount != nullptr ||
-           (offset != nullptr && !(IsA(offset, Const) && (offset->constisnull || DatumGetInt64(offset->constvalue) == 0)));
+           (offset != nullptr &&
+            !(IsA(offset, Const) && (offset->constisnull || DatumGetInt64(offset->constvalue) == 0)));
   }
 
-  // `filtered` is set if the link is a condition that those rows pass. Otherwise it may be negated, and then a null
-  // in (historian, tag) IN (SELECT historian, id ...) would count.
+  // `filtered` is set if the link is a condition that those rows pass. Otherwise it may be negated, and then
+  // a null in (historian, tag) IN (SELECT historian, id ...) would count.
   bool AdmitsLink(const SubLink& link, RuleLevel& level, RuleRows* filtered) {
     RuleRows rows;
     std::span<HistorianKey> keys;
@@ -536,13 +547,15 @@ class Rule {
     if (link.subLinkType != ANY_SUBLINK && link.subLinkType != EXISTS_SUBLINK) filtered = nullptr;
     for (Node* condition : Each<Node>(link.subLinkType == ANY_SUBLINK ? Conjuncts(link.testexpr) : NIL)) {
       const OpExpr* const test = AsEquality(condition);
-      const auto* const column = As<Param>(test == nullptr ? nullptr : strip_implicit_coercions(As(lsecond(test->args))));
+      const auto* const column =
+          As<Param>(test == nullptr ? nullptr : strip_implicit_coercions(As(lsecond(test->args))));
       if (column == nullptr || !IsA(column, Param) || column->paramkind != PARAM_SUBLINK ||
           (column->paramtype != TEXTOID && column->paramtype != VARCHAROID))
         continue;
       const HistorianKey sought = level.KeyOf(As(linitial(test->args)));
       const HistorianKey found = keys[column->paramid - 1];
-      if (filtered != nullptr || (sought.IsSure() && found.IsSure() && rows.of_plant)) Tie(found, sought, rows.loose);
+      if (filtered != nullptr || (sought.IsSure() && found.IsSure() && rows.of_plant))
+        Tie(found, sought, rows.loose);
     }
     Release(rows);
     filtered != nullptr ? filtered->Add(rows) : SetAside(rows);
@@ -553,7 +566,8 @@ class Rule {
     if (value == nullptr) return true;
     if (IsA(value, SubLink))
       return HubValue(value, level.depth) != nullptr || AdmitsLink(*As<SubLink>(value), level, filtered);
-    if (IsA(value, Var) && level.KeyOf(value).IsSure()) found_->historians = lappend(found_->historians, value);
+    if (IsA(value, Var) && level.KeyOf(value).IsSure())
+      found_->historians = lappend(found_->historians, value);
     bool admitted = true;
     VisitChildren(value, [&](Node* child) { admitted = admitted && Admits(child, level); });
     return admitted;

@@ -30,12 +30,14 @@ RangeTblEntry* PassedOnBy(const RangeTblEntry& entry) {
                          : !IsA(column, Const) || !As<Const>(target->expr)->constisnull)
       return nullptr;
   }
-  RangeTblEntry* const inner = rt_fetch(As<RangeTblRef>(linitial(query->jointree->fromlist))->rtindex, query->rtable);
+  RangeTblEntry* const inner =
+      rt_fetch(As<RangeTblRef>(linitial(query->jointree->fromlist))->rtindex, query->rtable);
   return IsPlantTable(*inner) || PassedOnBy(*inner) != nullptr ? inner : nullptr;
 }
 
 bool HasCollationOfItsOwn(const PlantColumn& column) {
-  for (const char* entry : Each<char>(ListOption(GetForeignColumnOptions(column.table, column.number), "collations"))) {
+  for (const char* entry :
+       Each<char>(ListOption(GetForeignColumnOptions(column.table, column.number), "collations"))) {
     if (!IsOneOf(entry, {"/default"})) return true;
   }
   return IsCalledTable(column.table);
@@ -47,7 +49,8 @@ Needs NeedsOfTables(const List* tables) {
   return needs;
 }
 
-// Each query is written from its end to its beginning, so that the uses of an item of FROM are known before it.
+// Each query is written from its end to its beginning, so that the uses of an item of FROM are known before
+// it.
 class PartWriter : public Deparser {
  public:
   // What a query's select list must be.
@@ -83,7 +86,7 @@ class PartWriter : public Deparser {
     QueryScope scope;
     Level* outer;
     Index depth;
-    List* keys = NIL;         // Those that it groups by.
+    List* keys = NIL;  // Those that it groups by.
     List* keys_sql = NIL;
     bool has_aggregate = false;
     bool has_groups = false;  // What is being written stands above the groups.
@@ -102,7 +105,9 @@ class PartWriter : public Deparser {
 
   template <typename Write>
   const char* Within(Query* query, const Write& write) {
-    Level level{{query, level_ == nullptr ? around_ : &level_->scope}, level_, level_ == nullptr ? 0 : level_->depth + 1};
+    Level level{{query, level_ == nullptr ? around_ : &level_->scope},
+                level_,
+                level_ == nullptr ? 0 : level_->depth + 1};
     level_ = &level;
     const char* const sql = Apart(write);
     level_ = level.outer;
@@ -131,8 +136,9 @@ class PartWriter : public Deparser {
   bool HasOwnCollation(Node* reference) override {
     bool has = IsA(reference, Param);
     if (!has) {
-      VisitSources(reference, level_->scope, [&](const PlantColumn& column) { has |= HasCollationOfItsOwn(column); },
-                   [](Node*) { return false; });
+      VisitSources(
+          reference, level_->scope, [&](const PlantColumn& column) { has |= HasCollationOfItsOwn(column); },
+          [](Node*) { return false; });
     }
     return has;
   }
@@ -167,7 +173,9 @@ class PartWriter : public Deparser {
 
   const char* VarSql(Var& column) {
     if (list_member_ptr(verdict_.historians, &column))
-      return column.vartype == TEXTOID ? kHistorianSql : psprintf("%s::%s", kHistorianSql, TypeSql(getBaseType(column.vartype)));
+      return column.vartype == TEXTOID
+                 ? kHistorianSql
+                 : psprintf("%s::%s", kHistorianSql, TypeSql(getBaseType(column.vartype)));
     if (column.varlevelsup > level_->depth || column.varattno <= 0) return nullptr;
     Level& own = level_->Above(column.varlevelsup);
     const RangeTblEntry* entry = rt_fetch(column.varno, own.scope.query->rtable);
@@ -193,7 +201,8 @@ class PartWriter : public Deparser {
 
   // A column crosses whatever its type.
   const char* OutputSql(Node* value) {
-    const bool is_column = IsA(value, Var) && ValueOnHub(value) == nullptr && !IsPortable(getBaseType(exprType(value)));
+    const bool is_column =
+        IsA(value, Var) && ValueOnHub(value) == nullptr && !IsPortable(getBaseType(exprType(value)));
     return is_column ? VarSql(*As<Var>(value)) : EquatedSql(value);
   }
 
@@ -209,7 +218,8 @@ class PartWriter : public Deparser {
     const char* op = nullptr;
     const List* const tests = Conjuncts(link.testexpr);
     for (Node* test : Each<Node>(tests)) {
-      if (!IsA(test, OpExpr) || (list_length(tests) > 1 && !IsOneOf(get_opname(As<OpExpr>(test)->opno), {"="})) ||
+      if (!IsA(test, OpExpr) ||
+          (list_length(tests) > 1 && !IsOneOf(get_opname(As<OpExpr>(test)->opno), {"="})) ||
           !IsOwnColumn(As(llast(As<OpExpr>(test)->args))))
         return nullptr;
       const Comparison sides = SidesSql(*As<OpExpr>(test));
@@ -246,7 +256,8 @@ class PartWriter : public Deparser {
     if (!IsA(first, Var) || first->varlevelsup != 0) return false;
     const RangeTblEntry& entry = *rt_fetch(first->varno, query().rtable);
     const Stub* const stub = IsPlantTable(entry) ? StubBehind(entry.relid) : nullptr;
-    return stub != nullptr && (TableOf(entry).call_sql = StubSql(*stub, list_copy_tail(arguments, 1))) != nullptr;
+    return stub != nullptr &&
+           (TableOf(entry).call_sql = StubSql(*stub, list_copy_tail(arguments, 1))) != nullptr;
   }
 
   // A mirror's encoding might lack a character, and an older one lacks infinite intervals.
@@ -259,14 +270,17 @@ class PartWriter : public Deparser {
     List* fields = list_copy(item.local_columns);
     if (local.key > 0) {
       List* columns = NIL;
-      expandRTE(rt_fetch(local.place, local.level->rtable), 1, 0, SINCE_18(VAR_RETURNING_DEFAULT) -1, true, nullptr, &columns);
+      expandRTE(rt_fetch(local.place, local.level->rtable), 1, 0, SINCE_18(VAR_RETURNING_DEFAULT) - 1, true,
+                nullptr, &columns);
       fields = lcons(list_nth(columns, local.key - 1), fields);
     }
-    if (item.local_columns == NIL) fields = lappend(fields, makeBoolConst(true, false));  // It counts the rows.
+    if (item.local_columns == NIL)
+      fields = lappend(fields, makeBoolConst(true, false));  // It counts the rows.
     const int first = local.key > 0 ? 1 : 0;
-    needs_.local_rows = lappend(needs_.local_rows,
-                                New<LocalRowsUse>(LocalRowsUse{AddParameter(local.AsValue(fields)),
-                                                               list_length(fields) - first, local.key > 0, local.needed}));
+    needs_.local_rows =
+        lappend(needs_.local_rows,
+                New<LocalRowsUse>(LocalRowsUse{AddParameter(local.AsValue(fields)),
+                                               list_length(fields) - first, local.key > 0, local.needed}));
     SqlList arrays;
     SqlList names;
     for (Node* field : Each<Node>(list_copy_tail(fields, first))) {
@@ -323,7 +337,8 @@ class PartWriter : public Deparser {
       const char* const where = ConditionsSql(AllOf(conditions));
       const char* from = "";
       for (int i = list_length(query().jointree->fromlist) - 1; i >= 0; --i)
-        from = Compose("%s%s%s", i == 0 ? " FROM " : ", ", FromItemSql(As(list_nth(query().jointree->fromlist, i))), from);
+        from = Compose("%s%s%s", i == 0 ? " FROM " : ", ",
+                       FromItemSql(As(list_nth(query().jointree->fromlist, i))), from);
       return where != nullptr && IsOneOf(where, {"true"}) ? from : Compose("%s WHERE %s", from, where);
     });
   }
@@ -349,7 +364,8 @@ class PartWriter : public Deparser {
     const auto differs = [&](Node* node, Index /*depth*/) {
       return IsA(node, SetOperationStmt) && !equal(As<SetOperationStmt>(node)->colTypes, types);
     };
-    if (Contains(query().setOperations, differs) || (wanted.types != NIL && !equal(wanted.types, types))) return nullptr;
+    if (Contains(query().setOperations, differs) || (wanted.types != NIL && !equal(wanted.types, types)))
+      return nullptr;
     wanted.types = types;
     SqlList arms(" UNION ALL ");
     for (const RangeTblEntry* arm : Each<RangeTblEntry>(query().rtable)) {
@@ -364,14 +380,16 @@ class PartWriter : public Deparser {
     for (SortGroupClause* key : Each<SortGroupClause>(keys)) {
       Node* value = get_sortgroupclause_expr(key, query().targetList);
       while (IsA(value, RelabelType)) value = As(As<RelabelType>(value)->arg);
-      if (!list_member_ptr(verdict_.historians, value) && ValueOnHub(value) == nullptr) varying = lappend(varying, key);
+      if (!list_member_ptr(verdict_.historians, value) && ValueOnHub(value) == nullptr)
+        varying = lappend(varying, key);
     }
     return varying;
   }
 
   const char* GroupsSql() {
     SqlList groups;
-    for (Node* key : Each<Node>(get_sortgrouplist_exprs(VaryingKeys(query().groupClause), query().targetList))) {
+    for (Node* key :
+         Each<Node>(get_sortgrouplist_exprs(VaryingKeys(query().groupClause), query().targetList))) {
       const char* const sql = GroupedSql(key, *this);
       if (sql == nullptr) return nullptr;
       groups.Add(sql);
@@ -382,24 +400,26 @@ class PartWriter : public Deparser {
     return groups.Clause("GROUP BY");
   }
 
-  // A mirror finds min() and max() by an index only if there are no others, and no keys to group by. Returns one
-  // of them, or null.
+  // A mirror finds min() and max() by an index only if there are no others, and no keys to group by. Returns
+  // one of them, or null.
   Node* SoughtExtreme() const {
     Node* extreme = nullptr;
-    const bool has_other = Contains(As(ListOf({query().targetList, query().havingQual})), [&](Node* node, Index depth) {
-      if (!IsA(node, Aggref) || depth > 0) return false;
-      extreme = node;
-      return !IsOneOf(get_func_name(As<Aggref>(node)->aggfnoid), {"min", "max"});
-    });
+    const bool has_other =
+        Contains(As(ListOf({query().targetList, query().havingQual})), [&](Node* node, Index depth) {
+          if (!IsA(node, Aggref) || depth > 0) return false;
+          extreme = node;
+          return !IsOneOf(get_func_name(As<Aggref>(node)->aggfnoid), {"min", "max"});
+        });
     return has_other ? nullptr : extreme;
   }
 
   // An order that only brings the equal keys of DISTINCT ON together need not be the hub's.
   const char* KeySql(SortGroupClause& key) {
     Node* const value = get_sortgroupclause_expr(&key, query().targetList);
-    const bool only_gathers = query().distinctClause != NIL && query().limitCount == nullptr &&
-                              query().limitOffset == nullptr && (level_->depth == 0 || query().hasDistinctOn) &&
-                              get_sortgroupref_clause_noerr(key.tleSortGroupRef, query().distinctClause) != nullptr;
+    const bool only_gathers =
+        query().distinctClause != NIL && query().limitCount == nullptr && query().limitOffset == nullptr &&
+        (level_->depth == 0 || query().hasDistinctOn) &&
+        get_sortgroupref_clause_noerr(key.tleSortGroupRef, query().distinctClause) != nullptr;
     const bool sorts = get_sortgroupref_clause_noerr(key.tleSortGroupRef, query().sortClause) != nullptr;
     return sorts && !only_gathers ? OrderedSql(value, exprCollation(value)) : GroupedSql(value, *this);
   }
@@ -409,8 +429,10 @@ class PartWriter : public Deparser {
   const char* TargetSql(TargetEntry& target, const Wanted& wanted) {
     Node* value = As(target.expr);
     const Oid type = wanted.types == NIL ? exprType(value) : list_nth_oid(wanted.types, target.resno - 1);
-    if (SortGroupClause* key = get_sortgroupref_clause_noerr(target.ressortgroupref, IsDistinct() ? query().distinctClause : NIL))
-      return type != exprType(value) || (wanted.types != NIL && HasOwnCollation(value)) ? nullptr : KeySql(*key);
+    if (SortGroupClause* key = get_sortgroupref_clause_noerr(target.ressortgroupref,
+                                                             IsDistinct() ? query().distinctClause : NIL))
+      return type != exprType(value) || (wanted.types != NIL && HasOwnCollation(value)) ? nullptr
+                                                                                        : KeySql(*key);
     if (wanted.types == NIL) return OutputSql(value);
     value = coerce_to_common_type(nullptr, value, type, "UNION");
     const char* const sql = EquatedSql(value);
@@ -438,7 +460,8 @@ class PartWriter : public Deparser {
     if (query().havingQual != nullptr) having.Add(Sql(query().havingQual));
 
     SqlList distinct;
-    for (SortGroupClause* key : Each<SortGroupClause>(VaryingKeys(query().hasDistinctOn ? query().distinctClause : NIL)))
+    for (SortGroupClause* key :
+         Each<SortGroupClause>(VaryingKeys(query().hasDistinctOn ? query().distinctClause : NIL)))
       distinct.Add(KeySql(*key));
     SqlList order;
     for (SortGroupClause* key : Each<SortGroupClause>(VaryingKeys(query().sortClause)))
@@ -461,8 +484,9 @@ class PartWriter : public Deparser {
       having.Add("pg_catalog.count(*) OPERATOR(pg_catalog.>) 0");
     }
     if (query().limitOption == LIMIT_OPTION_WITH_TIES && query().limitCount != nullptr) return nullptr;
-    return Compose("SELECT%s%s%s%s%s%s%s", distinct.empty() ? distinct.sql() : Compose(" DISTINCT ON (%s)", distinct.sql()),
-                   list, source, groups, having.Clause("HAVING"), order.Clause("ORDER BY"), limit);
+    return Compose("SELECT%s%s%s%s%s%s%s",
+                   distinct.empty() ? distinct.sql() : Compose(" DISTINCT ON (%s)", distinct.sql()), list,
+                   source, groups, having.Clause("HAVING"), order.Clause("ORDER BY"), limit);
   }
 
   const Verdict& verdict_;

@@ -18,10 +18,13 @@ extern "C" {
 namespace pgdiode::hub {
 namespace {
 
-Node* Int8(int64 value) { return As(makeConst(INT8OID, -1, InvalidOid, 8, Int64GetDatum(value), false, true)); }
+Node* Int8(int64 value) {
+  return As(makeConst(INT8OID, -1, InvalidOid, 8, Int64GetDatum(value), false, true));
+}
 
 Node* Int8Call(Oid function, Node* one, Node* other) {
-  return As(makeFuncExpr(function, INT8OID, ListOf({one, other}), InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL));
+  return As(
+      makeFuncExpr(function, INT8OID, ListOf({one, other}), InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL));
 }
 
 // LIMIT plus OFFSET, without an overflow.
@@ -31,15 +34,18 @@ Node* RowsUpToLimit(const Query& query) {
   offset->coalescetype = INT8OID;
   offset->args = ListOf({query.limitOffset, Int8(0)});
   Node* const most = Int8(PG_INT64_MAX / 2);
-  return Int8Call(F_INT8PL, Int8Call(F_INT8SMALLER, query.limitCount, most), Int8Call(F_INT8SMALLER, As(offset), most));
+  return Int8Call(F_INT8PL, Int8Call(F_INT8SMALLER, query.limitCount, most),
+                  Int8Call(F_INT8SMALLER, As(offset), most));
 }
 
 bool HasLink(Node* value) {
-  return Contains(value, [](Node* node, Index /*depth*/) { return IsA(node, SubLink) && HubValue(node) == nullptr; });
+  return Contains(
+      value, [](Node* node, Index /*depth*/) { return IsA(node, SubLink) && HubValue(node) == nullptr; });
 }
 
 bool LooksOutward(Node* value) {
-  return Contains(value, [](Node* node, Index depth) { return IsA(node, Var) && As<Var>(node)->varlevelsup > depth; });
+  return Contains(
+      value, [](Node* node, Index depth) { return IsA(node, Var) && As<Var>(node)->varlevelsup > depth; });
 }
 
 // The executor checks rights, and a plan is made again after a change, only for what is in a range table.
@@ -55,7 +61,8 @@ void KeepRelations(Query& from, Query& into) {
       kept->inh = kept->lateral = kept->inFromCl = kept->security_barrier = false;
 #if PG_VERSION_NUM >= 160000
       if (entry->perminfoindex != 0) {
-        into.rteperminfos = lappend(into.rteperminfos, Copy(getRTEPermissionInfo(As<Query>(node)->rteperminfos, entry)));
+        into.rteperminfos =
+            lappend(into.rteperminfos, Copy(getRTEPermissionInfo(As<Query>(node)->rteperminfos, entry)));
         kept->perminfoindex = list_length(into.rteperminfos);
       }
 #endif
@@ -66,16 +73,18 @@ void KeepRelations(Query& from, Query& into) {
   Contains(As(&from), keep);
 }
 
-// Cuts one level of a query in two: the part, and the rest, which the hub runs over the part's rows. The stages go
-// into the part in their order until one cannot: WHERE, groups, windows, DISTINCT, and the first rows.
+// Cuts one level of a query in two: the part, and the rest, which the hub runs over the part's rows. The
+// stages go into the part in their order until one cannot: WHERE, groups, windows, DISTINCT, and the first
+// rows.
 class Cutter {
  public:
   // With `may_be_joined`, the planner can make a join of a level that only filters.
   Cutter(const QueryScope& scope, bool may_be_joined)
       : query_(*scope.query),
         around_(scope.outer),
-        may_be_joined_(may_be_joined && !IsGrouped(query_) && !query_.hasWindowFuncs && query_.distinctClause == NIL &&
-                       query_.sortClause == NIL && query_.limitCount == nullptr && query_.limitOffset == nullptr),
+        may_be_joined_(may_be_joined && !IsGrouped(query_) && !query_.hasWindowFuncs &&
+                       query_.distinctClause == NIL && query_.sortClause == NIL &&
+                       query_.limitCount == nullptr && query_.limitOffset == nullptr),
         rest_(*New<Query>(query_)) {}
 
   // The rest, or null if nothing is gained.
@@ -109,7 +118,8 @@ class Cutter {
 #endif
     source->hasSubLinks = query_.hasSubLinks;
     source->jointree = makeFromExpr(query_.jointree->fromlist, AllOf(conditions));
-    if (value != nullptr) source->targetList = lappend(NIL, makeTargetEntry(As<Expr>(value), 1, nullptr, false));
+    if (value != nullptr)
+      source->targetList = lappend(NIL, makeTargetEntry(As<Expr>(value), 1, nullptr, false));
     return source;
   }
 
@@ -134,7 +144,8 @@ class Cutter {
   bool SendSource() {
     List* offered = NIL;
     for (Node* condition : Each<Node>(Conjuncts(query_.jointree->quals))) {
-      List*& side = may_be_joined_ && LooksOutward(condition) && ArgumentsGivenBy(condition) == NIL ? kept_ : offered;
+      List*& side =
+          may_be_joined_ && LooksOutward(condition) && ArgumentsGivenBy(condition) == NIL ? kept_ : offered;
       side = lappend(side, condition);
     }
     verdict_ = Try(sent_ = offered);
@@ -168,7 +179,8 @@ class Cutter {
 
   bool KeepsHistoriansApart(List* keys) const {
     bool apart = verdict_->is_pinned;
-    for (Node* value : Each<Node>(get_sortgrouplist_exprs(keys, query_.targetList))) apart |= verdict_->IsHistorian(value);
+    for (Node* value : Each<Node>(get_sortgrouplist_exprs(keys, query_.targetList)))
+      apart |= verdict_->IsHistorian(value);
     return apart;
   }
 
@@ -192,12 +204,13 @@ class Cutter {
     return true;
   }
 
-  // Gives the part the targets that the keys refer to. A constant takes the place of a key that is the same in
-  // all of a mirror's rows.
+  // Gives the part the targets that the keys refer to. A constant takes the place of a key that is the same
+  // in all of a mirror's rows.
   List* SendKeys(List* keys) {
     for (SortGroupClause* key : Each<SortGroupClause>(keys)) {
       bool is_sent = false;
-      for (const TargetEntry* target : Each<TargetEntry>(junk_)) is_sent |= target->ressortgroupref == key->tleSortGroupRef;
+      for (const TargetEntry* target : Each<TargetEntry>(junk_))
+        is_sent |= target->ressortgroupref == key->tleSortGroupRef;
       if (is_sent) continue;
       Node* value = ValueOf(key);
       if (verdict_->IsFixed(value)) value = makeBoolConst(true, false);
@@ -247,7 +260,8 @@ class Cutter {
         if (HasLink(As(get_sortgrouplist_exprs(keys, query_.targetList)))) return false;
       }
       const bool has_offset = window->startOffset != nullptr || window->endOffset != nullptr;
-      if (has_offset && window->orderClause != NIL && verdict_->IsFixed(ValueOf(As<SortGroupClause>(linitial(window->orderClause)))))
+      if (has_offset && window->orderClause != NIL &&
+          verdict_->IsFixed(ValueOf(As<SortGroupClause>(linitial(window->orderClause)))))
         return false;
     }
     for (Node* call : Each<Node>(calls)) {
@@ -293,7 +307,8 @@ class Cutter {
         (query_.sortClause == NIL && verdict_->has_order))
       return;
     bool one_row = query_.distinctClause != NIL;
-    for (SortGroupClause* key : Each<SortGroupClause>(query_.distinctClause)) one_row &= verdict_->IsFixed(ValueOf(key));
+    for (SortGroupClause* key : Each<SortGroupClause>(query_.distinctClause))
+      one_row &= verdict_->IsFixed(ValueOf(key));
     if (one_row) return;
     ++stages_;
     part_.sortClause = SendKeys(query_.sortClause);
@@ -304,17 +319,21 @@ class Cutter {
     int place = 0;
     while (place < list_length(outputs_) && !equal(list_nth(outputs_, place), value)) ++place;
     if (place == list_length(outputs_)) outputs_ = lappend(outputs_, value);
-    return As(makeVar(1, static_cast<AttrNumber>(kHistorianColumn + 1 + place), exprType(value), exprTypmod(value),
-                      exprCollation(value), 0));
+    return As(makeVar(1, static_cast<AttrNumber>(kHistorianColumn + 1 + place), exprType(value),
+                      exprTypmod(value), exprCollation(value), 0));
   }
 
   // Whether only a mirror can work `value` out, or can do it with far less.
   bool IsForMirror(Node* value, bool guarded) {
-    const bool gains = IsA(value, SubLink) ? !guarded && kept_ == NIL && HubValue(value) == nullptr
-                                           : !IsA(value, List) && !IsA(value, TargetEntry) && !IsA(value, CaseWhen) && !IsA(value, Query) && ContainsStub(value);
+    const bool gains = IsA(value, SubLink)
+                           ? !guarded && kept_ == NIL && HubValue(value) == nullptr
+                           : !IsA(value, List) && !IsA(value, TargetEntry) && !IsA(value, CaseWhen) &&
+                                 !IsA(value, Query) && ContainsStub(value);
     const auto is_for_hub = [&](Node* node, Index depth) {
-      return depth == 0 && ((IsA(node, Aggref) && groups_ != Groups::kWhole) || (IsA(node, WindowFunc) && !sends_windows_) ||
-                            (IsA(node, Param) && As<Param>(node)->paramkind == PARAM_SUBLINK && !IsA(value, SubLink)));
+      return depth == 0 &&
+             ((IsA(node, Aggref) && groups_ != Groups::kWhole) ||
+              (IsA(node, WindowFunc) && !sends_windows_) ||
+              (IsA(node, Param) && As<Param>(node)->paramkind == PARAM_SUBLINK && !IsA(value, SubLink)));
     };
     return gains && !Contains(value, is_for_hub) && CanSend(value);
   }
@@ -328,7 +347,8 @@ class Cutter {
     if (failed_) return makeBoolConst(true, false);
     auto* const made = makeNode(RowExpr);
     List* names = NIL;
-    expandRTE(entry, row.varno, static_cast<int>(row.varlevelsup), SINCE_18(VAR_RETURNING_DEFAULT) -1, false, &names, &made->args);
+    expandRTE(entry, row.varno, static_cast<int>(row.varlevelsup), SINCE_18(VAR_RETURNING_DEFAULT) - 1, false,
+              &names, &made->args);
     made->colnames = row.vartype == RECORDOID ? names : NIL;
     made->row_typeid = row.vartype;
     made->row_format = COERCE_IMPLICIT_CAST;
@@ -356,7 +376,8 @@ class Cutter {
       return As(column);
     }
     if (place.depth > 0) {
-      failed_ |= (IsA(value, Aggref) && As<Aggref>(value)->agglevelsup >= place.depth) || IsA(value, GroupingFunc);
+      failed_ |=
+          (IsA(value, Aggref) && As<Aggref>(value)->agglevelsup >= place.depth) || IsA(value, GroupingFunc);
     } else if (Node* whole = OnHubAsOne(value, place)) {
       return whole;
     }
@@ -368,7 +389,8 @@ class Cutter {
 
   // Null if the hub is to compute it from its own parts.
   Node* OnHubAsOne(Node* value, Place& place) {
-    if (IsA(value, GroupingFunc) && groups_ == Groups::kWhole) return As(makeConst(INT4OID, -1, InvalidOid, 4, 0, false, true));
+    if (IsA(value, GroupingFunc) && groups_ == Groups::kWhole)
+      return As(makeConst(INT4OID, -1, InvalidOid, 4, 0, false, true));
     if (list_member(units_, value) || (IsA(value, Aggref) && groups_ == Groups::kWhole) ||
         (IsA(value, WindowFunc) && sends_windows_))
       return Output(value);
@@ -381,7 +403,8 @@ class Cutter {
   }
 
   bool IsKeyOfRest(Index reference) const {
-    List* keys = list_concat_copy(list_concat_copy(rest_.groupClause, rest_.distinctClause), rest_.sortClause);
+    List* keys =
+        list_concat_copy(list_concat_copy(rest_.groupClause, rest_.distinctClause), rest_.sortClause);
     for (const WindowClause* window : Each<WindowClause>(rest_.windowClause))
       keys = list_concat(list_concat(keys, window->partitionClause), window->orderClause);
     return get_sortgroupref_clause_noerr(reference, keys) != nullptr;
@@ -421,7 +444,8 @@ class Cutter {
 
   RangeTblEntry* CallOf(Part& part) const {
     List* const name = ListOf({makeString(pstrdup("pgdiode")), makeString(pstrdup("part"))});
-    Const* const address = makeConst(INTERNALOID, -1, InvalidOid, sizeof(Datum), PointerGetDatum(&part), false, true);
+    Const* const address =
+        makeConst(INTERNALOID, -1, InvalidOid, sizeof(Datum), PointerGetDatum(&part), false, true);
     FuncExpr* const call = makeFuncExpr(LookupFuncName(name, -1, nullptr, false), RECORDOID,
                                         lcons(address, Copy(part.needs.parameters)), InvalidOid, InvalidOid,
                                         COERCE_EXPLICIT_CALL);
@@ -430,8 +454,10 @@ class Cutter {
     function->funcexpr = As(call);
     for (Node* value : Each<Node>(lcons(HistorianOfPart(), list_copy(outputs_)))) {
       ++function->funccolcount;
-      function->funccolnames = lappend(function->funccolnames, makeString(function->funccolnames == NIL
-                                           ? pstrdup("historian") : psprintf("c%d", function->funccolcount)));
+      function->funccolnames =
+          lappend(function->funccolnames,
+                  makeString(function->funccolnames == NIL ? pstrdup("historian")
+                                                           : psprintf("c%d", function->funccolcount)));
       function->funccoltypes = lappend_oid(function->funccoltypes, exprType(value));
       function->funccoltypmods = lappend_int(function->funccoltypmods, exprTypmod(value));
       function->funccolcollations = lappend_oid(function->funccolcollations, exprCollation(value));
@@ -459,7 +485,8 @@ class Cutter {
   Query* Finish(Part& part, const Verdict& verdict) {
     List* conditions = NIL;
     for (Node* test : Each<Node>(Copy(verdict.tests))) {
-      if (checkExprHasSubLink(test)) {  // Or the planner might make a join of it, for which all would be asked.
+      if (checkExprHasSubLink(
+              test)) {  // Or the planner might make a join of it, for which all would be asked.
         auto* const passes = makeNode(BooleanTest);
         passes->arg = As<Expr>(test);
         passes->booltesttype = IS_TRUE;
@@ -508,13 +535,14 @@ bool MayHavePart(Query& query) {
   const bool only_filters = !IsGrouped(query) && !query.hasWindowFuncs && query.distinctClause == NIL &&
                             query.limitCount == nullptr && !query.hasSubLinks && list_length(from) == 1 &&
                             IsA(linitial(from), RangeTblRef);
-  return !only_filters && from != NIL && ReadsPlants(As(&query)) && !Contains(As(&query), [](Node* node, Index depth) {
-    return IsA(node, Aggref) && As<Aggref>(node)->agglevelsup >= depth;  // It is an outer query's.
-  });
+  return !only_filters && from != NIL && ReadsPlants(As(&query)) &&
+         !Contains(As(&query), [](Node* node, Index depth) {
+           return IsA(node, Aggref) && As<Aggref>(node)->agglevelsup >= depth;  // It is an outer query's.
+         });
 }
 
-// From the top, so that each part is the largest. Under a query that locks rows, the planner must not merge the rest
-// with it, since it would then want the part's whole rows.
+// From the top, so that each part is the largest. Under a query that locks rows, the planner must not merge
+// the rest with it, since it would then want the part's whole rows.
 bool CutWithin(const QueryScope& scope, bool may_be_joined, bool locks) {
   check_stack_depth();
   Query& query = *scope.query;
@@ -549,7 +577,8 @@ Query* CutParts(const Query* query, PlannerGlobal* global) {
 const Part* PartIn(const RangeTblEntry& entry) {
   if (entry.rtekind != RTE_FUNCTION || list_length(entry.functions) != 1) return nullptr;
   const auto* const call = As<FuncExpr>(As<RangeTblFunction>(linitial(entry.functions))->funcexpr);
-  const auto* const address = As<Const>(IsA(call, FuncExpr) && call->args != NIL ? linitial(call->args) : nullptr);
+  const auto* const address =
+      As<Const>(IsA(call, FuncExpr) && call->args != NIL ? linitial(call->args) : nullptr);
   if (address == nullptr || !IsA(address, Const) || address->consttype != INTERNALOID || address->constisnull)
     return nullptr;
   auto* const part = New<Part>(*As<Part>(DatumGetPointer(address->constvalue)));

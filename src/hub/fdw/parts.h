@@ -6,11 +6,12 @@
 
 namespace pgdiode::hub {
 
-// A query to plan in the place of `query`, which has been rewritten, or null if it has no part. `global` has the
-// values of the parameters, and collects what the plan then depends on.
+// A query to plan in the place of `query`, which has been rewritten, or null if it has no part. `global` has
+// the values of the parameters, and collects what the plan then depends on.
 Query* CutParts(const Query* query, PlannerGlobal* global);
 
-// If the entry is such a call, its part, with the expressions of the parameters as they are now. Otherwise null.
+// If the entry is such a call, its part, with the expressions of the parameters as they are now. Otherwise
+// null.
 const Part* PartIn(const RangeTblEntry& entry);
 
 }  // namespace pgdiode::hub

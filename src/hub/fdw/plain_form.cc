@@ -20,7 +20,8 @@ bool CanInline(const CommonTableExpr& cte) {
     return false;
   const auto has_effect = [](Node* node, Index /*depth*/) {
     if (IsA(node, RangeTblEntry)) return As<RangeTblEntry>(node)->self_reference;
-    return IsA(node, Query) && (As<Query>(node)->commandType != CMD_SELECT || As<Query>(node)->rowMarks != NIL);
+    return IsA(node, Query) &&
+           (As<Query>(node)->commandType != CMD_SELECT || As<Query>(node)->rowMarks != NIL);
   };
   return !Contains(cte.ctequery, has_effect) && !contain_volatile_functions(cte.ctequery);
 }
@@ -47,7 +48,8 @@ void KeepOnlyExistence(Query& query) {
   const auto* const limit = As<Const>(query.limitCount);
   if (query.setOperations != nullptr || IsGrouped(query) || query.hasWindowFuncs || query.hasTargetSRFs ||
       query.limitOffset != nullptr || query.rowMarks != NIL ||
-      (limit != nullptr && (!IsA(limit, Const) || (!limit->constisnull && DatumGetInt64(limit->constvalue) <= 0))))
+      (limit != nullptr &&
+       (!IsA(limit, Const) || (!limit->constisnull && DatumGetInt64(limit->constvalue) <= 0))))
     return;
   query.targetList = query.distinctClause = query.sortClause = query.windowClause = NIL;
   query.hasDistinctOn = false;
@@ -61,8 +63,8 @@ void DropUnusedColumns(Query& query, const Bitmapset* used) {
     return;
   for (TargetEntry* target : Each<TargetEntry>(query.targetList)) {
     Node* const value = As(target->expr);
-    if (target->ressortgroupref == 0 && !bms_is_member(target->resno, used) && !expression_returns_set(value) &&
-        !contain_volatile_functions(value))
+    if (target->ressortgroupref == 0 && !bms_is_member(target->resno, used) &&
+        !expression_returns_set(value) && !contain_volatile_functions(value))
       target->expr = As<Expr>(makeNullConst(exprType(value), exprTypmod(value), exprCollation(value)));
   }
 }
@@ -70,7 +72,9 @@ void DropUnusedColumns(Query& query, const Bitmapset* used) {
 class Simplifier {
  public:
   Simplifier(Query& query, PlannerGlobal* global)
-      : query_(query), root_(makeNode(PlannerInfo)), used_(NewArray<Bitmapset*>(list_length(query.rtable) + 1)) {
+      : query_(query),
+        root_(makeNode(PlannerInfo)),
+        used_(NewArray<Bitmapset*>(list_length(query.rtable) + 1)) {
     root_->glob = global;
     root_->parse = &query;
   }
@@ -88,7 +92,8 @@ class Simplifier {
     }
     if (HasNoRows(query_)) return;
     // A subquery's own references to this query count only once it is plain. Those in FROM refer to the left.
-    const auto walker = AsWalker([](Node* node, void* self) { return As<Simplifier>(self)->Visit(node), false; });
+    const auto walker =
+        AsWalker([](Node* node, void* self) { return As<Simplifier>(self)->Visit(node), false; });
     if (!IsUnionAll(query_) || query_.sortClause != NIL) wanted = bms_make_singleton(kWholeRow);
     query_tree_walker(&query_, walker, this, QTW_IGNORE_RT_SUBQUERIES | QTW_IGNORE_JOINALIASES);
     for (int place = list_length(query_.rtable); place > 0; --place) {
@@ -108,7 +113,8 @@ class Simplifier {
     return As<T>(simple);
   }
 
-  // From PostgreSQL 18 on, a query refers to its groups' keys by an entry of the range table, which is the last.
+  // From PostgreSQL 18 on, a query refers to its groups' keys by an entry of the range table, which is the
+  // last.
   void FlattenGroups() {
 #if PG_VERSION_NUM >= 180000
     if (!query_.hasGroupRTE || As<RangeTblEntry>(llast(query_.rtable))->rtekind != RTE_GROUP) return;
@@ -164,7 +170,8 @@ class Simplifier {
       used_[column->varno] = bms_add_member(used_[column->varno], Max(column->varattno, kWholeRow));
       const RangeTblEntry& entry = *rt_fetch(column->varno, query_.rtable);
       if (entry.rtekind == RTE_JOIN)
-        NoteUses(As(column->varattno > 0 ? list_nth(entry.joinaliasvars, column->varattno - 1) : entry.joinaliasvars));
+        NoteUses(As(column->varattno > 0 ? list_nth(entry.joinaliasvars, column->varattno - 1)
+                                         : entry.joinaliasvars));
       return false;
     });
   }
@@ -176,7 +183,9 @@ class Simplifier {
 
 }  // namespace
 
-void MakePlain(Query* query, PlannerGlobal* global) { Simplifier(*query, global).Run(bms_make_singleton(kWholeRow)); }
+void MakePlain(Query* query, PlannerGlobal* global) {
+  Simplifier(*query, global).Run(bms_make_singleton(kWholeRow));
+}
 
 bool HasNoRows(const Query& query) {
   const auto* const condition = As<Const>(query.jointree == nullptr ? nullptr : query.jointree->quals);
@@ -186,9 +195,9 @@ bool HasNoRows(const Query& query) {
 
 bool IsUnionAll(const Query& query) {
   return query.setOperations != nullptr && !Contains(query.setOperations, [](Node* node, Index /*depth*/) {
-    const auto* const both = As<SetOperationStmt>(node);
-    return IsA(node, SetOperationStmt) && (both->op != SETOP_UNION || !both->all);
-  });
+           const auto* const both = As<SetOperationStmt>(node);
+           return IsA(node, SetOperationStmt) && (both->op != SETOP_UNION || !both->all);
+         });
 }
 
 List* UsesOfCte(Node* node, const CommonTableExpr& cte) {

@@ -6,8 +6,8 @@
 namespace pgdiode::hub {
 
 // Changes a rewritten query in place, and keeps its meaning. It works out constants and the parameters that
-// have values, inlines SQL functions and CTEs, and replaces the unused columns of subqueries by nulls. `global`
-// has the parameters, and collects what the plan then depends on.
+// have values, inlines SQL functions and CTEs, and replaces the unused columns of subqueries by nulls.
+// `global` has the parameters, and collects what the plan then depends on.
 void MakePlain(Query* query, PlannerGlobal* global);
 
 // Whether the planner will drop the query's FROM without looking at it.

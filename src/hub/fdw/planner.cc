@@ -82,8 +82,7 @@ void RequireSendableCall(const FleetRelation& relation) {
 // at all.
 void FindStubCalls(Node* node, const FleetRelation& relation, List*& calls) {
   if (!ContainsStub(node) || IsA(node, Aggref) || IsA(node, WindowFunc)) return;
-  if (!IsA(node, List) && !IsA(node, CaseWhen) &&
-      ScanDeparser(relation).Sql(node) != nullptr) {
+  if (!IsA(node, List) && !IsA(node, CaseWhen) && ScanDeparser(relation).Sql(node) != nullptr) {
     calls = list_append_unique(calls, node);
   } else {
     VisitChildren(node, [&](Node* child) { FindStubCalls(child, relation, calls); });
@@ -148,9 +147,10 @@ void AddScanPath(PlannerInfo* root, RelOptInfo* rel, Oid /*table*/) {
 void AddPartPath(PlannerInfo* root, RelOptInfo* rel, Index varno, RangeTblEntry* entry) {
   const Part* const part = IS_DUMMY_REL(rel) ? nullptr : PartIn(*entry);
   if (part == nullptr) return;
-  auto* const relation =
-      New<FleetRelation>(FleetRelation{.varno = varno, .volatile_subplans = HasVolatileSubplan(*root), .part = part});
-  expandRTE(entry, static_cast<int>(varno), 0, SINCE_18(VAR_RETURNING_DEFAULT) -1, false, nullptr, &relation->part_columns);
+  auto* const relation = New<FleetRelation>(
+      FleetRelation{.varno = varno, .volatile_subplans = HasVolatileSubplan(*root), .part = part});
+  expandRTE(entry, static_cast<int>(varno), 0, SINCE_18(VAR_RETURNING_DEFAULT) - 1, false, nullptr,
+            &relation->part_columns);
   SortConditions(rel, relation);
   rel->rows = kFewestRows;
   rel->pathlist = NIL;
@@ -168,7 +168,8 @@ List* ConditionsOnHub(const RelOptInfo& rel, const FleetRelation& relation, cons
 }
 
 List* ExpressionsOfScan(const PlannedStatement& planned) {
-  return lcons(make_ands_explicit(planned.relation->historian_tests), list_copy(planned.statement.needs.parameters));
+  return lcons(make_ands_explicit(planned.relation->historian_tests),
+               list_copy(planned.statement.needs.parameters));
 }
 
 ForeignScan* MakePlan(PlannerInfo* /*root*/, RelOptInfo* rel, Oid /*table*/, ForeignPath* path,
@@ -179,8 +180,8 @@ ForeignScan* MakePlan(PlannerInfo* /*root*/, RelOptInfo* rel, Oid /*table*/, For
                           add_to_flat_tlist(NIL, planned.scan_values), NIL, keys);
 }
 
-Plan* MakePartPlan(PlannerInfo* /*root*/, RelOptInfo* rel, CustomPath* path, List* target_list, List* conditions,
-                   List* keys) {
+Plan* MakePartPlan(PlannerInfo* /*root*/, RelOptInfo* rel, CustomPath* path, List* target_list,
+                   List* conditions, List* keys) {
   const auto& planned = *As<PlannedStatement>(linitial(path->custom_private));
   auto* const scan = makeNode(CustomScan);
   scan->scan.plan.targetlist = target_list;
@@ -213,11 +214,12 @@ const FleetRelation* AsFleetRelation(const RelOptInfo& rel) {
 
 Path* ScanPath(PlannerInfo* root, RelOptInfo* rel, PlannedStatement* planned, Path* keys) {
   const Part* const part = planned->relation->part;
-  const Cost startup = kScanCost / (1 + list_length(planned->statement.keys) + (part == nullptr ? 0 : part->stages)) +
-                       kUnsentCost * list_length(planned->relation->on_hub);
-  ForeignPath* const path = create_foreignscan_path(root, rel, nullptr, rel->rows, SINCE_18(0) startup,
-                                                    startup + cpu_tuple_cost * rel->rows, NIL, rel->lateral_relids,
-                                                    keys, SINCE_17(NIL) lappend(NIL, planned));
+  const Cost startup =
+      kScanCost / (1 + list_length(planned->statement.keys) + (part == nullptr ? 0 : part->stages)) +
+      kUnsentCost * list_length(planned->relation->on_hub);
+  ForeignPath* const path = create_foreignscan_path(
+      root, rel, nullptr, rel->rows, SINCE_18(0) startup, startup + cpu_tuple_cost * rel->rows, NIL,
+      rel->lateral_relids, keys, SINCE_17(NIL) lappend(NIL, planned));
   if (part == nullptr) return &path->path;
   auto* const custom = makeNode(CustomPath);
   custom->path = path->path;

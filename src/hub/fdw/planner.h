@@ -12,8 +12,8 @@ namespace pgdiode::hub {
 void SetPlannerCallbacks(FdwRoutine& routine);
 void InstallPartPlanner();
 
-// Null unless `rel` is a part or one of the wrapper's tables, and not a member of a UNION ALL or of an inheritance
-// tree.
+// Null unless `rel` is a part or one of the wrapper's tables, and not a member of a UNION ALL or of an
+// inheritance tree.
 const FleetRelation* AsFleetRelation(const RelOptInfo& rel);
 
 // A path that yields the table's rows. `keys`, which may be null, yields the keys of the statement.

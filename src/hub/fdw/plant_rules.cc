@@ -86,12 +86,14 @@ Findings CheckRules(Query* query) {
 
 // The planner's other arguments differ between versions.
 template <typename... Others>
-PlannedStmt* PlanInParts(Query* query, const char* text, int options, ParamListInfo parameters, Others... others) {
+PlannedStmt* PlanInParts(Query* query, const char* text, int options, ParamListInfo parameters,
+                         Others... others) {
   auto* const global = makeNode(PlannerGlobal);
   global->boundParams = parameters;
   Query* const cut = planned_query.reads_plants && settings.pushdown ? CutParts(query, global) : nullptr;
   if (planned_query.reads_plants) RequireStubsInPlace(cut != nullptr ? cut : query, true);
-  PlannedStmt* const plan = planner_after_rules(cut != nullptr ? cut : query, text, options, parameters, others...);
+  PlannedStmt* const plan =
+      planner_after_rules(cut != nullptr ? cut : query, text, options, parameters, others...);
   if (cut == nullptr) return plan;
   plan->invalItems = list_concat(plan->invalItems, global->invalItems);
   ForgetHalves(plan->invalItems);

@@ -217,7 +217,8 @@ List* Conjuncts(Node* clause) {
 Node* AllOf(List* conditions) { return conditions == NIL ? nullptr : As(make_ands_explicit(conditions)); }
 
 bool IsGrouped(const Query& query) {
-  return query.hasAggs || query.groupClause != NIL || query.groupingSets != NIL || query.havingQual != nullptr;
+  return query.hasAggs || query.groupClause != NIL || query.groupingSets != NIL ||
+         query.havingQual != nullptr;
 }
 
 bool ReadsPlants(Node* node) {

@@ -256,8 +256,7 @@ Reading* Readings::Find(const Historian* historian) const {
   return nullptr;
 }
 
-void Readings::Attach(std::span<Question> questions, const ScanState& scan, Oid table,
-                      bool may_repeat) {
+void Readings::Attach(std::span<Question> questions, const ScanState& scan, Oid table, bool may_repeat) {
   Snapshot snapshot = scan.ps.state->es_snapshot;
   const bool may_catch = IsSubTransaction() && UnfinishedQueriesWith(snapshot) > 1;
   MemoryContext caller = MemoryContextSwitchTo(memory_);

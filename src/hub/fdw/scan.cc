@@ -97,7 +97,8 @@ class FleetScan {
   }
 
   void Explain(ExplainState* output) const {
-    ExplainPropertyText("Mirror SQL", FleetTable::QuestionFor(nullptr, statement_.sql, tables_).rows_sql, output);
+    ExplainPropertyText("Mirror SQL", FleetTable::QuestionFor(nullptr, statement_.sql, tables_).rows_sql,
+                        output);
   }
 
  private:
@@ -121,7 +122,8 @@ class FleetScan {
   }
 
   // Adds the LocalArrays of each of the statement's local rows to `arrays`.
-  Parameters EvaluateParameters(std::span<Historian*> historians, List*& arrays, bool& has_infinite_interval) const {
+  Parameters EvaluateParameters(std::span<Historian*> historians, List*& arrays,
+                                bool& has_infinite_interval) const {
     const Parameters parameters = Parameters::OfCount(kFixedParameters + list_length(parameters_));
     int place = kFixedParameters;
     for (ExprState* expression : Each<ExprState>(parameters_)) {
@@ -156,8 +158,8 @@ class FleetScan {
   }
 
   MirrorSettings OnMirrors(const char* objections) const {
-    return MirrorSettings::For(
-        statement_.settings | SettingsOfCodeAround(*node_->ps.state->es_plannedstmt), objections);
+    return MirrorSettings::For(statement_.settings | SettingsOfCodeAround(*node_->ps.state->es_plannedstmt),
+                               objections);
   }
 
   // A custom setting may change between rescans.
@@ -206,7 +208,8 @@ class FleetScan {
     size_t count = 0;
     for (size_t i = 0; i < historians.size(); ++i) {
       bool may_have_rows = keys == nullptr || keys->SetParameters(i, parameters);
-      for (const LocalArrays* arrays : Each<LocalArrays>(local_arrays)) may_have_rows &= arrays->SetParameters(i, parameters);
+      for (const LocalArrays* arrays : Each<LocalArrays>(local_arrays))
+        may_have_rows &= arrays->SetParameters(i, parameters);
       if (!may_have_rows) continue;
       parameters.Set(kHistorianParameter, TEXTOID, historians[i]->name_as_text, false);
       questions[count] = FleetTable::QuestionFor(historians[i], statement_.sql, tables_);
@@ -229,7 +232,8 @@ class FleetScan {
     const uint64 digest = hash_bytes_extended(reinterpret_cast<const unsigned char*>(objections),
                                               static_cast<int>(strlen(objections)), 0);
     const auto ask = [&](ZoneYears years) {
-      readings.Attach(questions, *node_, linitial_oid(table_oids_), /*may_repeat=*/statement_.needs.zones != NIL);
+      readings.Attach(questions, *node_, linitial_oid(table_oids_),
+                      /*may_repeat=*/statement_.needs.zones != NIL);
       SetSettings(questions, objections, digest);
       SetZoneRules(questions, years);
       return AskAll(questions, tolerance, *rows);
@@ -301,15 +305,17 @@ constexpr CustomExecMethods kPartExecution = {
           ExecEndNode(outerPlanState(node));
         },
     .ReScanCustomScan = [](CustomScanState* node) { ScanOfPart(node).Rescan(); },
-    .ExplainCustomScan = [](CustomScanState* node, List*, ExplainState* output) { ScanOfPart(node).Explain(output); }};
+    .ExplainCustomScan = [](CustomScanState* node, List*,
+                            ExplainState* output) { ScanOfPart(node).Explain(output); }};
 
 }  // namespace
 
-const CustomScanMethods kPartScanMethods = {"Part", [](CustomScan*) {
-                                              auto* const state = As<PartScanState>(newNode(sizeof(PartScanState), T_CustomScanState));
-                                              state->node.methods = &kPartExecution;
-                                              return As(state);
-                                            }};
+const CustomScanMethods kPartScanMethods = {
+    "Part", [](CustomScan*) {
+      auto* const state = As<PartScanState>(newNode(sizeof(PartScanState), T_CustomScanState));
+      state->node.methods = &kPartExecution;
+      return As(state);
+    }};
 
 void SetScanCallbacks(FdwRoutine& routine) {
   routine.BeginForeignScan = BeginScan;

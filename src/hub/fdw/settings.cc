@@ -32,8 +32,8 @@ void DefineSettings() {
       },
       nullptr);
   DefineCustomBoolVariable(
-      "pgdiode.pushdown", "Runs joins, groups, windows and limits on the mirrors.", nullptr, &settings.pushdown,
-      true, PGC_USERSET, 0, nullptr,
+      "pgdiode.pushdown", "Runs joins, groups, windows and limits on the mirrors.", nullptr,
+      &settings.pushdown, true, PGC_USERSET, 0, nullptr,
       [](bool on, void* /*extra*/) {
         if (settings.pushdown != on) ResetPlanCache();
       },

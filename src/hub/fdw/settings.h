@@ -7,7 +7,8 @@ namespace pgdiode::hub {
 
 // All that a reader may SET. `pgdiode site check` refuses a person's setting that is not listed here.
 inline constexpr std::array kReadersSwitches = {"pgdiode.allow_stale", "pgdiode.allow_partial",
-                                                "pgdiode.use_audit_mirrors", "pgdiode.allow_mixed_joins"};
+                                                "pgdiode.use_audit_mirrors", "pgdiode.allow_mixed_joins",
+                                                "pgdiode.pushdown"};
 
 struct Settings {
   bool allow_stale = false;

@@ -52,8 +52,9 @@ const char* ScanDeparser::ReferenceSql(Node* node) {
 List* Statement::ToNodes() const {
   List* tables = NIL;
   for (const TableUse* use : Each<TableUse>(needs.tables)) {
-    tables = lappend(tables, ListOf({lappend_oid(NIL, use->table), makeBoolean(use->only), makeString(pstrdup(use->call_sql)),
-                                     use->columns, makeBoolean(use->names_historian)}));
+    tables = lappend(tables, ListOf({lappend_oid(NIL, use->table), makeBoolean(use->only),
+                                     makeString(pstrdup(use->call_sql)), use->columns,
+                                     makeBoolean(use->names_historian)}));
   }
   List* local_rows = NIL;
   for (const LocalRowsUse* use : Each<LocalRowsUse>(needs.local_rows)) {
@@ -70,16 +71,23 @@ Statement Statement::FromNodes(const List* nodes) {
   Needs needs{.zones = list(1)};
   for (const List* use : Each<List>(list(2))) {
     const Oid table = linitial_oid(As<List>(linitial(use)));
-    needs.tables = lappend(needs.tables, New<TableUse>(TableUse{table, boolVal(lsecond(use)), strVal(lthird(use)),
-                                                                As<List>(lfourth(use)), boolVal(llast(use))}));
+    needs.tables =
+        lappend(needs.tables, New<TableUse>(TableUse{table, boolVal(lsecond(use)), strVal(lthird(use)),
+                                                     As<List>(lfourth(use)), boolVal(llast(use))}));
     needs.encodings.Add(table);
   }
   for (const List* use : Each<List>(list(3))) {
-    needs.local_rows = lappend(needs.local_rows, New<LocalRowsUse>(LocalRowsUse{intVal(linitial(use)), intVal(lsecond(use)),
-                                                                                boolVal(lthird(use)), boolVal(lfourth(use))}));
+    needs.local_rows = lappend(needs.local_rows,
+                               New<LocalRowsUse>(LocalRowsUse{intVal(linitial(use)), intVal(lsecond(use)),
+                                                              boolVal(lthird(use)), boolVal(lfourth(use))}));
   }
-  return {strVal(linitial(nodes)), needs, list(4), list(5), static_cast<SettingSet>(intVal(list_nth(nodes, 6))),
-          strVal(list_nth(nodes, 7)), strVal(list_nth(nodes, 8))};
+  return {strVal(linitial(nodes)),
+          needs,
+          list(4),
+          list(5),
+          static_cast<SettingSet>(intVal(list_nth(nodes, 6))),
+          strVal(list_nth(nodes, 7)),
+          strVal(list_nth(nodes, 8))};
 }
 
 StatementWriter::StatementWriter(const FleetRelation& relation)
@@ -139,7 +147,8 @@ void StatementWriter::SelectCalls(const RelOptInfo& rel, const List* calls) {
 void StatementWriter::MatchKeys(Node* value, Oid op, Oid collation, Oid key_type) {
   Node* bare = value;
   while (IsA(bare, RelabelType)) bare = As(As<RelabelType>(bare)->arg);
-  if (IsA(bare, Var) && As<Var>(bare)->varattno == kHistorianColumn && op == TextEqualOperator && EqualsByBytes(collation)) {
+  if (IsA(bare, Var) && As<Var>(bare)->varattno == kHistorianColumn && op == TextEqualOperator &&
+      EqualsByBytes(collation)) {
     statement_.keys = lappend_int(statement_.keys, kHistorianKey);
     return;
   }
@@ -154,14 +163,16 @@ void StatementWriter::MatchKeys(Node* value, Oid op, Oid collation, Oid key_type
 }
 
 PlannedStatement* StatementWriter::Finish() {
-  statement_.sql = Compose("SELECT %s FROM %s%s", select_list_.sql(), deparser_.SourceSql(), conditions_.Clause("WHERE"));
+  statement_.sql =
+      Compose("SELECT %s FROM %s%s", select_list_.sql(), deparser_.SourceSql(), conditions_.Clause("WHERE"));
   if (statement_.sql == nullptr) return nullptr;
   if (list_length(statement_.targets) >= MaxTupleAttributeNumber) return nullptr;  // RowStore adds a column.
   const Needs& needs = statement_.needs = deparser_.needs();
   statement_.settings = SettingsOfPlannedQuery();
   statement_.objections_sql = ObjectionsToPlannedScanSql(needs.tables);
   SqlList functions(" UNION ALL ");
-  for (int i = 0; i < list_length(needs.stubs); ++i) functions.Add(FunctionsBehindSql(*FindStub(list_nth_oid(needs.stubs, i))));
+  for (int i = 0; i < list_length(needs.stubs); ++i)
+    functions.Add(FunctionsBehindSql(*FindStub(list_nth_oid(needs.stubs, i))));
   statement_.functions_sql = functions.sql();
   return New<PlannedStatement>(PlannedStatement{&relation_, statement_, scan_values_});
 }

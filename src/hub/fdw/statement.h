@@ -66,8 +66,8 @@ struct Statement {
   const char* sql = "";  // It has a slot for each of the tables.
   Needs needs;           // A plan keeps only its zones, tables and local rows here.
   // These are lists of integers.
-  List* targets = NIL;  // For each item of the select list, its column in the scan's rows.
-  List* keys = NIL;     // For each column of the scan's outer plan, the parameter that lists its values.
+  List* targets = NIL;      // For each item of the select list, its column in the scan's rows.
+  List* keys = NIL;         // For each column of the scan's outer plan, the parameter that lists its values.
   SettingSet settings = 0;  // Those that the whole query may depend on.
   const char* objections_sql = "";  // As Assumptions::ObjectionsSql().
   const char* functions_sql = "";   // FunctionsBehindSql() of all the stubs that it calls, if any.

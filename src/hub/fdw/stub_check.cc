@@ -33,9 +33,11 @@ const Stub* StubCalledBy(Node* node) {
 
 void RefuseCallOnGroup(const Stub& stub) {
   ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-          errmsg("the plants' own %s runs only on a plant, so it cannot take a value from a group of rows that the hub makes",
+          errmsg("the plants' own %s runs only on a plant, so it cannot take a value from a group of rows "
+                 "that the hub makes",
                  stub.kind == Stub::Kind::kCast ? "cast" : stub.name_sql),
-          errhint("Apply it before any GROUP BY, DISTINCT, window or set operation, or make historian one of their keys."));
+          errhint("Apply it before any GROUP BY, DISTINCT, window or set operation, or make historian one of "
+                  "their keys."));
 }
 
 // `node` is in the select list or the HAVING clause of a query that groups by `keys`.

@@ -68,12 +68,12 @@ void RefuseCallOnHub(const Stub* stub) {
             errhint("Call it in FROM, with arguments that use no table and no subquery."));
   }
   RequireSendable(*stub);
-  ereport(
-      ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-      errmsg("the plants' own %s runs only on a plant, and the hub cannot send this use of it",
-             Describe(*stub)),
-      errhint("Apply it to one historian's rows: join on historian, and group by it. If it needs no table, select it FROM pgdiode.plants. %s",
-              WayRound(*stub)));
+  ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+          errmsg("the plants' own %s runs only on a plant, and the hub cannot send this use of it",
+                 Describe(*stub)),
+          errhint("Apply it to one historian's rows: join on historian, and group by it. If it needs no "
+                  "table, select it FROM pgdiode.plants. %s",
+                  WayRound(*stub)));
 }
 
 bool UsesPlainColumn(Node* node, void* /*context*/) {
