@@ -4,6 +4,11 @@
 #include "pgext/self_test.h"
 #include "pgext/shared/shim.h"
 
+extern "C" {
+#include <storage/sinval.h>
+#include <utils/inval.h>
+}
+
 namespace pgdiode {
 namespace {
 
@@ -35,6 +40,12 @@ const char* ShowHistory() {
   return text.data();
 }
 
+// Each change of a catalog reaches a session as such a message.
+const char* ShowChanges() {
+  AcceptInvalidationMessages();
+  return psprintf(UINT64_FORMAT " " INT64_FORMAT, SharedInvalidMessageCounter, PgReloadTime);
+}
+
 // The plant's can change at any failover. Only the titles of running processes would need a restart.
 void LetClusterNameBeReloaded() {
   config_generic* const found = FindSetting("cluster_name");
@@ -49,6 +60,7 @@ void DefineSettings() {
   static char* state = nullptr;
   static char* reason = nullptr;
   static char* history = nullptr;
+  static char* changes = nullptr;
   if (BulletinOfMirror() == nullptr) return;
   DefineCustomStringVariable("pgdiode.state", "The state of this mirror.", nullptr, &state, "", PGC_USERSET,
                              GUC_NO_SHOW_ALL, nullptr, nullptr, ShowState);
@@ -56,6 +68,9 @@ void DefineSettings() {
                              GUC_NO_SHOW_ALL, nullptr, nullptr, ShowReason);
   DefineCustomStringVariable("pgdiode.history", "Which of the plant's histories it serves.", nullptr,
                              &history, "", PGC_USERSET, GUC_NO_SHOW_ALL, nullptr, nullptr, ShowHistory);
+  DefineCustomStringVariable("pgdiode.changes",
+                             "Stays the same while this session's catalogs and settings do.", nullptr,
+                             &changes, "", PGC_USERSET, GUC_NO_SHOW_ALL, nullptr, nullptr, ShowChanges);
   LetClusterNameBeReloaded();
 }
 

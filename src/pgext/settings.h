@@ -5,7 +5,8 @@
 
 namespace pgdiode {
 
-// Defines pgdiode.state, pgdiode.reason and pgdiode.history, and lets cluster_name be reloaded.
+// Defines pgdiode.state, pgdiode.reason, pgdiode.history and pgdiode.changes, and lets cluster_name be
+// reloaded.
 void DefineSettings();
 
 }  // namespace pgdiode

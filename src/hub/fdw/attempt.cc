@@ -20,7 +20,8 @@ constexpr int64 kCommitDisorderUs = 1'000'000;
 constexpr const char* kStateSql =
     "SELECT pg_catalog.current_setting('pgdiode.state'), pg_catalog.current_setting('pgdiode.reason'), "
     "pg_catalog.pg_last_wal_replay_lsn(), pg_catalog.pg_last_xact_replay_timestamp(), "
-    "pg_catalog.current_setting('pgdiode.history', true), pg_catalog.pg_postmaster_start_time()";
+    "pg_catalog.current_setting('pgdiode.history', true), pg_catalog.pg_postmaster_start_time(), "
+    "pg_catalog.current_setting('pgdiode.changes', true)";
 // All historians are asked together, so one plant's locked catalog must not keep the others waiting.
 constexpr const char* kCatalogSettingsSql =
     "pg_catalog.set_config('search_path', 'pg_catalog', true), pg_catalog.set_config('jit', 'off', true), "
@@ -43,10 +44,22 @@ const char* LsnText(uint64 lsn) {
 
 const char* FirstLine(const char* message) { return pnstrdup(message, strcspn(message, "\n")); }
 
+const char* NameOfPrepared(uint64 digest) { return psprintf("pgdiode " UINT64_FORMAT, digest); }
+
 bool SendStatement(PGconn* connection, const char* sql, const Parameters& parameters = {}) {
   return sql == nullptr || PQsendQueryParams(connection, sql, static_cast<int>(parameters.types.size()),
                                              parameters.types.data(), parameters.values.data(),
                                              parameters.lengths.data(), parameters.formats.data(), 1) == 1;
+}
+
+// For a statement that the mirror's session may have prepared. Its parameters are texts.
+bool SendUsual(Connection& to, const char* sql, std::initializer_list<const char*> texts = {}) {
+  const int count = static_cast<int>(texts.size());
+  const uint64 digest = DigestOf(sql);
+  if (to.session().prepared.Has(digest))
+    return PQsendQueryPrepared(to.get(), NameOfPrepared(digest), count, texts.begin(), nullptr, nullptr, 1) ==
+           1;
+  return PQsendQueryParams(to.get(), sql, count, nullptr, texts.begin(), nullptr, nullptr, 1) == 1;
 }
 
 bool SendDescribe(PGconn* connection, const char* sql) {
@@ -164,13 +177,14 @@ void Attempt::Send() {
       question_->reads_catalog ? psprintf("%s, %s", kStateSql, kCatalogSettingsSql) : kStateSql;
   // The state is flushed by itself, so that no time is spent on a long query whose answer would be rejected.
   // A snapshot that is kept comes in a later transaction, so that it is no older than the state's position.
+  preparations_left_ = 0;
   const bool sent =
+      Prepare(state_sql) && Prepare(question_->settings.sql) && Prepare(kPositionSql) &&
       SendIfIncluded(Step::kState, state_sql) &&
       (Includes(Step::kStateSync) ? PQpipelineSync(to) : PQsendFlushRequest(to)) == 1 &&
       (!Includes(Step::kLocks) ||
        (PQsendPrepare(to, "", question_->locks_sql, 0, nullptr) == 1 && PQpipelineSync(to) == 1)) &&
-      SendIfIncluded(Step::kBegin, "BEGIN ISOLATION LEVEL REPEATABLE READ") &&
-      SendIfIncluded(Step::kSettings, question_->settings.sql) &&
+      SendIfIncluded(Step::kBegin, "BEGIN ISOLATION LEVEL REPEATABLE READ") && SendSettings() &&
       SendIfIncluded(Step::kSavepoint, "SAVEPOINT scan") && SendDescribe(to, question_->columns_sql) &&
       SendStatement(to, question_->rows_sql, question_->parameters) &&
       SendStatement(to, question_->labels_sql) && SendStatement(to, question_->absence_sql) && SendEnding();
@@ -178,8 +192,28 @@ void Attempt::Send() {
   sent ? Flush() : FailAsLost();
 }
 
+// Parsing and planning the statements around a small scan would take longer than the scan. If one cannot be
+// prepared, the connection is closed.
+bool Attempt::Prepare(const char* sql) {
+  RecentDigests& prepared = connection_->session().prepared;
+  if (sql == nullptr || prepared.IsFull() || prepared.Has(DigestOf(sql))) return true;
+  prepared.Add(DigestOf(sql));
+  ++preparations_left_;
+  return PQsendPrepare(connection(), NameOfPrepared(DigestOf(sql)), sql, 0, nullptr) == 1;
+}
+
+bool Attempt::SendSettings() const {
+  const MirrorSettings& own = question_->settings;
+  if (!Includes(Step::kSettings) || own.objections_sql == nullptr)
+    return SendIfIncluded(Step::kSettings, own.sql);
+  const MirrorSession& session = connection_->session();
+  const bool has_passed = own.objections_digest != 0 && session.passed.Has(own.objections_digest);
+  return SendUsual(*connection_, own.sql,
+                   {own.objections_sql, has_passed ? session.changes.data() : nullptr});
+}
+
 bool Attempt::SendIfIncluded(Step step, const char* sql) const {
-  return !Includes(step) || SendStatement(connection(), sql);
+  return !Includes(step) || SendUsual(*connection_, sql);
 }
 
 // Sends all that follows the question's own statements.
@@ -188,7 +222,7 @@ bool Attempt::SendEnding() {
       SendIfIncluded(Step::kRollback, "ROLLBACK TO scan") && SendIfIncluded(Step::kRelease, "RELEASE scan");
   if (Includes(Step::kRedefined)) {
     const List* const check =
-        RedefinitionCheckSql(question_->historian->hides_catalog, connection_->has_check());
+        RedefinitionCheckSql(question_->historian->hides_catalog, connection_->session().has_check);
     check_statements_left_ = list_length(check);
     for (const char* sql : Each<char>(check)) sent = sent && SendStatement(connection(), sql);
   }
@@ -231,6 +265,8 @@ bool Attempt::Includes(Step step) const {
     case Step::kLastRollback:
     case Step::kLastSync:
       return unread_rollback_;
+    case Step::kPrepare:
+      return preparations_left_ > 0;
     case Step::kState:
     case Step::kPosition:
       return first;
@@ -274,6 +310,7 @@ void Attempt::NextStep() {
 }
 
 void Attempt::EndStatement() {
+  if (step_ == Step::kPrepare && --preparations_left_ > 0) return;
   if (step_ == Step::kRedefined && --check_statements_left_ > 0) return;
   if (step_ != Step::kSkipped) NextStep();
 }
@@ -320,13 +357,14 @@ void Attempt::Take(const PGresult* result) {
 }
 
 void Attempt::TakeState(const PGresult* result) {
-  if (PQntuples(result) != 1 || PQnfields(result) < 6) return FailAsLost();
+  if (PQntuples(result) != 1 || PQnfields(result) < 7) return FailAsLost();
   const ServedHistory history = ServedHistory::Parse(PQgetvalue(result, 0, 4));
   if (!history.known()) {
     return Fail(Outcome::kUnreachable,
                 "it does not show which history it serves. If it runs pgdiode 0.5.0 or older, upgrade it");
   }
   server_start_ = static_cast<TimestampTz>(Uint64At(result, 5));
+  changes_ = pstrdup(PQgetvalue(result, 0, 6));
   answer_.state = pstrdup(PQgetvalue(result, 0, 0));
   answer_.reason = pstrdup(PQgetvalue(result, 0, 1));
   answer_.position = Uint64At(result, 2);
@@ -358,7 +396,14 @@ void Attempt::TakeState(const PGresult* result) {
 
 void Attempt::TakeSettings(const PGresult* result) {
   const char* const difference = question_->settings.Difference(result);
-  if (difference == nullptr) return;
+  if (difference == nullptr) {
+    // A later scan has looked by an older snapshot.
+    if (!Includes(Step::kState) || question_->settings.objections_digest == 0) return;
+    MirrorSession& session = connection_->session();
+    if (strcmp(session.changes.data(), changes_) != 0) session.passed = {};
+    strlcpy(session.changes.data(), changes_, session.changes.size());
+    return session.passed.Add(question_->settings.objections_digest);
+  }
   if (IsOneOf(difference, {CureForHiddenCatalogs()})) return Fail(Outcome::kRefused, difference);
   // An older session on the mirror has the settings of its login, so the next attempt opens a new one.
   if (keys_tried_ == 0) return Fail(Outcome::kInterrupted, difference);
@@ -440,7 +485,7 @@ void Attempt::TakeError(const PGresult* result) {
   if (IsOneOf(pnstrdup(code, 2), {"08", "40", "53", "57", "58", "XX"}) || IsOneOf(code, {"25P03", "25P04"}))
     return Fail(Outcome::kInterrupted, message);
   if (step_ == Step::kState) return Fail(Outcome::kUnreachable, psprintf("it is no mirror: %s", message));
-  if (step_ == Step::kSettings)
+  if (step_ == Step::kSettings || step_ == Step::kPrepare)
     answer_.sqlstate = ERRCODE_FDW_ERROR;  // No handler may take it for the query's.
   FailScan(Outcome::kError, message);
 }
@@ -454,7 +499,7 @@ void Attempt::Complete() {
     historian->seen.server_start = server_start_;
     strlcpy(historian->seen.mirror.data(), answer_.mirror, historian->seen.mirror.size());
   }
-  if (Includes(Step::kRedefined)) connection_->NoteCheck();
+  if (Includes(Step::kRedefined)) connection_->session().has_check = true;
   if (failure_ == nullptr) {
     store_->CompleteBatch(batch_, historian);
   } else {

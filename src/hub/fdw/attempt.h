@@ -33,6 +33,7 @@ class Attempt {
     kLogin,
     kLastRollback,
     kLastSync,
+    kPrepare,
     kState,
     kStateSync,
     kLocks,
@@ -60,6 +61,8 @@ class Attempt {
   void ContinueLogin();
   void FailLogin();
   void Send();
+  bool Prepare(const char* sql);
+  bool SendSettings() const;
   bool SendIfIncluded(Step step, const char* sql) const;
   bool SendEnding();
   void Flush();
@@ -86,7 +89,10 @@ class Attempt {
   Connection* connection_ = nullptr;  // Null once the attempt has ended.
   bool unread_rollback_ = false;
   int keys_tried_ = 0;
-  int check_statements_left_ = 0;  // Only kRedefined has several.
+  // Only these two steps have several statements.
+  int preparations_left_ = 0;
+  int check_statements_left_ = 0;
+  const char* changes_ = "";  // The mirror's pgdiode.changes, before the question's snapshot.
   uint64 stale_from_ = kOnlyLive;
   Step step_ = Step::kEnded;
   int16 events_ = 0;

@@ -169,7 +169,7 @@ void Connection::Close() {
   connection_ = nullptr;
   identity_ = nullptr;
   unread_rollback_ = false;
-  has_check_ = false;
+  session_ = {};
 }
 
 // A signal handler cannot call libpq, so the descriptor and its memory are freed at the next use.

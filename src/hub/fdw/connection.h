@@ -4,6 +4,7 @@
 #include <csignal>
 #include <utility>
 
+#include "hub/fdw/digests.h"
 #include "hub/fdw/hub_keys.h"
 #include "hub/fdw/options.h"
 
@@ -37,6 +38,15 @@ PGconn* BeginLogin(const MirrorAddress& mirror, const Login& login, const HubKey
 // Whether the supervisor has found that the mirror does not answer.
 bool IsUnhealthy(const MirrorAddress& mirror);
 
+// What the hub knows of a mirror's session, while its connection is open.
+struct MirrorSession {
+  bool has_check = false;  // It has prepared the check of redefinitions.h.
+  RecentDigests prepared;  // Of the other statements that it has prepared.
+  // The objections of which it has found none since its pgdiode.changes became `changes`.
+  RecentDigests passed;
+  std::array<char, 48> changes{};
+};
+
 // It must stay in place for the rest of the session, since a timer's signal handler visits it.
 class Connection {
  public:
@@ -51,9 +61,7 @@ class Connection {
   void SendRollback();
   // Whether the replies to SendRollback() are still to be read. The caller must then read them.
   bool TakeUnreadRollback() { return std::exchange(unread_rollback_, false); }
-  // Whether the mirror's session has prepared the check of redefinitions.h.
-  bool has_check() const { return has_check_; }
-  void NoteCheck() { has_check_ = true; }
+  MirrorSession& session() { return session_; }
   // Never waits. The mirror ends a running statement within 100 ms.
   void Close();
 
@@ -72,7 +80,7 @@ class Connection {
   volatile sig_atomic_t idle_socket_ = -1;
   volatile int64 idle_until_ms_ = 0;
   bool unread_rollback_ = false;
-  bool has_check_ = false;
+  MirrorSession session_;
   bool taken_ = false;
   bool listed_ = false;
   Connection* volatile next_ = nullptr;

@@ -1,8 +1,6 @@
 // What the hub asks of one historian, and how that ended.
 #pragma once
 
-#include <algorithm>
-
 #include "hub/fdw/enums.h"
 #include "hub/fdw/historians.h"
 #include "hub/fdw/scan_log.h"
@@ -30,20 +28,13 @@ struct Reading {
     }
   }
 
-  // Whether a recent scan has found none of the objections with that digest.
-  bool HasPassed(uint64 digest) const { return std::ranges::find(passed, digest) != passed.end(); }
-  void NotePassed(uint64 digest) {
-    if (!HasPassed(digest)) passed[passed_count++ % passed.size()] = digest;
-  }
-
   Historian* historian = nullptr;
   Answer* first = nullptr;           // To the first scan that asked.
   Connection* connection = nullptr;  // Its open transaction has that answer's snapshot.
   List* checked_tables = NIL;        // An OID for each scan that has looked for redefinitions.
   bool owes_check = false;           // The last scan has not looked.
   ScanLog scans;
-  std::array<uint64, 64> passed{};
-  size_t passed_count = 0;
+  RecentDigests passed;  // Of the objections of which a scan has found none.
 };
 
 // Any of the statements may be null. They run in one transaction, so the table cannot change between them.

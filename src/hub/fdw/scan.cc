@@ -19,7 +19,6 @@ extern "C" {
 #include <access/parallel.h>
 #include <access/xact.h>
 #include <commands/explain.h>
-#include <common/hashfn.h>
 #if PG_VERSION_NUM >= 180000
 #include <commands/explain_format.h>
 #endif
@@ -163,7 +162,7 @@ class FleetScan {
   }
 
   // A custom setting may change between rescans.
-  const char* CurrentObjections(std::span<const Question> questions) const {
+  const char* CurrentObjections(std::span<const Question> questions, bool& of_catalogs) const {
     SqlList objections;
     objections.Add(statement_.objections_sql);
     const char* const functions = statement_.functions_sql;
@@ -171,20 +170,23 @@ class FleetScan {
     if (*functions != '\0' && !std::ranges::all_of(questions, has_route))
       objections.Add(AnyTextSql(RouteObjectionsSql(functions)));
     for (const FleetTable* table : tables_) {
-      if (const char* custom = CustomSettingObjectionsSql(table->schema(), table->name(), functions))
-        objections.Add(AnyTextSql(custom));
+      const char* const custom = CustomSettingObjectionsSql(table->schema(), table->name(), functions);
+      if (custom != nullptr) objections.Add(AnyTextSql(custom));
+      of_catalogs &= custom == nullptr;
     }
     return objections.sql();
   }
 
   // A mirror's snapshot lasts for the statement, so the same objections need not be sought twice.
-  void SetSettings(std::span<Question> questions, const char* objections, uint64 digest) const {
+  void SetSettings(std::span<Question> questions, const char* objections, uint64 digest,
+                   bool of_catalogs) const {
     std::array<std::optional<MirrorSettings>, 2> made;
     for (Question& question : questions) {
-      const bool passed = question.reading->HasPassed(digest);
+      const bool passed = question.reading->passed.Has(digest);
       std::optional<MirrorSettings>& own = made[passed ? 1 : 0];
       if (!own) own = OnMirrors(passed ? "" : objections);
       question.settings = *own;
+      question.settings.objections_digest = of_catalogs && !passed ? digest : 0;
     }
   }
 
@@ -228,13 +230,13 @@ class FleetScan {
     auto* const rows = New<RowStore>(types);
     Readings& readings = Readings::Of(*node_->ps.state);
     const std::span<Question> questions = WriteQuestions();
-    const char* const objections = CurrentObjections(questions);
-    const uint64 digest = hash_bytes_extended(reinterpret_cast<const unsigned char*>(objections),
-                                              static_cast<int>(strlen(objections)), 0);
+    bool of_catalogs = true;
+    const char* const objections = CurrentObjections(questions, of_catalogs);
+    const uint64 digest = DigestOf(objections);
     const auto ask = [&](ZoneYears years) {
       readings.Attach(questions, *node_, linitial_oid(table_oids_),
                       /*may_repeat=*/statement_.needs.zones != NIL);
-      SetSettings(questions, objections, digest);
+      SetSettings(questions, objections, digest, of_catalogs);
       SetZoneRules(questions, years);
       return AskAll(questions, tolerance, *rows);
     };
@@ -253,7 +255,7 @@ class FleetScan {
     rows_ = rows;
     for (const Question& question : questions) {
       if (question.warns_of_lack) WarnOfLack(question);
-      if (question.rows_sql != nullptr) question.reading->NotePassed(digest);
+      if (question.rows_sql != nullptr) question.reading->passed.Add(digest);
     }
     MemoryContextSwitchTo(caller);
   }

@@ -19,8 +19,9 @@ struct LoggedScan {
 
 Question DeepCopy(const Question& question) {
   Question copy = question;
-  CopyStrings({&copy.table, &copy.locks_sql, &copy.settings.sql, &copy.absence_sql, &copy.lacks,
-               &copy.missing, &copy.columns_sql, &copy.rows_sql, &copy.labels_sql});
+  CopyStrings({&copy.table, &copy.locks_sql, &copy.settings.sql, &copy.settings.objections_sql,
+               &copy.absence_sql, &copy.lacks, &copy.missing, &copy.columns_sql, &copy.rows_sql,
+               &copy.labels_sql});
   copy.enums = NIL;
   for (const ExpectedEnum* each : Each<ExpectedEnum>(question.enums))
     copy.enums = lappend(copy.enums, New<ExpectedEnum>(*each));

@@ -81,13 +81,13 @@ const char* ChosenValueSql(SettingSet one) {
 }
 
 // Evaluates the objections with pg_catalog as the search path. A later call must put that back.
-void AddObjections(SqlList& calls, const char* expressions) {
-  calls.Add(
-      psprintf("pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true), "
-               "pg_catalog.set_config('jit', 'off', true), COALESCE(%s) AS objection, "
-               "pg_catalog.set_config('jit', NULL, true)",
-               expressions));
-}
+constexpr const char* kObjectionsSql =
+    "pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true), pg_catalog.set_config('jit', 'off', "
+    "true), "
+    "CASE WHEN COALESCE(pg_catalog.current_setting('pgdiode.changes', true) OPERATOR(pg_catalog.<>) $2, "
+    "true) "
+    "THEN (SELECT word FROM pg_catalog.ts_stat($1) LIMIT 1) END AS objection, "
+    "pg_catalog.set_config('jit', NULL, true)";
 
 }  // namespace
 
@@ -146,8 +146,13 @@ MirrorSettings MirrorSettings::For(SettingSet used, const char* objections) {
   const SettingSet chosen = ChosenBySession(kAllSettings) | SettingsIn(settings.chosen_settings);
   const SettingSet compared = used & ~chosen;
   SqlList calls;
+  const char* objections_sql = nullptr;
   if (*objections != '\0') {
-    AddObjections(calls, objections);
+    calls.Add(kObjectionsSql);
+    objections_sql = psprintf(
+        "SELECT array_to_tsvector(ARRAY[word]) FROM (SELECT COALESCE(%s) OFFSET 0) o (word) WHERE word IS "
+        "NOT NULL",
+        objections);
     ever_passed |= kSearchPath;
   }
   ForEachSetting(kAllSettings, [&](SettingSet one) {
@@ -164,7 +169,9 @@ MirrorSettings MirrorSettings::For(SettingSet used, const char* objections) {
                        FirstSetting(one),
                        value_sql == nullptr ? "NULL" : value_sql));  // Null stands for the plant's value.
   });
-  return {calls.empty() ? nullptr : psprintf("SELECT %s", calls.sql()), compared};
+  return {.sql = calls.empty() ? nullptr : psprintf("SELECT %s", calls.sql()),
+          .objections_sql = objections_sql,
+          .compared = compared};
 }
 
 const char* MirrorSettings::Difference(const PGresult* result) const {

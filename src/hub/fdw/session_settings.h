@@ -61,7 +61,11 @@ struct MirrorSettings {
   // Given the statement's result, why the hub would not answer as the plant does. Null if it would.
   const char* Difference(const PGresult* result) const;
 
+  // With objections, $1 is their query. It is not run if the mirror's pgdiode.changes is still $2.
   const char* sql = nullptr;
+  const char* objections_sql = nullptr;
+  // Set if they depend on nothing but the plant's catalogs and configuration.
+  uint64 objections_digest = 0;
   SettingSet compared = 0;
 };
 
