@@ -59,7 +59,9 @@ def postgres_fdw(lab: Lab) -> Iterator[Session]:
         options = f"-p {port} -c listen_addresses=127.0.0.1 -c unix_socket_directories="
         lab.site.run([programs / "pg_ctl", "start", "-D", data, "-l", data / "log", "-o", options])
         stack.callback(lab.site.run, [programs / "pg_ctl", "stop", "-D", data, "-m", "fast"])
-        server = stack.enter_context(psycopg.connect(f"host=127.0.0.1 port={port} user=postgres", autocommit=True))
+        server = stack.enter_context(
+            psycopg.connect(f"host=127.0.0.1 port={port} user=postgres", autocommit=True)
+        )
         server.execute("CREATE EXTENSION postgres_fdw; SET timezone = 'UTC'; SET jit = off")
         for historian in lab.historians:
             name, login = historian.name, login_of(historian.mirrors[0])
@@ -81,7 +83,9 @@ def union_all(query: everyday.Query, names: list[str]) -> str:
     return " UNION ALL ".join(f"SELECT '{name}', * FROM ({form}) q" for name, form in forms.items())
 
 
-def measure(query: everyday.Query, lab: Lab, hubs: dict[str, Session], stock: Session | None) -> dict[str, float]:
+def measure(
+    query: everyday.Query, lab: Lab, hubs: dict[str, Session], stock: Session | None
+) -> dict[str, float]:
     """Prints a row of the table, and returns each way's time."""
     historians = {h.name: h for h in lab.historians}
     names = query.asks(list(historians))
@@ -92,19 +96,28 @@ def measure(query: everyday.Query, lab: Lab, hubs: dict[str, Session], stock: Se
             raise LabError(f"{title} gives a wrong answer to {query.name}")
         pulled += hub.execute("SELECT sum(rows) FROM pgdiode.last_query").fetchall()[0]
     with contextlib.ExitStack() as stack:
-        ways = {"Floor": [(stack.enter_context(historians[n].mirrors[0].connect()), query.on_plant(n)) for n in names]}
+        ways = {
+            "Floor": [
+                (stack.enter_context(historians[n].mirrors[0].connect()), query.on_plant(n)) for n in names
+            ]
+        }
         ways |= {title: [(hub, query.on_hub)] for title, hub in hubs.items()}
         ways |= {"postgres_fdw": [(stock, union_all(query, names))]} if stock else {}
         timed(ways["Floor"])
         runs: dict[str, list[float]] = {title: [] for title in ways}
         while busy := [
-            title for title, times in runs.items()
+            title
+            for title, times in runs.items()
             if len(times) < 3 or (len(times) < 200 and sum(times) < 1000 * _SECONDS_FOR_A_QUERY)
         ]:
             for title in busy:
                 runs[title].append(timed(ways[title]))
     medians = {title: statistics.median(times) for title, times in runs.items()}
-    cells = [f"{len(expected):,}", ", ".join(f"{count:,}" for count in pulled), *(f"{ms:,.2f}" for ms in medians.values())]
+    cells = [
+        f"{len(expected):,}",
+        ", ".join(f"{count:,}" for count in pulled),
+        *(f"{ms:,.2f}" for ms in medians.values()),
+    ]
     print(f"| {query.name} | {' | '.join(cells)} | {medians['Hub'] / medians['Floor']:.1f} |", flush=True)
     return medians
 
@@ -126,7 +139,9 @@ def compare(lab: Lab, args: argparse.Namespace) -> None:
         times = [measure(query, lab, sessions, stock) for query in chosen]
         for title in titles[1:] if times else ():
             ratios = [each[title] / each["Floor"] for each in times]
-            print(f"{title}: {statistics.geometric_mean(ratios):.2f} times the floor by geometric mean, and {max(ratios):,.1f} at worst")
+            print(
+                f"{title}: {statistics.geometric_mean(ratios):.2f} times the floor by geometric mean, and {max(ratios):,.1f} at worst"
+            )
 
 
 def main() -> int:
@@ -134,7 +149,12 @@ def main() -> int:
     add = parser.add_argument
     add("--dir", help="the lab's directory (a temporary one)")
     add("--historians", type=arguments.at_least(2), default=4, help="(4)")
-    add("--tags", type=arguments.at_least(80), default=500, help="of each, with 5,040 readings and 2 MB a tag (500)")
+    add(
+        "--tags",
+        type=arguments.at_least(80),
+        default=500,
+        help="of each, with 5,040 readings and 2 MB a tag (500)",
+    )
     add("--pg-bin", default=Options.pg_bin, metavar="DIR", help="PostgreSQL's programs (%(default)s)")
     add("--beside", type=Path, metavar="PROGRAM", help="another build's pgdiode, for a second hub")
     add("--fdw", action="store_true", help="also time postgres_fdw")
@@ -153,7 +173,9 @@ def main() -> int:
     )
     with (
         arguments.lab_directory(args.dir) as directory,
-        Lab.up(directory, options, lambda h: everyday.fill(h, int(h.name[1:]), args.pg_bin, args.tags), 900) as lab,
+        Lab.up(
+            directory, options, lambda h: everyday.fill(h, int(h.name[1:]), args.pg_bin, args.tags), 900
+        ) as lab,
     ):
         compare(lab, args)
     return 0

@@ -58,7 +58,15 @@ def fill(historian: Historian, site: int, pg_bin: str, tags: int, thin: int = 1)
     """A site has 5,040 readings for each tag, or one in `thin` of them."""
     variables = [f"--set={name}={value}" for name, value in dict(site=site, tags=tags, thin=thin).items()]
     schema = Path(__file__).with_name("everyday_schema.sql")
-    psql = [Path(pg_bin, "psql"), "-Xq", "--set=ON_ERROR_STOP=1", *variables, "-f", schema, historian.primary.dsn]
+    psql = [
+        Path(pg_bin, "psql"),
+        "-Xq",
+        "--set=ON_ERROR_STOP=1",
+        *variables,
+        "-f",
+        schema,
+        historian.primary.dsn,
+    ]
     subprocess.run(psql, check=True, stdout=subprocess.DEVNULL)
 
 

@@ -52,7 +52,12 @@ class Hub(Node, Database):
     @classmethod
     @contextlib.contextmanager
     def over(
-        cls, site: Site, historians: dict[str, Historian], pg_bin: str, program: Path | None = None, **settings: Any
+        cls,
+        site: Site,
+        historians: dict[str, Historian],
+        pg_bin: str,
+        program: Path | None = None,
+        **settings: Any,
     ) -> Iterator[Self]:
         """A running hub of those historians, under those names. They may be of several labs.
 

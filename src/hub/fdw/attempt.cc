@@ -172,6 +172,7 @@ void Attempt::Send() {
     answer_.sqlstate = ERRCODE_FDW_ERROR;
     return Fail(Outcome::kError, "an infinite interval needs a plant on PostgreSQL 17 or later");
   }
+  connection_->session().is_spent |= question_->is_readers;
   unread_rollback_ = connection_->TakeUnreadRollback();
   const char* const state_sql =
       question_->reads_catalog ? psprintf("%s, %s", kStateSql, kCatalogSettingsSql) : kStateSql;

@@ -205,6 +205,7 @@ Connection& ConnectionPool::Take() {
 }
 
 void ConnectionPool::GiveBack(Connection& connection) {
+  if (connection.session_.is_spent) connection.Close();
   if (connection.get() != nullptr) {
     for (Connection* each : Each<Connection>(connections_)) {
       if (!each->taken_) each->Close();

@@ -40,6 +40,7 @@ bool IsUnhealthy(const MirrorAddress& mirror);
 
 // What the hub knows of a mirror's session, while its connection is open.
 struct MirrorSession {
+  bool is_spent = false;   // It has run a reader's own query, which may have left anything behind.
   bool has_check = false;  // It has prepared the check of redefinitions.h.
   RecentDigests prepared;  // Of the other statements that it has prepared.
   // The objections of which it has found none since its pgdiode.changes became `changes`.

@@ -73,15 +73,27 @@ const char* MayUseSql(const char* catalogs, const char* functions) {
                   catalogs, functions);
 }
 
+bool IsReadersCustom(const config_generic& setting) {
+  constexpr std::string_view kOurs = "pgdiode.";
+  return (setting.flags & GUC_CUSTOM_PLACEHOLDER) != 0 && IsReaders(setting.source) &&
+         pg_strncasecmp(setting.name, kOurs.data(), kOurs.size()) != 0;
+}
+
 }  // namespace
 
+void RequireNoCustomSettings() {
+  for (const config_generic* setting : EverySetting()) {
+    if (!IsReadersCustom(*setting)) continue;
+    ereport(ERROR, errcode(ERRCODE_FDW_ERROR),
+            errmsg("the query of pgdiode.each() may read %s, which a hub does not pass on", setting->name),
+            errhint("RESET it, or use a route."));
+  }
+}
+
 const char* CustomSettingObjectionsSql(const char* schema, const char* table, const char* functions_sql) {
-  constexpr std::string_view kOurs = "pgdiode.";
   SqlList own;
   for (const config_generic* setting : EverySetting()) {
-    if ((setting->flags & GUC_CUSTOM_PLACEHOLDER) == 0 || !IsReaders(setting->source) ||
-        pg_strncasecmp(setting->name, kOurs.data(), kOurs.size()) == 0)
-      continue;
+    if (!IsReadersCustom(*setting)) continue;
     own.Add(psprintf("(%s, %s)", quote_literal_cstr(setting->name),
                      Utf8BytesSql(GetConfigOptionByName(setting->name, nullptr, false))));
   }

@@ -11,4 +11,7 @@ namespace pgdiode::hub {
 // session has set none.
 const char* CustomSettingObjectionsSql(const char* schema, const char* table, const char* functions_sql);
 
+// For a query that may read any of them.
+void RequireNoCustomSettings();
+
 }  // namespace pgdiode::hub

@@ -1,6 +1,7 @@
 #include "hub/fdw/fanout.h"
 
 #include "hub/fdw/attempt.h"
+#include "hub/fdw/routes.h"
 #include "hub/fdw/settings.h"
 
 extern "C" {
@@ -33,6 +34,11 @@ class Inquiry {
                   .outcome = Outcome::kRefused,
                   .reason = psprintf("\"%s\" is mapped to no role of that plant",
                                      GetUserNameFromId(GetSessionUserId(), false))});
+    }
+    if (question.is_readers && !HasRoute(historian.name)) {
+      return End({.historian = &historian,
+                  .outcome = Outcome::kRefused,
+                  .reason = R"(only a person whose mapping has "direct = true" may call pgdiode.each())"});
     }
     if (const Answer* earlier = question.EarlierAnswer()) return Continue(*earlier);
     const List* const mirrors = settings.use_audit_mirrors ? historian.audit_mirrors : historian.mirrors;

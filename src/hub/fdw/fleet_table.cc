@@ -96,6 +96,7 @@ FleetTable::FleetTable(const TableUse& use)
       only_(use.only),
       names_historian_(use.names_historian),
       call_sql_(IsCalledTable(use.table) ? use.call_sql : nullptr),
+      readers_sql_(use.is_readers_query ? kUnknownQuery : nullptr),
       lacks_(Lacks::In(GetForeignTable(use.table)->options)),
       unlike_at_(ListOption(GetForeignTable(use.table)->options, "unlike_at")),
       encodings_(use.table),
@@ -197,6 +198,7 @@ Question FleetTable::QuestionFor(Historian* historian, const char* sql, std::spa
 }
 
 Question FleetTable::QuestionOfTable(Historian* historian) const {
+  if (readers_sql_ != nullptr) return {.table = name_sql_, .rows_sql = readers_sql_};
   if (call_sql_ != nullptr) return {.table = name_sql_, .rows_sql = CallSql()};
   const auto listed_in = [&](const List* names) {
     return historian != nullptr && IsOneOf(historian->name, names);

@@ -22,11 +22,15 @@ struct TableUse {
   // to it.
   List* columns = NIL;
   bool names_historian = false;
+  bool is_readers_query = false;  // It is pgdiode.plants, in whose place pgdiode.each() has a query.
 };
 
 // Stands in a statement's text for a query of the table that is used at that place among its uses. That query
 // differs between historians.
 const char* TableSlotSql(int place);
+
+// What EXPLAIN shows for the query of pgdiode.each(), which is known only as the scan runs.
+constexpr const char* kUnknownQuery = "...";
 
 class FleetTable {
  public:
@@ -34,6 +38,8 @@ class FleetTable {
 
   // Asks for `sql`, whose slots stand for `tables`. A null `historian` is one that lacks nothing.
   static Question QuestionFor(Historian* historian, const char* sql, std::span<FleetTable* const> tables);
+
+  void SetReadersQuery(const char* sql) { readers_sql_ = sql; }
 
   const char* schema() const { return schema_; }
   const char* name() const { return name_; }
@@ -75,7 +81,8 @@ class FleetTable {
   const char* name_sql_;
   bool only_;
   bool names_historian_;
-  const char* call_sql_;  // Null for a plant's table.
+  const char* call_sql_;     // Null for a plant's table.
+  const char* readers_sql_;  // Null unless it stands for pgdiode.each().
   Lacks lacks_;
   const List* unlike_at_;
   PlantEncodings encodings_;

@@ -51,6 +51,10 @@ CREATE FUNCTION pgdiode.whole_as_name(anyelement, text) RETURNS anyelement
 CREATE FUNCTION pgdiode.part(internal) RETURNS SETOF record
   LANGUAGE c STABLE PARALLEL RESTRICTED AS 'pgdiode_hub', 'pgdiode_stub';
 
+CREATE FUNCTION pgdiode.each(query text) RETURNS SETOF record
+  LANGUAGE c STABLE PARALLEL RESTRICTED AS 'pgdiode_hub', 'pgdiode_each';
+COMMENT ON FUNCTION pgdiode.each IS 'Runs a query on every historian. The list of columns must begin with historian text';
+
 -- The second halves of aggregates, for which PostgreSQL has none. See halves.h.
 CREATE FUNCTION pgdiode.keep_first(anyelement, anyelement) RETURNS anyelement IMMUTABLE STRICT LANGUAGE sql AS 'SELECT $1';
 CREATE AGGREGATE pgdiode.sole(anyelement) (SFUNC = pgdiode.keep_first, STYPE = anyelement);

@@ -1,6 +1,7 @@
 #include "hub/fdw/local_rows.h"
 
 #include "hub/fdw/query_tree.h"
+#include "hub/fdw/settings.h"
 #include "hub/fdw/stubs.h"
 
 extern "C" {
@@ -20,11 +21,15 @@ namespace {
 constexpr double kMostLocalRows = 10'000;
 
 // SELECT FROM the entry WHERE conditions
-Query* QueryOf([[maybe_unused]] const Query& level, RangeTblEntry* entry, Node* conditions) {
+Query* QueryOf(const LocalRows& rows) {
+  const Query& level = *rows.level;
+  RangeTblEntry* const entry = Copy(rt_fetch(rows.place, level.rtable));
+  Node* const conditions = Copy(AllOf(rows.conditions));
+  for (Node* part : {conditions, As(entry->securityQuals)}) ChangeVarNodes(part, rows.place, 1, 0);
   auto* const query = makeNode(Query);
   query->commandType = CMD_SELECT;
   query->canSetTag = true;
-  query->rtable = lappend(NIL, entry = Copy(entry));
+  query->rtable = lappend(NIL, entry);
 #if PG_VERSION_NUM >= 160000
   if (entry->perminfoindex != 0) {
     query->rteperminfos = lappend(NIL, Copy(getRTEPermissionInfo(level.rteperminfos, entry)));
@@ -38,12 +43,6 @@ Query* QueryOf([[maybe_unused]] const Query& level, RangeTblEntry* entry, Node* 
   return query;
 }
 
-Query* QueryOf(const LocalRows& rows) {
-  Node* const conditions = Copy(AllOf(rows.conditions));
-  ChangeVarNodes(conditions, rows.place, 1, 0);
-  return QueryOf(*rows.level, rt_fetch(rows.place, rows.level->rtable), conditions);
-}
-
 }  // namespace
 
 // A subquery without FROM is left to the mirror, whose planner then sees its values.
@@ -51,12 +50,16 @@ bool LocalRows::AreIn(RangeTblEntry& entry) {
   if (entry.rtekind == RTE_CTE || entry.tablesample != nullptr ||
       (entry.rtekind == RTE_SUBQUERY && entry.subquery->rtable == NIL && !entry.subquery->hasTargetSRFs))
     return false;
+  if (entry.rtekind == RTE_RELATION) return !IsPlantTable(entry);
   Query query{.type = T_Query, .rtable = lappend(NIL, &entry)};
   const auto needs_more = [](Node* node, Index depth) {
     if (IsA(node, Var)) return As<Var>(node)->varlevelsup + 1 >= depth;
     if (IsA(node, Aggref)) return As<Aggref>(node)->agglevelsup + 1 >= depth;
     if (IsA(node, Query)) return As<Query>(node)->rowMarks != NIL;
-    if (IsA(node, FuncExpr)) return FindStub(As<FuncExpr>(node)->funcid) != nullptr;
+    if (const auto* const call = As<FuncExpr>(node); IsA(node, FuncExpr)) {
+      // The planner cannot tell how many rows code will return.
+      return call->funcid >= FirstNormalObjectId && (call->funcretset || FindStub(call->funcid) != nullptr);
+    }
     const auto* const inner = As<RangeTblEntry>(node);
     return IsA(node, RangeTblEntry) &&
            (IsPlantTable(*inner) || (inner->rtekind == RTE_CTE && inner->ctelevelsup + 1 >= depth));
@@ -93,7 +96,16 @@ Node* LocalRows::AsValue(const List* columns) const {
 
 LocalArrays::LocalArrays(const LocalRowsUse& use, Datum records, std::span<Historian*> historians)
     : use_(use), groups_(NewArray<std::span<ArrayBuildState*>>(use.has_key ? historians.size() : 1)) {
-  ArrayIterator items = array_create_iterator(DatumGetArrayTypeP(records), 0, nullptr);
+  ArrayType* const all = DatumGetArrayTypeP(records);
+  if (ARR_SIZE(all) * (use.has_key ? 1 : historians.size()) / 1024 >
+      static_cast<size_t>(settings.max_pull_kb)) {
+    ereport(ERROR, errcode(ERRCODE_CONFIGURATION_LIMIT_EXCEEDED),
+            errmsg("this query would send the mirrors more local rows than pgdiode.max_pull (%d kB)",
+                   settings.max_pull_kb),
+            errdetail("The planner has expected few."),
+            errhint("ANALYZE the table, or SET pgdiode.pushdown = off."));
+  }
+  ArrayIterator items = array_create_iterator(all, 0, nullptr);
   Datum item = 0;
   for (bool is_null = false; array_iterate(items, &item, &is_null);) {
     CHECK_FOR_INTERRUPTS();

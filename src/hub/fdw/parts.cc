@@ -48,6 +48,17 @@ bool LooksOutward(Node* value) {
       value, [](Node* node, Index depth) { return IsA(node, Var) && As<Var>(node)->varlevelsup > depth; });
 }
 
+// The places in the range table whose columns `value` uses.
+Bitmapset* PlacesIn(Node* value) {
+  Bitmapset* places = nullptr;
+  Contains(value, [&](Node* node, Index depth) {
+    if (IsA(node, Var) && As<Var>(node)->varlevelsup == depth)
+      places = bms_add_member(places, As<Var>(node)->varno);
+    return false;
+  });
+  return places;
+}
+
 // The executor checks rights, and a plan is made again after a change, only for what is in a range table.
 void KeepRelations(Query& from, Query& into) {
   const auto keep = [&](Node* node, Index /*depth*/) {
@@ -89,7 +100,7 @@ class Cutter {
 
   // The rest, or null if nothing is gained.
   Query* Cut() {
-    if (!SendSource()) return nullptr;
+    if (!SendSource() || KeepsJoinCondition()) return nullptr;
     bool whole = kept_ == NIL;
     if (IsGrouped(query_)) whole = whole && SendGroups();
     if (query_.hasWindowFuncs) whole = whole && SendWindows();
@@ -98,7 +109,8 @@ class Cutter {
     if (whole) SendLimit();
     WriteRest();
     const Verdict* const verdict = failed_ ? nullptr : ApplyRule(&part_, estimates_);
-    if (verdict == nullptr || (stages_ == 0 && !verdict->pairs_rows)) return nullptr;
+    if (verdict == nullptr || (stages_ == 0 && (!verdict->pairs_rows || MultipliesByLocalRows())))
+      return nullptr;
     Part* const part = WritePart(&part_, *verdict, around_);
     if (part == nullptr) return nullptr;
     part->stages = stages_ + (verdict->pairs_rows ? 1 : 0);
@@ -175,6 +187,23 @@ class Cutter {
       if (with != nullptr) verdict_ = with;
     }
     return true;
+  }
+
+  // Either of these could have the mirrors send all pairs of rows, where the hub needs only the rows.
+  bool KeepsJoinCondition() const {
+    for (Node* condition : Each<Node>(kept_)) {
+      if (bms_num_members(PlacesIn(condition)) > 1 && !ContainsStub(condition)) return true;
+    }
+    return false;
+  }
+  bool MultipliesByLocalRows() const {
+    Bitmapset* joined = PlacesIn(As(part_.jointree));
+    for (const RangeTblEntry* entry : Each<RangeTblEntry>(query_.rtable))
+      joined = bms_join(joined, PlacesIn(As(entry->subquery)));
+    for (const LocalRows* local : Each<LocalRows>(verdict_->local_rows)) {
+      if (local->level->rtable == query_.rtable && !bms_is_member(local->place, joined)) return true;
+    }
+    return false;
   }
 
   bool KeepsHistoriansApart(List* keys) const {

@@ -1,5 +1,6 @@
 #include "hub/fdw/planner.h"
 
+#include "hub/fdw/each.h"
 #include "hub/fdw/fleet_table.h"
 #include "hub/fdw/parts.h"
 #include "hub/fdw/plant_views.h"
@@ -145,7 +146,9 @@ void AddScanPath(PlannerInfo* root, RelOptInfo* rel, Oid /*table*/) {
 
 // The planner may have moved conditions down to the part. Its own path would call the function.
 void AddPartPath(PlannerInfo* root, RelOptInfo* rel, Index varno, RangeTblEntry* entry) {
-  const Part* const part = IS_DUMMY_REL(rel) ? nullptr : PartIn(*entry);
+  if (IS_DUMMY_REL(rel)) return;
+  const Part* part = PartIn(*entry);
+  if (part == nullptr) part = PartOfEach(*entry);
   if (part == nullptr) return;
   auto* const relation = New<FleetRelation>(
       FleetRelation{.varno = varno, .volatile_subplans = HasVolatileSubplan(*root), .part = part});

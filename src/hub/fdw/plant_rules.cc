@@ -4,6 +4,7 @@
 
 #include "hub/fdw/assumptions.h"
 #include "hub/fdw/constants.h"
+#include "hub/fdw/each.h"
 #include "hub/fdw/halves.h"
 #include "hub/fdw/mixed_reals.h"
 #include "hub/fdw/oid_check.h"
@@ -63,17 +64,19 @@ bool MustWatch(Oid function) {
 Findings CheckRules(Query* query) {
   List* tables = NIL;
   bool has_code = running_code > 0;
+  bool reads_plants = false;
   VisitQuery(query, [&](Node* node, const QueryScope& /*scope*/) {
     if (IsA(node, RangeTblEntry) && IsPlantTable(*As<RangeTblEntry>(node)))
       tables = list_append_unique_oid(tables, As<RangeTblEntry>(node)->relid);
+    reads_plants = reads_plants || tables != NIL || IsCallOfEach(node);
     has_code = has_code || CodeOf(FunctionUse::Of(node).function) != nullptr;
   });
-  if (tables == NIL && !(has_code && IsReadersSession())) return {};
-  if (tables == NIL) RequireStubsInPlace(query, false);
-  Findings found{.reads_plants = tables != NIL, .settings = SettingsOfValues(query)};
+  if (!reads_plants && !(has_code && IsReadersSession())) return {};
+  if (!reads_plants) RequireStubsInPlace(query, false);
+  Findings found{.reads_plants = reads_plants, .settings = SettingsOfValues(query)};
   RequireChosenSettings(found.settings);
   if (has_code) settings_of_code |= found.settings;
-  if (tables == NIL) return found;
+  if (!reads_plants) return found;
   RequireConstantsCanMatch(query);
   RequireTiedJoins(query);
   RequirePlantsTextRules(query, tables);

@@ -74,6 +74,8 @@ struct Question {
   bool checks_definitions = false;  // See redefinitions.h.
   bool begins_anew = false;         // Its transaction replaces one that `reading` has lost.
   bool stores_rows = true;
+  // The reader has written it. So they need a route, and its connection is not used for another statement.
+  bool is_readers = false;
 };
 
 // From the best to the worst.

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "hub/fdw/custom_settings.h"
+#include "hub/fdw/each.h"
 #include "hub/fdw/fleet_table.h"
 #include "hub/fdw/join_keys.h"
 #include "hub/fdw/local_rows.h"
@@ -92,6 +93,7 @@ class FleetScan {
   void End() {
     if (rows_ != nullptr) rows_->End();
     rows_ = nullptr;
+    if (is_each()) tables_[0]->SetReadersQuery(kUnknownQuery);
     MemoryContextReset(memory_);
   }
 
@@ -101,6 +103,7 @@ class FleetScan {
   }
 
  private:
+  bool is_each() const { return As<TableUse>(linitial(statement_.needs.tables))->is_readers_query; }
   TupleTableSlot* slot() const { return node_->ss_ScanTupleSlot; }
   ExprContext* context() const { return node_->ps.ps_ExprContext; }
   int target(int item) const { return list_nth_int(statement_.targets, item) - 1; }
@@ -129,6 +132,10 @@ class FleetScan {
       bool is_null = false;
       const Datum value = ExecEvalExprSwitchContext(expression, context(), &is_null);
       Oid type = exprType(As(expression->expr));
+      if (is_each() && place == kFixedParameters) {
+        tables_[0]->SetReadersQuery(ReadersQuerySql({value, is_null}));
+        is_null = true;
+      }
       for (const LocalRowsUse* use : Each<LocalRowsUse>(statement_.needs.local_rows)) {
         if (use->rows_parameter != place) continue;
         arrays = lappend(arrays, New<LocalArrays>(*use, value, historians));
@@ -169,6 +176,7 @@ class FleetScan {
     const auto has_route = [](const Question& question) { return HasRoute(question.historian->name); };
     if (*functions != '\0' && !std::ranges::all_of(questions, has_route))
       objections.Add(AnyTextSql(RouteObjectionsSql(functions)));
+    if (is_each()) RequireNoCustomSettings();
     for (const FleetTable* table : tables_) {
       const char* const custom = CustomSettingObjectionsSql(table->schema(), table->name(), functions);
       if (custom != nullptr) objections.Add(AnyTextSql(custom));
@@ -215,6 +223,7 @@ class FleetScan {
       if (!may_have_rows) continue;
       parameters.Set(kHistorianParameter, TEXTOID, historians[i]->name_as_text, false);
       questions[count] = FleetTable::QuestionFor(historians[i], statement_.sql, tables_);
+      questions[count].is_readers = is_each();
       questions[count].has_infinite_interval = has_infinite_interval;
       questions[count++].parameters = parameters.Copy();
     }

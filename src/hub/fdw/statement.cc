@@ -54,7 +54,7 @@ List* Statement::ToNodes() const {
   for (const TableUse* use : Each<TableUse>(needs.tables)) {
     tables = lappend(tables, ListOf({lappend_oid(NIL, use->table), makeBoolean(use->only),
                                      makeString(pstrdup(use->call_sql)), use->columns,
-                                     makeBoolean(use->names_historian)}));
+                                     makeBoolean(use->names_historian), makeBoolean(use->is_readers_query)}));
   }
   List* local_rows = NIL;
   for (const LocalRowsUse* use : Each<LocalRowsUse>(needs.local_rows)) {
@@ -71,9 +71,10 @@ Statement Statement::FromNodes(const List* nodes) {
   Needs needs{.zones = list(1)};
   for (const List* use : Each<List>(list(2))) {
     const Oid table = linitial_oid(As<List>(linitial(use)));
-    needs.tables =
-        lappend(needs.tables, New<TableUse>(TableUse{table, boolVal(lsecond(use)), strVal(lthird(use)),
-                                                     As<List>(lfourth(use)), boolVal(llast(use))}));
+    needs.tables = lappend(
+        needs.tables,
+        New<TableUse>(TableUse{table, boolVal(lsecond(use)), strVal(lthird(use)), As<List>(lfourth(use)),
+                               boolVal(list_nth(use, 4)), boolVal(llast(use))}));
     needs.encodings.Add(table);
   }
   for (const List* use : Each<List>(list(3))) {

@@ -34,13 +34,6 @@ Stub* StubOfRow(std::span<Datum> row) {
                         TextList(row[8]), TextDatumGetCString(row[9])});
 }
 
-bool CallsOwnFunction(Node* node, const char* name) {
-  if (!IsA(node, FuncExpr)) return false;
-  const Oid function = As<FuncExpr>(node)->funcid;
-  return function >= FirstNormalObjectId && IsOneOf(get_func_name(function), {name}) &&
-         get_func_namespace(function) == get_namespace_oid("pgdiode", false);
-}
-
 const char* Describe(const Stub& stub) {
   if (stub.kind != Stub::Kind::kCast)
     return psprintf("%s %s", stub.kind == Stub::Kind::kOperator ? "operator" : "function", stub.name_sql);
@@ -211,6 +204,13 @@ bool WasMadeForStubs(const char* name) {
 }
 
 }  // namespace
+
+bool CallsOwnFunction(Node* node, const char* name) {
+  if (!IsA(node, FuncExpr)) return false;
+  const Oid function = As<FuncExpr>(node)->funcid;
+  return function >= FirstNormalObjectId && IsOneOf(get_func_name(function), {name}) &&
+         get_func_namespace(function) == get_namespace_oid("pgdiode", false);
+}
 
 const Stub* FindStub(Oid function) {
   const Stub* stub = nullptr;

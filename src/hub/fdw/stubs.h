@@ -23,6 +23,9 @@ struct Stub {
   const char* refusal;   // Why it cannot be sent. It is empty if it can.
 };
 
+// Whether `node` calls the function of that name in the schema pgdiode.
+bool CallsOwnFunction(Node* node, const char* name);
+
 // Null if the function is no stub.
 const Stub* FindStub(Oid function);
 

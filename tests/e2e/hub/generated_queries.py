@@ -243,7 +243,12 @@ _TIED_SOURCES = [
     f"(SELECT * FROM readings r WHERE label = (SELECT max(label) FROM guarded x WHERE {_TIED})) r",
 ]
 _TIED_FORMS = {
-    "time": ["({time} - interval '36 hours')", "({time} - interval '1 mon 20 days -3 hours')", "least({time}, {time})", "to_timestamp(r.counter)"],
+    "time": [
+        "({time} - interval '36 hours')",
+        "({time} - interval '1 mon 20 days -3 hours')",
+        "least({time}, {time})",
+        "to_timestamp(r.counter)",
+    ],
     "numeric": ["extract(epoch FROM {time} - {time} + interval '14 months')"],
     "bool": ["({text} ~ '^(a|É|k[A-Z])$')", r"({text} !~ '.\\$')"],
     "text": ["greatest({text}, {text} {collate})"],

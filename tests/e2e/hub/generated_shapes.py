@@ -146,8 +146,12 @@ class ShapeGenerator:
             select("SELECT", h, k, f"({window})::int", s),
             select("SELECT", h, k, count, s),
         )
-        if "ROLLUP" in shape.rsplit(source, 1)[1]:  # Before 18, it is not sorted by a key that seems constant.
+        if (
+            "ROLLUP" in shape.rsplit(source, 1)[1]
+        ):  # Before 18, it is not sorted by a key that seems constant.
             return shape
         if shape.startswith("SELECT DISTINCT ON"):
             return shape + self._pick("", "", " LIMIT 2")
-        return shape + self._pick("", "", "", " ORDER BY 3, 2, 1, 4 LIMIT 3", " ORDER BY 1 DESC, 2, 3, 4 LIMIT 4 OFFSET 1")
+        return shape + self._pick(
+            "", "", "", " ORDER BY 3, 2, 1, 4 LIMIT 3", " ORDER BY 1 DESC, 2, 3, 4 LIMIT 4 OFFSET 1"
+        )

@@ -217,7 +217,12 @@ def hub(request, labs):
     own = dict(
         datestyle="iso, mdy", extra_float_digits=1, timezone_abbreviations="Default", search_path="public"
     )
-    chosen = {"postgres.locale": "C", "postgres.timezone": "UTC", "postgres.settings": own, "may_lack": ["c", "public.a.s"]}
+    chosen = {
+        "postgres.locale": "C",
+        "postgres.timezone": "UTC",
+        "postgres.settings": own,
+        "may_lack": ["c", "public.a.s"],
+    }
     with hub_over(labs, request.param, allow_stale=True, **chosen) as hub:
         (hub.sql_dir / "local.sql").write_text(_LOCAL)
         hub.reload()
@@ -286,7 +291,11 @@ def test_generated_shapes_near_the_edge_of_the_rule(hub, sessions, count):
     for number in range(count):
         depth = number % 3
         query = ShapeGenerator(f"{hub.major} {count} {number}").query(depth)
-        got = _compare_both_ways(sessions, query, compare_unordered) if depth < 2 else compare_unordered(sessions, query)
+        got = (
+            _compare_both_ways(sessions, query, compare_unordered)
+            if depth < 2
+            else compare_unordered(sessions, query)
+        )
         with_rows += bool(got)
         whole += _is_one_part(sessions[0], query)
     assert with_rows > count * 0.4 and whole > count * 0.3
@@ -325,6 +334,11 @@ _PUSHED_DOWN = {
     "SELECT count(*) FROM assets a WHERE NOT EXISTS (SELECT FROM readings WHERE id = a.tag)": 4,
     "SELECT count(*) FROM assets a WHERE EXISTS (SELECT FROM readings WHERE id = a.tag)": 4,
     "WITH s AS MATERIALIZED (SELECT tag FROM setpoints) SELECT sum(id) FROM readings JOIN s ON s.tag = id": 8,
+    "SELECT count(*) FROM readings a JOIN readings b USING (historian) WHERE md5(a.id::text) = md5(b.id::text)": 400,
+    "SELECT count(md5(id::text || g)) FROM readings, generate_series(1, 50) g": 200,
+    "SELECT count(*), max(r.id) FROM readings r JOIN assets a ON r.id BETWEEN a.tag AND a.tag * 9": 1,
+    "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY id) FROM readings WHERE historian = 'east'": 1,
+    "SELECT DISTINCT alarm FROM readings WHERE label ~ '^[ab]$' ORDER BY 1": 3,
     "SELECT to_jsonb(r) FROM readings r WHERE id = 9 ORDER BY historian": 1,
 }
 
@@ -436,6 +450,11 @@ def test_only_the_historians_that_can_match_are_asked(sessions):
         "SELECT count(*) FROM readings WHERE historian ~ 'th$'": {"north": 1, "south": 1},
         "SELECT count(*) FROM readings WHERE historian = (SELECT min(historian) FROM assets)": {"east": 1},
         "SELECT count(*) FROM readings WHERE historian LIKE 'nowhere'": {},
+        "SELECT count(DISTINCT id), sum(id) FROM readings WHERE historian = (SELECT 'nowhere')": {},
+        "SELECT count(*) FROM a JOIN b USING (historian) WHERE historian ~ 'th$'": {"north": 1, "south": 1},
+        "SELECT count(*) FROM a WHERE (historian, k) IN (SELECT historian, k FROM l WHERE v = 3)": {
+            "south": 1
+        },
         "EXECUTE top ('north', 2)": {"north": 2},
         "EXECUTE top ('south', 9)": {"south": 9},
         "EXECUTE top ('east', NULL)": {"east": 200},

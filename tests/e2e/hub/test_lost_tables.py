@@ -16,7 +16,10 @@ _TOTAL = "SELECT sum(mwh) FROM daily"
 
 @pytest.fixture(scope="module")
 def labs(create_plant):
-    return {"north": create_plant(), "south": create_plant()}
+    labs = {"north": create_plant(), "south": create_plant()}
+    for lab in labs.values():
+        lab.historian.primary.sql("CREATE TABLE sites AS SELECT 1 AS id")
+    return labs
 
 
 @pytest.fixture(scope="module")
@@ -53,6 +56,13 @@ def test_a_historian_cannot_answer_for_what_it_has_lost(hub, labs, drop, column,
         drift = "SELECT column_name, historian, on_plant FROM pgdiode.drift"
         assert rows(alice, drift) == [(column, "north", "lost" if column else "absent")]
         assert rows(alice, f"{_TOTAL} WHERE historian = 'south'") == [(1000,)]
+        with fails("HV021", 'historian "north" lacks.*public.daily'):
+            alice.execute("SELECT sum(mwh) FROM sites JOIN daily USING (historian)")
+        for source in (
+            "sites s LEFT JOIN daily d ON d.historian = s.historian AND d.historian LIKE 's%'",
+            "(SELECT 0 AS mwh FROM sites UNION ALL SELECT mwh FROM daily WHERE historian LIKE 's%') u",
+        ):
+            assert rows(alice, f"SELECT sum(mwh) FROM {source}") == [(1000,)]
         warnings = warnings_of(alice)
         alice.execute("SET pgdiode.allow_partial = on")
         assert rows(alice, _TOTAL) == [(1000,)]

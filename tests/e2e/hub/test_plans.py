@@ -104,6 +104,64 @@ def test_a_parallel_plan_can_gather_the_keys(hub):
     )
 
 
+def test_a_part_keeps_the_hubs_own_rights(hub):
+    (hub.sql_dir / "rights.sql").write_text(
+        """CREATE TABLE closed AS SELECT 1 AS tag; CREATE TABLE half AS SELECT 1 AS tag, 2 AS secret;
+        CREATE VIEW pairs AS SELECT a.id FROM readings a JOIN readings b USING (historian, id);
+        REVOKE ALL ON closed, half, pairs FROM PUBLIC; GRANT SELECT (tag) ON half TO PUBLIC;
+        CREATE TABLE own AS SELECT generate_series(1, 4) AS tag;
+        ALTER TABLE own ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON own USING (tag < 3);
+        CREATE VIEW fenced WITH (security_barrier) AS SELECT * FROM readings WHERE id + 0 * tag + 0 * tag <> 7"""
+    )
+    hub.reload()
+    with hub.session() as alice:
+        for source in "pairs", "readings JOIN closed USING (tag)", "readings JOIN half ON secret = id":
+            with fails("42501", "permission denied"):
+                alice.execute(f"SELECT count(*) FROM {source}")
+        for source, count in ("readings JOIN half USING (tag)", 10), ("readings JOIN own USING (tag)", 20):
+            assert rows(alice, f"SELECT count(*) FROM {source}") == [(count,)]
+            assert last_query(alice, "rows") == {"north": 1}
+        assert rows(alice, "SELECT count(*) FROM fenced WHERE 1 / (id - 7) < 9") == [(99,)]
+
+
+def test_a_prepared_part_follows_what_it_was_made_from(sessions):
+    define = """CREATE OR REPLACE FUNCTION pg_temp.odd() RETURNS SETOF int STABLE LANGUAGE sql
+                AS 'SELECT id FROM readings WHERE tag = {}'"""
+    for session in sessions:
+        session.execute(define.format(1))
+        session.execute("PREPARE total AS SELECT sum(o) FROM pg_temp.odd() o JOIN few ON few.id = o")
+    for change in "SELECT", define.format(3), "INSERT INTO few VALUES (13)", "TRUNCATE few":
+        for session in sessions:
+            session.execute(change)
+        _compare(sessions, "EXECUTE total")
+
+
+def test_a_part_can_stand_wherever_a_query_can(sessions):
+    counts = "SELECT tag, count(*) AS n FROM readings WHERE historian = 'north' GROUP BY 1"
+    for query in (
+        f"UPDATE few SET tag = n FROM ({counts}) c WHERE c.tag = few.id RETURNING few.id, few.tag",
+        f"SELECT id, n FROM few JOIN ({counts}) c USING (tag) FOR UPDATE OF few",
+        f"WITH c AS ({counts}) INSERT INTO few SELECT 100 + tag, n FROM c RETURNING id, tag",
+        f"SELECT c::text FROM few LEFT JOIN ({counts}) c USING (tag)",
+        f"SELECT id, (SELECT max(n + few.id) FROM ({counts}) c WHERE c.tag < few.id) FROM few",
+        f"SELECT n FROM assets a JOIN ({counts}) c USING (tag) WHERE a.id = 3",
+    ):
+        assert "(Part)" in str(rows(sessions[0], f"EXPLAIN (VERBOSE) {query}"))
+        got = rows(sessions[0], query)
+        assert sorted(got, key=repr) == sorted(
+            rows(sessions[1], query.replace("historian", "'north'")), key=repr
+        ), query
+
+
+def test_local_rows_that_outgrow_their_estimate_have_a_limit(hub):
+    with hub.admin.connect() as session:
+        session.execute("SET pgdiode.max_pull = '1MB'")
+        with fails("53400", "more local rows than"):
+            session.execute(
+                """SELECT count(*) FROM public.readings JOIN generate_series(1, (SELECT 100000)) g ON g = id"""
+            )
+
+
 def test_a_reader_cannot_call_the_wrappers_own_functions(hub, sessions):
     with fails("42601", "user requires a parameter"):
         hub.admin.sql("SELECT pgdiode.validator('{user}', 'pg_user_mapping'::regclass)")

@@ -3,6 +3,7 @@
 import pytest
 from hub_tools import BY_AGE, HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows, waiting_query
 
+from lab import wait_for
 from lab.hub import major_of
 from lab.primary import READER
 
@@ -227,6 +228,63 @@ def test_a_function_that_may_read_a_custom_setting_fails(alice, query):
     with fails("HV000", "may read app.tenant"):
         alice.execute("EXECUTE early")
     assert rows(alice, "SELECT max(scaled(value)) FROM readings") == [(18,)]
+
+
+def _each(query, columns="n int"):
+    return f"SELECT * FROM pgdiode.each($q${query}$q$) AS t (historian text, {columns})"
+
+
+def test_each_runs_any_query_on_the_chosen_plants(alice):
+    worst = _each(
+        "SELECT worst(), '{0} \" ' || $1, noisy(1) * 0 + factor() / 4.0;", "q text, s text, n numeric(2, 1)"
+    )
+    assert rows(alice, f"SELECT historian, q, s, n::text FROM ({worst}) w ORDER BY 1") == [
+        ("north", "bad", '{0} " north', "0.5"),
+        ("south", "bad", '{0} " south', "0.8"),
+    ]
+    north = f"{_each('SELECT only_north(id) FROM readings -- all')} WHERE historian = 'north' AND n < -5"
+    assert rows(alice, north) == [("north", -6)]
+    assert last_query(alice, "rows") == {"north": 1}
+    made = """SELECT sum(n) FROM generate_series(1, %s) i, pgdiode.each(format('SELECT %%s * factor()', i))
+              AS t (historian text, n int) JOIN readings r USING (historian) WHERE r.id = 1"""
+    assert rows(alice, made, 3) == [(30,)]
+
+
+@pytest.mark.parametrize(
+    "query, sqlstate, reason",
+    [
+        (_each("SELECT 1").replace("historian text", "site text"), "42804", "must be historian"),
+        (_each("SELECT 1", "n money"), "0A000", "cannot give a column of type money"),
+        (_each("SELECT 1", "n int, m int"), "42P10", "has 1 columns available"),
+        (_each("SELECT 1; SELECT 2"), "42601", 'historian "(north|south)": syntax error'),
+        (_each("").replace("$q$$q$", "NULL"), "22004", "is null"),
+        ("SELECT pgdiode.each('SELECT 1')", "0A000", "plain item of FROM"),
+        (f"SET app.tenant = 'b'; {_each('SELECT 1')}", "HV000", "may read app.tenant"),
+    ],
+)
+def test_each_says_what_is_wrong(alice, query, sqlstate, reason):
+    with fails(sqlstate, reason):
+        alice.execute(query)
+
+
+def test_each_leaves_nothing_behind(labs, alice):
+    litter = _each("SELECT length(set_config('app.tenant', 'theirs', false)) FROM pg_advisory_lock(7)")
+    for query in litter, f"SELECT * FROM ({litter}) l, (SELECT count(*) FROM readings) r":
+        assert len(rows(alice, query)) == 2
+        assert rows(alice, "SELECT DISTINCT tenant FROM tenants") == [(None,)]
+    locks = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'"
+    wait_for(
+        lambda: not any(lab.historian.mirrors[0].value(locks) for lab in labs.values()), "the locks to go"
+    )
+
+
+def test_each_needs_direct(hub):
+    with hub.session() as session:
+        session.execute(f"PREPARE early AS {_each('SELECT 1')}; EXECUTE early")
+        hub.reload({"mapping": [{"role": READER, "historians": ["north"], "direct": True}, {"role": READER}]})
+        with fails("42501", 'historian "south" refuses.*direct = true'):
+            session.execute("EXECUTE early")
+        assert rows(session, f"{_each('SELECT 1')} WHERE historian = 'north'") == [("north", 1)]
 
 
 def test_extensions_leave_the_hub_sound(shared_hub, alice):
