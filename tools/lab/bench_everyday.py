@@ -1,6 +1,6 @@
 """scripts/bench-everyday: times everyday queries on a hub, and checks the answers against the plants.
 
-The floor is the plant's form of a query, sent to all mirrors at once. postgres_fdw gets that form under a hand-written
+The floor is the plant's form of a query, sent to all mirrors at once. postgres_fdw gets that form under a
 UNION ALL. Each time ends when libpq has the whole result, and is the median of runs that take turns.
 """
 
@@ -90,7 +90,7 @@ def measure(
     historians = {h.name: h for h in lab.historians}
     names = query.asks(list(historians))
     expected = query.merged({name: historians[name].primary.sql(query.on_plant(name)) for name in names})
-    pulled = []
+    pulled: list[int] = []
     for title, hub in hubs.items():
         if not everyday.same_rows(hub.execute(query.on_hub).fetchall(), expected):
             raise LabError(f"{title} gives a wrong answer to {query.name}")
@@ -125,7 +125,9 @@ def measure(
 def compare(lab: Lab, args: argparse.Namespace) -> None:
     fleet = {historian.name: historian for historian in lab.historians}
     with contextlib.ExitStack() as stack:
-        hubs = {"Hub": stack.enter_context(Hub.over(lab.site, fleet, args.pg_bin, **everyday.HUB_SETTINGS))}
+        hubs = {
+            "Hub": stack.enter_context(Hub.over(lab.site, fleet, args.pg_bin, may_lack=everyday.MAY_LACK))
+        }
         if args.beside:
             old = Hub.over(lab.site, fleet, args.pg_bin, args.beside, mapping=[{"role": READER}])
             hubs["Other hub"] = stack.enter_context(old)
@@ -139,9 +141,8 @@ def compare(lab: Lab, args: argparse.Namespace) -> None:
         times = [measure(query, lab, sessions, stock) for query in chosen]
         for title in titles[1:] if times else ():
             ratios = [each[title] / each["Floor"] for each in times]
-            print(
-                f"{title}: {statistics.geometric_mean(ratios):.2f} times the floor by geometric mean, and {max(ratios):,.1f} at worst"
-            )
+            mean, worst = statistics.geometric_mean(ratios), max(ratios)
+            print(f"{title}: {mean:.2f} times the floor by geometric mean, and {worst:,.1f} at worst")
 
 
 def main() -> int:

@@ -10,7 +10,7 @@ from lab.historian import Historian
 from lab.sql import Row
 
 # Each plant has the Ignition tables of only one driver.
-HUB_SETTINGS = {"may_lack": ["sqlt_data_*"]}
+MAY_LACK = ["sqlt_data_*"]
 
 
 @dataclass
@@ -33,7 +33,7 @@ class Query:
         if self._keep is None:
             return rows
         count, column = self._keep
-        return sorted(rows, key=lambda row: -row[column - 1])[:count]
+        return sorted(rows, key=lambda row: float(row[column - 1]), reverse=True)[:count]
 
 
 POINT_LOOKUP = Query(
@@ -58,7 +58,7 @@ def fill(historian: Historian, site: int, pg_bin: str, tags: int, thin: int = 1)
     """A site has 5,040 readings for each tag, or one in `thin` of them."""
     variables = [f"--set={name}={value}" for name, value in dict(site=site, tags=tags, thin=thin).items()]
     schema = Path(__file__).with_name("everyday_schema.sql")
-    psql = [
+    psql: list[str | Path] = [
         Path(pg_bin, "psql"),
         "-Xq",
         "--set=ON_ERROR_STOP=1",

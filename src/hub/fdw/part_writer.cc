@@ -10,6 +10,7 @@ extern "C" {
 #include <optimizer/optimizer.h>
 #include <optimizer/tlist.h>
 #include <parser/parse_coerce.h>
+#include <parser/parse_relation.h>
 #include <parser/parsetree.h>
 }
 

@@ -6,6 +6,7 @@
 #include "hub/fdw/plain_form.h"
 
 extern "C" {
+#include <catalog/pg_collation.h>
 #include <optimizer/optimizer.h>
 #include <optimizer/tlist.h>
 #include <parser/parse_func.h>

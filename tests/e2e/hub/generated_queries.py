@@ -225,7 +225,7 @@ _TIED = "(x.historian, x.tag) = (r.historian, r.tag)"
 _TIED_SOURCES = [
     "readings r JOIN (SELECT historian, tag FROM setpoints) s USING (historian, tag)",
     "readings r JOIN readings s ON (r.historian, r.label, r.id) = (s.historian, s.label, s.id + 1)",
-    "readings r JOIN recent s ON (r.historian, r.mode, r.code, r.id) = (s.historian, s.mode, s.code, s.id - 1)",
+    "readings r JOIN recent s ON (r.historian, r.mode, r.code, r.id) = (s.historian, s.mode, s.code, s.id)",
     "readings r JOIN readings s ON r.historian = s.historian AND r.id = s.id - 1 AND r.note = s.label",
     "setpoints s LEFT JOIN readings r ON (r.historian, r.id) = (s.historian, s.tag * 60)",
     "guarded r FULL JOIN (SELECT historian, id FROM recent) s USING (historian, id)",
@@ -237,7 +237,7 @@ _TIED_SOURCES = [
     "(SELECT DISTINCT ON (historian, label, mode) * FROM readings ORDER BY historian, label, mode, id) r",
     "(SELECT * FROM readings WHERE historian = 'south' ORDER BY value, id LIMIT 50) r",
     "(SELECT * FROM guarded UNION ALL SELECT * FROM recent) r JOIN setpoints s USING (historian, tag)",
-    f"(SELECT * FROM readings r WHERE NOT EXISTS (SELECT FROM guarded x WHERE {_TIED} AND x.label = r.label)) r",
+    f"(SELECT * FROM readings r WHERE NOT EXISTS (SELECT FROM recent x WHERE {_TIED} AND label = r.label)) r",
     f"(SELECT * FROM readings r WHERE label IN (SELECT note FROM guarded x WHERE {_TIED})) r",
     f"(SELECT * FROM readings r WHERE mode <> ALL (SELECT mode FROM guarded x WHERE {_TIED} AND id < 9)) r",
     f"(SELECT * FROM readings r WHERE label = (SELECT max(label) FROM guarded x WHERE {_TIED})) r",

@@ -1,4 +1,4 @@
-"""Random joins, subqueries, groups, windows and limits, whose ties by `historian` are often missing or misleading.
+"""Random joins, subqueries, groups, windows and limits, whose ties are often missing or misleading.
 
 Every source has the columns historian, k, v and s. The tables a, b and c are the plants', and l is the hub's.
 """

@@ -84,10 +84,11 @@ _PLANTS = {
     "east": dict(tag="int8", value="float8", zone="Europe/Oslo", style="ISO", drift=""),
 }
 
-# For generated_shapes.py. One plant lacks a table, one a column, and one has an empty table and a narrower type.
+# For generated_shapes.py. One plant lacks a table, one lacks a column, and one has an empty table.
 _SMALL = "k int, v {tag}, s text {collate}"
 _SMALL_TABLE = """CREATE TABLE {table} ({columns});
-INSERT INTO {table} SELECT nullif(floor(random() * 5), 4), nullif(floor(random() * 9), 8), pick('north', 'south', 'x')
+INSERT INTO {table}
+  SELECT nullif(floor(random() * 5), 4), nullif(floor(random() * 9), 8), pick('north', 'south', 'x')
   FROM generate_series(1, 5);"""
 _SMALL_DRIFT = {"north": "DROP TABLE c", "south": "ALTER TABLE a DROP s", "east": "TRUNCATE b"}
 
@@ -163,8 +164,8 @@ INSERT INTO assets VALUES ('north', 1, 'pump', 'a'), ('north', 2, 'valve', 'B'),
   ('east', 7, 'valve', 'z'), ('gone', 3, 'pump', 'b');
 CREATE TABLE kinds AS SELECT unnest('{pump,fan}'::text[]) AS kind;
 CREATE TABLE l (historian text, k int, v int8, s varchar);
-INSERT INTO l VALUES ('north', 1, 2, 'south'), ('south', 2, 3, 'x'), ('south', 1, NULL, 'south'), (NULL, 1, 5, 'east'),
-  ('gone', 0, 1, NULL), ('east', NULL, 7, 'north');
+INSERT INTO l VALUES ('north', 1, 2, 'south'), ('south', 2, 3, 'x'), ('south', 1, NULL, 'south'),
+  (NULL, 1, 5, 'east'), ('gone', 0, 1, NULL), ('east', NULL, 7, 'north');
 GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC;
 GRANT UPDATE ON assets TO PUBLIC;
 ANALYZE assets, kinds, l;
@@ -284,7 +285,7 @@ def test_generated_expressions_mean_the_same_within_parts(hub, sessions, count):
 
 @pytest.mark.parametrize("count", [200, pytest.param(5000, marks=pytest.mark.long)])
 def test_generated_shapes_near_the_edge_of_the_rule(hub, sessions, count):
-    """Without pushdown, some would scan the mirrors thousands of times. So only the shallow ones run that way."""
+    """Only the shallow ones run without pushdown too, since the others would take thousands of scans."""
     with_rows = whole = 0
     for session in sessions:
         session.execute("SET jit = off")
@@ -334,7 +335,7 @@ _PUSHED_DOWN = {
     "SELECT count(*) FROM assets a WHERE NOT EXISTS (SELECT FROM readings WHERE id = a.tag)": 4,
     "SELECT count(*) FROM assets a WHERE EXISTS (SELECT FROM readings WHERE id = a.tag)": 4,
     "WITH s AS MATERIALIZED (SELECT tag FROM setpoints) SELECT sum(id) FROM readings JOIN s ON s.tag = id": 8,
-    "SELECT count(*) FROM readings a JOIN readings b USING (historian) WHERE md5(a.id::text) = md5(b.id::text)": 400,
+    "SELECT count(*) FROM readings a JOIN readings b USING (historian) WHERE ln(a.id) = ln(b.id)": 400,
     "SELECT count(md5(id::text || g)) FROM readings, generate_series(1, 50) g": 200,
     "SELECT count(*), max(r.id) FROM readings r JOIN assets a ON r.id BETWEEN a.tag AND a.tag * 9": 1,
     "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY id) FROM readings WHERE historian = 'east'": 1,

@@ -1,4 +1,4 @@
-"""Each everyday query is one statement for each mirror, and pulls only the rows that the plant's own form gives."""
+"""Each everyday query is one statement for each mirror, which sends only what the plant's own form gives."""
 
 import re
 
@@ -22,7 +22,7 @@ def labs(create_plant):
 @pytest.fixture(scope="module")
 def alice(labs):
     with hub_over(
-        labs, HUB_SERVERS[-1], allow_stale=True, **everyday.HUB_SETTINGS
+        labs, HUB_SERVERS[-1], allow_stale=True, may_lack=everyday.MAY_LACK
     ) as hub, hub.session() as session:
         yield session
 

@@ -111,7 +111,7 @@ def test_a_part_keeps_the_hubs_own_rights(hub):
         REVOKE ALL ON closed, half, pairs FROM PUBLIC; GRANT SELECT (tag) ON half TO PUBLIC;
         CREATE TABLE own AS SELECT generate_series(1, 4) AS tag;
         ALTER TABLE own ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON own USING (tag < 3);
-        CREATE VIEW fenced WITH (security_barrier) AS SELECT * FROM readings WHERE id + 0 * tag + 0 * tag <> 7"""
+        CREATE VIEW fenced WITH (security_barrier) AS SELECT * FROM readings WHERE id + 0 * tag * tag <> 7"""
     )
     hub.reload()
     with hub.session() as alice:
