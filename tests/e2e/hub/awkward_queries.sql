@@ -57,3 +57,14 @@ SELECT count(*)
   FROM readings WHERE samples || id = '{1,2,3}' OR id = ANY(samples) OR extra @> '{"k":"a"}'
   OR nullif(unit,'kV') IS NULL AND -value > 1 OR day + time '01:00' > '2026-10-01' OR code LIKE 'x%';
 SELECT energy::numeric(8,-2), max(energy::numeric(8,2)) FROM readings GROUP BY 1 ORDER BY 1;
+-- Each of these would be wrong if the mirrors ran it whole.
+SELECT count(*) FROM (SELECT tag FROM readings GROUP BY 1) g;
+SELECT count(*) FROM (SELECT DISTINCT tag FROM readings) d;
+SELECT max(n) FROM (SELECT count(*) OVER (PARTITION BY tag) n FROM readings) w;
+SELECT count(*) FROM readings WHERE (historian, id) NOT IN (SELECT historian, k FROM l WHERE k IS NOT NULL);
+SELECT count(*) FROM l LEFT JOIN readings r ON (r.historian, r.id) = (l.historian, l.k);
+SELECT count(*) FROM setpoints s, (SELECT tag FROM setpoints WHERE historian = 'north') n WHERE n.tag = s.tag;
+SELECT count(*) FROM setpoints s FULL JOIN readings r ON r.id = s.tag AND r.historian = 'north';
+SELECT count(*) FROM (SELECT r.historian FROM setpoints s
+  LEFT JOIN readings r ON (r.historian, r.id) = (s.historian, s.tag * 60) GROUP BY 1) g;
+SELECT id FROM (SELECT id FROM readings ORDER BY id DESC) o LIMIT 4;

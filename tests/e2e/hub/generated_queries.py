@@ -269,7 +269,7 @@ _WINDOWS = [
     "sum({int}) FILTER (WHERE {bool}) OVER (PARTITION BY r.historian ORDER BY {date})",
     "max({text}) OVER (PARTITION BY r.historian ORDER BY r.tag GROUPS 1 PRECEDING EXCLUDE GROUP)",
     "count(*) OVER (PARTITION BY r.historian ORDER BY r.ts RANGE '300 hours' PRECEDING)",
-    "count(*) OVER (PARTITION BY r.historian ORDER BY r.ts RANGE BETWEEN CURRENT ROW AND '30 days' FOLLOWING)",
+    "count(*) OVER (PARTITION BY r.historian ORDER BY r.ts RANGE BETWEEN CURRENT ROW AND '9 days' FOLLOWING)",
     "avg({numeric}) OVER (PARTITION BY {bool}, r.historian)",
 ]
 

@@ -17,7 +17,11 @@ class ShapeGenerator:
 
     def query(self, depth):
         """It has one right answer, as a set of rows."""
-        return self._select(depth, [])
+        query = self._select(depth, [])
+        # The rule is stricter with a subquery than with the top.
+        return self._pick(
+            query, f"SELECT historian, k, s, count(*), sum(v) FROM ({query}) q GROUP BY 1, 2, 3"
+        )
 
     def _pick(self, *choices):
         choice = self._random.choice(choices)

@@ -158,7 +158,7 @@ def test_local_rows_that_outgrow_their_estimate_have_a_limit(hub):
         session.execute("SET pgdiode.max_pull = '1MB'")
         with fails("53400", "more local rows than"):
             session.execute(
-                """SELECT count(*) FROM public.readings JOIN generate_series(1, (SELECT 100000)) g ON g = id"""
+                "SELECT count(*) FROM public.readings JOIN generate_series(1, (SELECT 100000)) g ON g = id"
             )
 
 
