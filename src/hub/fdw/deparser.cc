@@ -453,6 +453,9 @@ const char* Deparser::StubArgumentSql(Node* argument, const char* type_sql) {
   Node* bare = argument;
   while (IsA(bare, RelabelType)) bare = As(As<RelabelType>(bare)->arg);
   const Oid collation = exprCollation(argument);
+  const bool is_text = OidIsValid(collation) && ValueOnHub(argument) == nullptr;
+  if (is_text && needs_.recollates) return nullptr;
+  needs_.gives_stub_text |= is_text;
   if (OidIsValid(collation) && collation != DEFAULT_COLLATION_OID &&
       !(IsA(bare, Var) && exprCollation(bare) == collation))
     return nullptr;

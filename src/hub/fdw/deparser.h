@@ -35,6 +35,9 @@ struct Needs {
   List* tables = NIL;      // Of TableUse.
   List* local_rows = NIL;  // Of LocalRowsUse.
   PlantEncodings encodings;
+  // A subquery's column may have lost the plant's collation, by which a stub would go.
+  bool recollates = false;
+  bool gives_stub_text = false;
 };
 
 // Each method that returns SQL returns null if the expression must stay on the hub. A subclass knows the

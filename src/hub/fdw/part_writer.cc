@@ -78,7 +78,17 @@ class PartWriter : public Deparser {
     });
   }
 
-  List* ctes() const { return ctes_; }
+  Part* PartOf(Query* query) {
+    const char* const sql = QuerySql(query, {.all = true});
+    int columns = list_length(query->targetList);
+    for (const TableUse* use : Each<TableUse>(needs_.tables)) columns += list_length(use->columns);
+    // A mirror is asked to describe all the tables' columns as one row.
+    if (sql == nullptr || (needs_.recollates && needs_.gives_stub_text) || columns > MaxHeapAttributeNumber ||
+        list_length(needs_.parameters) > PQ_QUERY_PARAM_MAX_LIMIT / 2)
+      return nullptr;
+    needs_.recollates |= recollates_output_;
+    return New<Part>(Part{sql, needs_, ctes_});
+  }
 
  private:
   struct Level {
@@ -445,7 +455,11 @@ class PartWriter : public Deparser {
     for (TargetEntry* target : Each<TargetEntry>(query().targetList)) {
       if (target->resjunk) continue;
       if (wanted.all || bms_is_member(target->resno, wanted.columns)) {
-        list.Add(Compose("%s AS %s", TargetSql(*target, wanted), psprintf("c%d", target->resno)));
+        const char* const sql = TargetSql(*target, wanted);
+        if (sql != nullptr && type_is_collatable(exprType(As(target->expr))) &&
+            strstr(sql, kByBytes) != nullptr)
+          (level_->depth == 0 ? recollates_output_ : needs_.recollates) = true;
+        list.Add(Compose("%s AS %s", sql, psprintf("c%d", target->resno)));
       } else if (IsDistinct()) {
         list.Add(wanted.types == NIL ? TargetSql(*target, wanted) : nullptr);
       }
@@ -495,20 +509,13 @@ class PartWriter : public Deparser {
   Level* level_ = nullptr;
   List* items_ = NIL;
   List* ctes_ = NIL;
+  bool recollates_output_ = false;
 };
 
 }  // namespace
 
 Part* WritePart(Query* query, const Verdict& verdict, const QueryScope* around) {
-  PartWriter writer(verdict, around);
-  const char* const sql = writer.QuerySql(query, {.all = true});
-  int columns = list_length(query->targetList);
-  for (const TableUse* use : Each<TableUse>(writer.needs().tables)) columns += list_length(use->columns);
-  // A mirror is asked to describe all the tables' columns as one row.
-  if (sql == nullptr || columns > MaxHeapAttributeNumber ||
-      list_length(writer.needs().parameters) > PQ_QUERY_PARAM_MAX_LIMIT / 2)
-    return nullptr;
-  return New<Part>(Part{sql, writer.needs(), writer.ctes()});
+  return PartWriter(verdict, around).PartOf(query);
 }
 
 bool CanWrite(Node* value, Role role, Query* query, const Verdict& verdict, const QueryScope* around) {

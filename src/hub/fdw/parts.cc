@@ -67,10 +67,7 @@ void KeepRelations(Query& from, Query& into) {
     for (RangeTblEntry* entry : Each<RangeTblEntry>(As<Query>(node)->rtable)) {
       if (entry->rellockmode == NoLock) continue;
       auto* const kept = New<RangeTblEntry>(*entry);
-      kept->rtekind = RTE_RELATION;
-      kept->subquery = nullptr;
-      kept->securityQuals = NIL;
-      kept->inh = kept->lateral = kept->inFromCl = kept->security_barrier = false;
+      RetireEntry(*kept);
 #if PG_VERSION_NUM >= 160000
       if (entry->perminfoindex != 0) {
         into.rteperminfos =
@@ -91,12 +88,14 @@ void KeepRelations(Query& from, Query& into) {
 class Cutter {
  public:
   // With `may_be_joined`, the planner can make a join of a level that only filters.
-  Cutter(const QueryScope& scope, bool may_be_joined)
+  // `locks` says that a query around it locks rows.
+  Cutter(const QueryScope& scope, bool may_be_joined, bool locks)
       : query_(*scope.query),
         around_(scope.outer),
         may_be_joined_(may_be_joined && !IsGrouped(query_) && !query_.hasWindowFuncs &&
                        query_.distinctClause == NIL && query_.sortClause == NIL &&
                        query_.limitCount == nullptr && query_.limitOffset == nullptr),
+        locks_(locks),
         rest_(*New<Query>(query_)) {}
 
   // The rest, or null if nothing is gained.
@@ -110,7 +109,7 @@ class Cutter {
     if (whole) SendLimit();
     WriteRest();
     const Verdict* const verdict = failed_ ? nullptr : ApplyRule(&part_, estimates_);
-    if (verdict == nullptr || (stages_ == 0 && (!verdict->pairs_rows || MultipliesByLocalRows())))
+    if (verdict == nullptr || (stages_ == 0 && (!verdict->pairs_rows || locks_ || MultipliesByLocalRows())))
       return nullptr;
     Part* const part = WritePart(&part_, *verdict, around_);
     if (part == nullptr) return nullptr;
@@ -532,6 +531,11 @@ class Cutter {
 #if PG_VERSION_NUM >= 160000
     rest_.rteperminfos = NIL;
 #endif
+    // If the planner merged the rest with the query around it, a query that locks rows would want the part's
+    // whole rows, and an outer row's historian would no longer choose whom to ask.
+    if (rest_.limitOffset == nullptr &&
+        (locks_ || LooksOutward(As(part.needs.parameters)) || LooksOutward(As(verdict.tests))))
+      rest_.limitOffset = Int8(0);
     if (!KeepCtes(part)) return nullptr;
     KeepRelations(query_, rest_);
     return &rest_;
@@ -540,6 +544,7 @@ class Cutter {
   Query& query_;
   const QueryScope* around_;
   const bool may_be_joined_;
+  const bool locks_;
   Query& rest_;
   Query part_{};
   const Verdict* verdict_ = nullptr;  // On the part's FROM and WHERE.
@@ -571,17 +576,13 @@ bool MayHavePart(Query& query) {
          });
 }
 
-// From the top, so that each part is the largest. Under a query that locks rows, the planner must not merge
-// the rest with it, since it would then want the part's whole rows.
+// From the top, so that each part is the largest.
 bool CutWithin(const QueryScope& scope, bool may_be_joined, bool locks) {
   check_stack_depth();
   Query& query = *scope.query;
   if (HasNoRows(query)) return false;
-  Query* const rest = MayHavePart(query) ? Cutter(scope, may_be_joined).Cut() : nullptr;
-  if (rest != nullptr) {
-    query = *rest;
-    if (locks && query.limitOffset == nullptr) query.limitOffset = Int8(0);
-  }
+  Query* const rest = MayHavePart(query) ? Cutter(scope, may_be_joined, locks).Cut() : nullptr;
+  if (rest != nullptr) query = *rest;
   locks |= query.rowMarks != NIL || (query.commandType != CMD_SELECT && query.commandType != CMD_INSERT);
   bool cut = rest != nullptr;
   const auto visit = [&](Node* node, bool joins, const auto& self) -> void {

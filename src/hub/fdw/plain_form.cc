@@ -1,5 +1,7 @@
 #include "hub/fdw/plain_form.h"
 
+#include <utility>
+
 #include "hub/fdw/stubs.h"
 
 extern "C" {
@@ -28,7 +30,7 @@ bool CanInline(const CommonTableExpr& cte) {
 
 // As inline_cte() in PostgreSQL.
 void InlineCtes(Query& query) {
-  if (query.hasRecursive || query.commandType != CMD_SELECT) return;
+  if (query.hasRecursive) return;
   for (CommonTableExpr* cte : Each<CommonTableExpr>(list_copy(query.cteList))) {
     if (!CanInline(*cte)) continue;
     query.cteList = list_delete_ptr(query.cteList, cte);
@@ -69,6 +71,72 @@ void DropUnusedColumns(Query& query, const Bitmapset* used) {
   }
 }
 
+// Whether the subquery only filters and computes. One that does neither is no obstacle.
+bool IsWorthMerging(RangeTblEntry& entry) {
+  if (entry.rtekind != RTE_SUBQUERY || entry.security_barrier || entry.lateral) return false;
+  Query& query = *entry.subquery;
+  if (query.setOperations != nullptr || IsGrouped(query) || query.hasWindowFuncs || query.hasTargetSRFs ||
+      query.distinctClause != NIL || query.sortClause != NIL || query.limitCount != nullptr ||
+      query.limitOffset != nullptr || query.rowMarks != NIL || query.cteList != NIL ||
+      query.jointree->fromlist == NIL || HasNoRows(query))
+    return false;
+  bool works = query.jointree->quals != nullptr;
+  for (const TargetEntry* target : Each<TargetEntry>(query.targetList))
+    works |= !IsA(target->expr, Var) && !IsA(target->expr, Const);
+  return works && ReadsPlants(As(&query)) && !contain_volatile_functions(As(&query));
+}
+
+// Where the item of FROM is that has that place in the range table. Null if an outer join can fill it with
+// nulls.
+void** FindPreserved(void** item, int place) {
+  check_stack_depth();
+  if (IsA(*item, RangeTblRef)) return As<RangeTblRef>(*item)->rtindex == place ? item : nullptr;
+  auto& join = *As<JoinExpr>(*item);
+  const auto in = [&](Node** side, JoinType keeps) {
+    return join.jointype == JOIN_INNER || join.jointype == keeps
+               ? FindPreserved(reinterpret_cast<void**>(side), place)
+               : nullptr;
+  };
+  void** const left = in(&join.larg, JOIN_LEFT);
+  return left != nullptr ? left : in(&join.rarg, JOIN_RIGHT);
+}
+
+void** FindPreserved(const Query& query, int place) {
+  void** found = nullptr;
+  for (int i = 0; found == nullptr && i < list_length(query.jointree->fromlist); ++i)
+    found = FindPreserved(&lfirst(list_nth_cell(query.jointree->fromlist, i)), place);
+  return found;
+}
+
+// As pull_up_simple_subquery() in PostgreSQL. The hub can then work out what a view computes, after the
+// mirrors have grouped or limited its rows.
+void MergeSubquery(Query& query, int place) {
+  Query* const inner = rt_fetch(place, query.rtable)->subquery;
+  RetireEntry(*rt_fetch(place, query.rtable));
+  OffsetVarNodes(As(inner), list_length(query.rtable), 0);
+  IncrementVarSublevelsUp(As(inner), -1, 1);
+  query = *As<Query>(ReplaceVarsFromTargetList(As(&query), place, 0, rt_fetch(place, query.rtable),
+                                               inner->targetList, SINCE_18(0) REPLACEVARS_REPORT_ERROR, 0,
+                                               nullptr));
+  Node* joined = As(linitial(inner->jointree->fromlist));
+  for (Node* item : Each<Node>(list_copy_tail(inner->jointree->fromlist, 1))) {
+    auto* const pair = makeNode(JoinExpr);
+    pair->jointype = JOIN_INNER;
+    pair->larg = std::exchange(joined, As(pair));
+    pair->rarg = item;
+  }
+  *FindPreserved(query, place) = joined;
+  query.jointree->quals =
+      AllOf(list_concat(Conjuncts(inner->jointree->quals), Conjuncts(query.jointree->quals)));
+#if PG_VERSION_NUM >= 160000
+  CombineRangeTables(&query.rtable, &query.rteperminfos, inner->rtable, inner->rteperminfos);
+#else
+  query.rtable = list_concat(query.rtable, inner->rtable);
+#endif
+  query.hasSubLinks |= inner->hasSubLinks;
+  query.hasRowSecurity |= inner->hasRowSecurity;
+}
+
 class Simplifier {
  public:
   Simplifier(Query& query, PlannerGlobal* global)
@@ -103,6 +171,7 @@ class Simplifier {
       Simplifier(*entry.subquery, root_->glob).Run(query_.setOperations != nullptr ? wanted : used_[place]);
       if (entry.lateral) NoteUses(As(entry.subquery));
     }
+    MergeSubqueries();
   }
 
  private:
@@ -134,6 +203,20 @@ class Simplifier {
       window->startOffset = Simple(window->startOffset);
       window->endOffset = Simple(window->endOffset);
     }
+  }
+
+  void MergeSubqueries() {
+    if (query_.commandType != CMD_SELECT || query_.groupingSets != NIL || query_.rowMarks != NIL) return;
+    bool merged = false;
+    for (int place = 1; static_cast<size_t>(place) < used_.size() && place <= list_length(query_.rtable);
+         ++place) {
+      if (bms_is_member(kWholeRow, used_[place]) || !IsWorthMerging(*rt_fetch(place, query_.rtable)) ||
+          FindPreserved(query_, place) == nullptr)
+        continue;
+      MergeSubquery(query_, place);
+      merged = true;
+    }
+    if (merged) SimplifyExpressions();
   }
 
   void InlineIfOfPlants(RangeTblEntry& entry) {
@@ -185,6 +268,13 @@ class Simplifier {
 
 void MakePlain(Query* query, PlannerGlobal* global) {
   Simplifier(*query, global).Run(bms_make_singleton(kWholeRow));
+}
+
+void RetireEntry(RangeTblEntry& entry) {
+  entry.rtekind = entry.rellockmode == NoLock ? RTE_RESULT : RTE_RELATION;
+  entry.subquery = nullptr;
+  entry.securityQuals = NIL;
+  entry.inh = entry.lateral = entry.inFromCl = entry.security_barrier = false;
 }
 
 bool HasNoRows(const Query& query) {

@@ -6,9 +6,12 @@
 namespace pgdiode::hub {
 
 // Changes a rewritten query in place, and keeps its meaning. It works out constants and the parameters that
-// have values, inlines SQL functions and CTEs, and replaces the unused columns of subqueries by nulls.
-// `global` has the parameters, and collects what the plan then depends on.
+// have values, inlines SQL functions, CTEs and simple subqueries, and replaces the unused columns of
+// subqueries by nulls. `global` has the parameters, and collects what the plan then depends on.
 void MakePlain(Query* query, PlannerGlobal* global);
+
+// Leaves of an entry that no FROM has any more what the checks of rights and of plans need.
+void RetireEntry(RangeTblEntry& entry);
 
 // Whether the planner will drop the query's FROM without looking at it.
 bool HasNoRows(const Query& query);

@@ -140,6 +140,7 @@ class ShapeGenerator:
 
         shape = self._pick(
             *[select("SELECT", h, k, v, s)] * 3,
+            select("SELECT", h, f"coalesce({k}, 2)", f"{v} + 1", self._pick(f"reverse({s})", "'north'")),
             select("SELECT", h, k, f"{total}::int", f"max({s})", end=f"GROUP BY 1, 2 {having}"),
             select("SELECT", h, "1", f"max({v})", "'x'", end="GROUP BY 1"),
             select("SELECT", f"min({h})", k, f"{total}::int", "'x'", end=f"GROUP BY 2 {having}"),

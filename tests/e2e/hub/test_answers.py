@@ -340,6 +340,8 @@ _PUSHED_DOWN = {
     "SELECT count(*), max(r.id) FROM readings r JOIN assets a ON r.id BETWEEN a.tag AND a.tag * 9": 1,
     "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY id) FROM readings WHERE historian = 'east'": 1,
     "SELECT DISTINCT alarm FROM readings WHERE label ~ '^[ab]$' ORDER BY 1": 3,
+    "SELECT site, count(*) FROM (SELECT upper(historian) site FROM readings) v GROUP BY 1 ORDER BY 1": 1,
+    "SELECT id, up FROM (SELECT historian, id, upper(label) up FROM readings) v ORDER BY id, historian LIMIT 4": 4,
     "SELECT to_jsonb(r) FROM readings r WHERE id = 9 ORDER BY historian": 1,
 }
 
@@ -451,6 +453,10 @@ def test_only_the_historians_that_can_match_are_asked(sessions):
         "SELECT count(*) FROM readings WHERE historian ~ 'th$'": {"north": 1, "south": 1},
         "SELECT count(*) FROM readings WHERE historian = (SELECT min(historian) FROM assets)": {"east": 1},
         "SELECT count(*) FROM readings WHERE historian LIKE 'nowhere'": {},
+        "SELECT sum(n) FROM assets a LEFT JOIN LATERAL (SELECT count(*) n FROM readings r"
+        " WHERE (r.historian, r.id) = (a.historian, a.tag) GROUP BY r.id) c ON true WHERE a.label = 'a'": {
+            "north": 1
+        },
         "SELECT count(DISTINCT id), sum(id) FROM readings WHERE historian = (SELECT 'nowhere')": {},
         "SELECT count(*) FROM a JOIN b USING (historian) WHERE historian ~ 'th$'": {"north": 1, "south": 1},
         "SELECT count(*) FROM a WHERE (historian, k) IN (SELECT historian, k FROM l WHERE v = 3)": {

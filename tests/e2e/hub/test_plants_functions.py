@@ -33,6 +33,9 @@ CREATE FUNCTION extremes(OUT low float8, OUT high float8) STABLE LANGUAGE sql
 CREATE FUNCTION steps(n int) RETURNS SETOF int IMMUTABLE LANGUAGE sql
   AS 'SELECT generate_series(1, n * {factor})';
 
+CREATE TABLE words AS SELECT 'é' COLLATE "en-x-icu" AS word;
+CREATE FUNCTION shout(t text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT upper(t)';
+
 CREATE FUNCTION noisy(float8) RETURNS float8 RETURN random();
 CREATE FUNCTION noises() RETURNS SETOF float8 LANGUAGE sql AS 'SELECT random()';
 CREATE FUNCTION unlike(int) RETURNS {result} STABLE RETURN 1;
@@ -110,6 +113,7 @@ def alice(shared_hub):
         "SELECT {h} to_kv(a.value + b.value) FROM readings a JOIN readings b USING ({h} tag)",
         "SELECT {h} to_kv(top) FROM (SELECT {h} max(value) top FROM readings GROUP BY {h} tag) g"
         " WHERE to_kv(top) > 11",
+        "SELECT {h} word FROM (TABLE words UNION ALL TABLE words) u WHERE shout(word) = 'É' LIMIT 9",
         "SELECT {h} i, steps FROM generate_series(1, 2) i, steps(i)",
     ],
 )

@@ -1,0 +1,75 @@
+# Pushdown by one rule
+
+## The problem
+
+A hub's copy was 0.3 s old, but asking it took seconds. Up to 0.5.1, the wrapper sent one table's conditions, its first rows and its aggregates. Everything else pulled the rows:
+the latest value of one named tag took 2.5 million of them. Of 26 everyday queries, 5 came within twice the *floor*, which is the plant's own form sent to all mirrors at once.
+A hand-written `postgres_fdw` union was three times as fast.
+
+## The decision
+
+The largest part of a query whose rows each come from one historian runs whole on the mirrors. [Inside a hub](../docs/internals/hub.md#parts) has the rule.
+Citus asks the same of its distribution column. It learns the ties from a trial run of the planner, whereas a walk of the query's tree needs none.
+
+Options without a figure were judged by argument and by PostgreSQL's source, and were not built.
+
+| Matter | Chosen | Rejected, and why |
+|---|---|---|
+| Where to decide | A hook before the planner, on the rewritten query | A wrapper's join and upper paths see one level at a time, after subqueries have become plans. They cannot send a window over a join, or `LATERAL ... LIMIT` |
+| Who writes the SQL | Our own writer, over the deparser that the plain scans have | A prototype used `pg_get_querydef`, and met the traps below. It also needed a second list of what may be sent |
+| How a part runs | As a table does, with its conditions and keys | A function scan stores all rows once more, and takes no conditions. A part that was cut from a view then lost those around it: 1,033 ms for 13 |
+| Second halves | Ordinary aggregates over sums and counts, and four small SQL functions | 0.5.1 forged PostgreSQL's serialized states, which only an upper path can take, and whose format had to be checked for each version |
+| One historian, without `GROUP BY` | The mirror computes any aggregate, and the hub takes the one row | Sending the query whole would give no row if the historian is left out or does not exist, where `count(*)` must be 0 |
+| Local rows | Arrays, for up to 10,000 rows by the planner's estimate | The prototype left them on the hub, and pulled 120,933 rows for 60. A mirror can have no temporary table |
+| A condition on `historian` for some tables only | The part is not cut | A test for each table and historian would be more code for a rare query. Ignoring it would ask a plant for a table that it lacks |
+| The check of mixed joins | It keeps its own, lenient walk | It must pass whatever has thought of the historians, while this rule must prove an equality |
+| `pgdiode.each()` | A part whose text is the reader's. Its connection is closed afterwards | `DISCARD ALL` saves a login, but leaves a custom setting defined as empty, and whatever a library has kept. In the prototype, `set_config('app.tenant', ...)` outlasted its statement |
+
+## The prototype
+
+It had 1,400 lines, for PostgreSQL 15. Its 14 historians of 720,000 readings shared three overloaded cores. Times are medians in ms.
+
+| Query | Floor | 0.5.1 | Prototype | `postgres_fdw` | Rows pulled, before and after |
+|---|---|---|---|---|---|
+| Point look-up | 0.8 | 3.6 | 3.6 | 23 | 1, 1 |
+| Top 20 | 44 | 54 | 63 | 271 | 2,016, 280 |
+| Newest of each site | 7.4 | 943 | 28 | over 10,000 | 14, 14 |
+| Trend by name, one site | 1.4 | 138 | 4.9 | 163 | 51,841, 360 |
+| Panel by name | 15 | 2,492 | 37 | 2,323 | 725,788, 2,016 |
+| Fleet's average by kind | 389 | 3,730 | 832 | 5,122 | 727,776, 336 |
+| Latest, `DISTINCT ON` | 66 | 485 | 81 | 585 | 120,960, 2,016 |
+| Latest, `LATERAL` | 22 | 1,963 | 41 | over 10,000 | 4,032, 2,016 |
+| Jumps, by `lag()` | 512 | 3,803 | 574 | 4,406 | 725,760, 139 |
+| Over its limit | 186 | 2,651 | 218 | 4,661 | 727,776, 700 |
+| `NOT EXISTS` | 11 | 118 | 28 | 74 | 30,016, 56 |
+| `IN`, with a median | 15 | 4,840 | 41 | 4,912 | 2,903,054, 14 |
+
+By geometric mean, 0.5.1 took 24 times the floor, and the prototype 2.2. Its traps were all in `pg_get_querydef`:
+
+- It leaves out `pg_catalog`, so a plant's own `>` gave 0 rows for 3. The call that empties the search path is gone in PostgreSQL 17.
+- `NULLIF`, `IS DISTINCT FROM`, `CASE x WHEN` and `USING` look for `=` in the search path whatever one does.
+- Text was ordered by the plant's collation, zones went by name, and `$1::int` was worked out behind its guard.
+
+It also tried other ways to carry 10 million rows. `COPY` took 39.6 s as it is, 35.5 s if streamed, and 13.2 s if the mirrors wrote the rows and the hub relayed them. One PostgreSQL took 13.1 s.
+Streaming gave a cursor its first rows after 112 ms for 2,052, but failed with 40001 after a pause of 3 s beside a vacuum.
+
+@FIGURES@
+
+## What failed, and wrong guesses
+
+- **I took the new rule to cover all that the old paths did.** It did not. The planner merges a view with the query around it, so `LIMIT` and `GROUP BY` were sent although the view computed `upper(historian)`.
+  A part must be written whole, so such a view stopped it. `plain_form.cc` now merges simple subqueries first.
+- **A larger part can be worse.** With `WHERE lower(a.name) = lower(b.name)` left on the hub, the mirrors would send all pairs of rows. Such a join is now not cut, nor is a cross join with local rows that reduces nothing.
+- `GROUP BY historian` keeps a mirror from finding `max()` by an index, even though the key is a constant there. So does `HAVING count(*) > 0`. It gets `HAVING max(ts) IS NOT NULL OR EXISTS (...)`.
+- `GROUP BY ()` rules out a parallel aggregate, so it is written only where no aggregate is left.
+- `COLLATE "C"` on both sides of every comparison of texts, as plain scans have it, would keep a join on a tag's name from its index. Only a column with a collation of its own gets it.
+- `OFFSET 0` no longer keeps work on the hub. One test relied on that.
+
+Generated queries found five faults in the first version, in about 25,000 queries. All gave errors, and none a wrong answer:
+an empty list after `DISTINCT` or `DISTINCT ON`, a key of `DISTINCT` that only the hub computes, a subquery in a key that was written twice under other aliases, arms of `UNION ALL` with unequal widths, and a `varchar` that stood for the historian.
+
+## Breaking the rule on purpose
+
+Eight checks were taken out in turn: of nulls, of groups, of windows, of `DISTINCT`, of `LIMIT`, of `NOT IN`, that all origins are tied together, and that each row stems from a plant's.
+At first, 800 generated shapes missed three of them, since the top of a query is seldom cut when a subquery is wrong in just that way. So half of them now stand under a plain aggregate,
+and `awkward_queries.sql` has one query for each check. Then each of the eight failed `test_answers.py`.
