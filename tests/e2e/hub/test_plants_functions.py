@@ -33,7 +33,7 @@ CREATE FUNCTION extremes(OUT low float8, OUT high float8) STABLE LANGUAGE sql
 CREATE FUNCTION steps(n int) RETURNS SETOF int IMMUTABLE LANGUAGE sql
   AS 'SELECT generate_series(1, n * {factor})';
 
-CREATE TABLE words AS SELECT 'é' COLLATE "en-x-icu" AS word;
+CREATE COLLATION letters (LOCALE = 'C.UTF-8'); CREATE TABLE words AS SELECT 'é' COLLATE letters AS word;
 CREATE FUNCTION shout(t text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT upper(t)';
 
 CREATE FUNCTION noisy(float8) RETURNS float8 RETURN random();
