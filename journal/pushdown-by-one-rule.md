@@ -53,7 +53,21 @@ By geometric mean, 0.5.1 took 24 times the floor, and the prototype 2.2. Its tra
 It also tried other ways to carry 10 million rows. `COPY` took 39.6 s as it is, 35.5 s if streamed, and 13.2 s if the mirrors wrote the rows and the hub relayed them. One PostgreSQL took 13.1 s.
 Streaming gave a cursor its first rows after 112 ms for 2,052, but failed with 40001 after a pause of 3 s beside a vacuum.
 
-@FIGURES@
+## The cost of each statement
+
+[Performance](../docs/performance.md#the-hub) has the current figures. These are from `scripts/bench-everyday --tags 200` on PostgreSQL 15, with a load average of 55 to 85 on 32 cores.
+
+| Change | The 26, as a geometric mean of the ratio to the floor | A point look-up, ms | Its processor time on the hub and the mirror, µs |
+|---|---|---|---|
+| The rule | 1.74 | 1.38 | 451, 975 |
+| Checks that have passed are skipped, and the fixed statements are prepared | 1.51 | 0.72 | 330, 289 |
+
+The same look-up takes a mirror about 110 µs when it is asked directly. Most of the rest went into planning the queries of the catalogs that compare the plant's definitions with the hub's.
+A mirror's session now shows the count of invalidation messages that it has had, and skips them while that stays the same. The count is read before the check's snapshot, so a change can only cause a check too many.
+
+- A guard that fails the pipeline would spare sending the check's text. But a plant that makes a temporary table every second would then cost a second round trip each time.
+- The checks of columns and collations stay, since they must run under the table's lock.
+- The two changes were made together, so I do not know each one's own gain.
 
 ## What failed, and wrong guesses
 
