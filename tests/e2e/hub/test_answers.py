@@ -341,7 +341,7 @@ _PUSHED_DOWN = {
     "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY id) FROM readings WHERE historian = 'east'": 1,
     "SELECT DISTINCT alarm FROM readings WHERE label ~ '^[ab]$' ORDER BY 1": 3,
     "SELECT site, count(*) FROM (SELECT upper(historian) site FROM readings) v GROUP BY 1 ORDER BY 1": 1,
-    "SELECT id, up FROM (SELECT historian, id, upper(label) up FROM readings) v ORDER BY id, historian LIMIT 4": 4,
+    "SELECT * FROM (SELECT historian, id, upper(label) FROM readings) v ORDER BY 2, 1 LIMIT 4": 4,
     "SELECT to_jsonb(r) FROM readings r WHERE id = 9 ORDER BY historian": 1,
 }
 
