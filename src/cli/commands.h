@@ -20,6 +20,7 @@ Action DeclareDrill(CLI::App& app);
 Action DeclareEnrol(CLI::App& app);
 Action DeclareExport(CLI::App& app);
 Action DeclareFleet(CLI::App& app);
+Action DeclareHistory(CLI::App& app);
 Action DeclareHub(CLI::App& app);
 Action DeclareImport(CLI::App& app);
 Action DeclareKeygen(CLI::App& app);

@@ -47,6 +47,7 @@ constexpr std::initializer_list<Subcommand> kSubcommands = {
     {"past", DeclarePast, "List the times that a mirror's vault can restore, and its size"},
     {"restore", DeclareRestore, "Serve the database as it was at a past moment, or write it out"},
     {"drill", DeclareDrill, "Restore and check a random moment, and record that in the logbook"},
+    {"history", DeclareHistory, "List, verify, settle and expire the years of readings that a mirror keeps"},
     {"verify", DeclareVerify, "Prove that spools, exports and vaults are the plant's signed, unbroken log"},
     {"disclose", DeclareDisclose, "Say exactly what leaves the plant (plant side)"},
     {"logbook", DeclareLogbook, "List a node's halts, reseeds, overrides and key changes"},

@@ -95,6 +95,8 @@ Action DeclarePlan(CLI::App& app) {
       ->excludes(outage);
   AddNumber(app, "--keep-days", o->keep_days, 0, 36500, "Size a vault for this past.keep_days")
       ->default_str("");
+  AddNumber(app, "--readings-per-s", o->demand.readings_per_second, 0, 1e8, "Size history for so many rows")
+      ->default_str("");
   return [o] { return Plan(*o); };
 }
 

@@ -29,7 +29,35 @@ Result<WallTime> ReadPlantClock(const Path& config) {
   return WallNow() + ahead + (heard->beacon.plant->clock - heard->beacon.time);
 }
 
+// Either `config` or `vault` may be empty.
+Result<RestoreSetup> SetUp(const MirrorConfig& mirror, const Path& config, const Path& vault) {
+  if (mirror.keys.role != Role::kMirror)
+    return Fail("only a mirror's key may restore, since the result has every table and password hash");
+  const auto past = vault.empty() ? TRY(LoadPastConfig(config)) : std::nullopt;
+  if (vault.empty() && !past)
+    return Fail("this mirror keeps no vault", "set past.keep_days in its configuration, or give --vault");
+  if (geteuid() == 0)
+    return Fail("PostgreSQL does not run as root", "run this as the user that runs the mirror");
+
+  // PostgreSQL's notes on starting from a backup speak of corruption, which would alarm for nothing.
+  spdlog::set_level(spdlog::level::warn);
+  RestoreSetup setup{
+      .vault_directory = past ? past->directory : vault,
+      .keys = {mirror.keys.verifier.OfThePast(), mirror.keys.exports},
+      .server = {.standby = mirror.standby, .work_dir = "/var/tmp", .mirror_data_dir = mirror.data_dir}};
+  setup.server.standby.port = 0;
+  if (!config.empty() && VetDataDir(mirror.data_dir, DataDirOwner(mirror)).value_or(false)) {
+    setup.server.work_dir = mirror.data_dir;
+    setup.logbook = mirror.logbook;
+  }
+  return setup;
+}
+
 }  // namespace
+
+Result<RestoreSetup> LoadRestoreSetup(const Path& config) {
+  return SetUp(TRY(LoadMirrorConfig(config)), config, {});
+}
 
 RestoreOptions::RestoreOptions(CLI::App& app)
     : config(AddConfigOption(app, "mirror's")->required(false)),
@@ -59,29 +87,11 @@ RestoreOptions::RestoreOptions(CLI::App& app)
 
 Result<RestoreSetup> RestoreOptions::Load() const {
   if (!*config && !*key_) return Fail("no vault was named", "give --config, or --vault and --keys");
-  MirrorConfig mirror =
+  const MirrorConfig mirror =
       *config ? TRY(LoadMirrorConfig(Value(config))) : MirrorConfig{{TRY(LoadKeys(Value(key_)))}};
-  if (mirror.keys.role != Role::kMirror)
-    return Fail("only a mirror's key may restore, since the result has every table and password hash");
-  const auto past = *vault_ ? std::nullopt : TRY(LoadPastConfig(Value(config)));
-  if (!*vault_ && !past)
-    return Fail("this mirror keeps no vault", "set past.keep_days in its configuration, or give --vault");
-  if (geteuid() == 0)
-    return Fail("PostgreSQL does not run as root", "run this as the user that runs the mirror");
-
-  // PostgreSQL's notes on starting from a backup speak of corruption, which would alarm for nothing.
-  spdlog::set_level(spdlog::level::warn);
-  RestoreSetup setup{
-      .vault_directory = *vault_ ? Path(Value(vault_)) : past->directory,
-      .keys = {mirror.keys.verifier.OfThePast(), mirror.keys.exports},
-      .server = {.standby = mirror.standby, .work_dir = "/var/tmp", .mirror_data_dir = mirror.data_dir}};
-  setup.server.standby.port = 0;
+  RestoreSetup setup = TRY(SetUp(mirror, Value(config), Value(vault_)));
   if (*root_) setup.server.standby.root = RootDirectory(Value(root_));
   if (*bin_dir_) setup.server.standby.bin_dir = Value(bin_dir_);
-  if (*config && VetDataDir(mirror.data_dir, DataDirOwner(mirror)).value_or(false)) {
-    setup.server.work_dir = mirror.data_dir;
-    setup.logbook = mirror.logbook;
-  }
   if (*work_dir_) setup.server.work_dir = Value(work_dir_);
   return setup;
 }

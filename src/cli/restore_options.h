@@ -1,4 +1,4 @@
-// What `restore` and `drill` share.
+// What `restore`, `drill` and `history pack` share.
 #pragma once
 
 #include "cli/commands.h"
@@ -14,6 +14,9 @@ struct RestoreSetup {
   PastServer::Options server;        // With no port.
   std::shared_ptr<Logbook> logbook;  // The mirror's, unless its data directory is not on this machine.
 };
+
+// For the vault of the mirror whose configuration file this is.
+Result<RestoreSetup> LoadRestoreSetup(const Path& config);
 
 class RestoreOptions {
  public:

@@ -93,8 +93,7 @@ Result<> TrySetting(const SiteService& service, const std::string& key) {
     return TryAddress(values.Address(key));
   // Either of two fibres may be absent.
   if (key == "link.listen" && !values.Has("link2.listen")) return TryAddress(values.Address(key));
-  if ((key == "data_dir" || key == "past.directory") && !values.Text(key).empty())
-    return TryDirectory(values.File(key));
+  if (IsServiceDirectory(key) && !values.Text(key).empty()) return TryDirectory(values.File(key));
   if (key == "postgres.root") return TryRoot(values);
   if (key == "postgres.bin_dir" && !values.Text(key).empty() && !values.given().contains("postgres.root"))
     return TryProgram(values.File(key) / "postgres");

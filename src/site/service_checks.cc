@@ -1,6 +1,7 @@
 #include "site/service_checks.h"
 
 #include "base/text/quote.h"
+#include "past/history/config.h"
 
 namespace pgdiode {
 namespace {
@@ -94,12 +95,18 @@ Result<> CheckServices(const SitePlan& plan) {
       }
     }
     if (service->kind->key_role.empty()) continue;
-    for (const char* key : {"data_dir", "past.directory"}) {
+    for (const char* key : kServiceDirectories) {
       if (!service->values.given().contains(key) || service->values.Text(key).empty()) continue;
       const Path directory = (service->values.File(key) / "").lexically_normal();
       TRY(claims.Add(*service, key, machine, "the directory " + directory.string()));
     }
-    if (service->kind->key_role == "mirror") TRY(CheckMirrorName(*service, claims));
+    if (service->kind->key_role != "mirror") continue;
+    TRY(CheckMirrorName(*service, claims));
+    if (const auto kept = history::ReadConfig(service->values, {}); !kept) {
+      return Fail(fmt::format("for the mirror of \"{}\" on {}, {}", service->historian, machine,
+                              kept.error().message),
+                  kept.error().hint);
+    }
   }
   return CheckFibres(plan);
 }

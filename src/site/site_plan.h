@@ -9,6 +9,12 @@
 
 namespace pgdiode {
 
+// The settings that name a directory which no two services may share.
+inline constexpr std::array kServiceDirectories{"data_dir", "past.directory", "history.directory"};
+inline bool IsServiceDirectory(std::string_view key) {
+  return std::ranges::count(kServiceDirectories, key) > 0;
+}
+
 inline constexpr const char* kWrittenFileHeading =
     "# pgdiode wrote this from the site file. Make changes there.";
 

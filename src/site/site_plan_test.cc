@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "past/history/config.h"
 #include "site/machine_plan.h"
 #include "tests/fixtures/node_fixture.h"
 #include "tests/fixtures/site_sample.h"
@@ -85,6 +86,19 @@ TEST(SitePlanTest, ADirectoryForAllHistoriansHoldsOneForEach) {
   EXPECT_EQ(ValuesOf(plan, Kinds().mirror, 0).Text("data_dir"), "/fast/h1.mirror");
   EXPECT_EQ(ValuesOf(plan, Kinds().mirror, 0).Text("past.directory"), "/big/h1.mirror");
   EXPECT_EQ(ValuesOf(plan, Kinds().mirror, 1).Text("data_dir"), "/own");
+}
+
+TEST(SitePlanTest, HistoryIsKeptByTheMirrorWithTheVault) {
+  const std::string kept =
+      "[machine.a.mirror]\npast.keep_days = 9\nhistory.directory = '/years'\nhistory.database = 'd'\n"
+      "[historian.h1.mirror.on.a]\nhistory.tables.readings = {time = 'ts', plant_keeps_days = ";
+  const SitePlan plan = Parse(kept + "30}").value();
+  const auto config =
+      history::ReadConfig(ValuesOf(plan, Kinds().mirror, 0), {}).value().value_or(history::Config());
+  EXPECT_EQ(config.directory, "/years/h1.mirror");
+  EXPECT_EQ(config.series.at(0).plant_keeps, 30 * history::kDay);
+  EXPECT_FALSE(history::ReadConfig(ValuesOf(plan, Kinds().mirror, 1), {}).value());
+  EXPECT_THAT(Parse(kept + "2}").error().message, HasSubstr("plant_keeps_days must be a number from 5"));
 }
 
 TEST(SitePlanTest, AHubHasTheHistoriansThatRunAndEachMirrorAdmitsOnlyItsOwnRoles) {

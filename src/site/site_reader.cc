@@ -65,7 +65,7 @@ Layer ForAuditMirrors(const Layer& live) {
   Layer shared{live.table, ConfigValues(Kinds().audit_mirror.settings)};
   for (const auto& [key, value] : live.values.given()) {
     if (key != "name" && key != "data_dir" && !key.ends_with("listen") && !key.starts_with("archive.") &&
-        !key.starts_with("past."))
+        !key.starts_with("past.") && !key.starts_with("history."))
       shared.values.Set(key, value);
   }
   return shared;
@@ -193,7 +193,7 @@ class SiteReader {
     for (const auto& [key, value] : layer.values.given()) {
       // A directory that is given for all historians holds one for each.
       const bool shared = !service.historian.empty() && !layer.table.starts_with("historian.") &&
-                          (key == "data_dir" || key == "past.directory") && !layer.values.Text(key).empty();
+                          IsServiceDirectory(key) && !layer.values.Text(key).empty();
       service.values.Set(key, shared ? OwnDirectory(layer.values.File(key), service) : value);
       service.given_at[key] = file_.Where(fmt::format("{}.{}", layer.table, key));
     }

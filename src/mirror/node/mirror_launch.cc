@@ -38,13 +38,14 @@ Result<> TryPrograms(const MirrorConfig& config) {
 
 Result<Launch> LoadMirror(const Path& file) {
   const MirrorConfig config = TRY(LoadMirrorConfig(file));
-  const std::optional<PastConfig> past = TRY(LoadPastConfig(file));
-  Launch launch{config, [config, past] { return StartMirror(config, past); }};
+  const MirrorArchives archives{TRY(LoadPastConfig(file)), TRY(history::LoadConfig(file)), absolute(file)};
+  Launch launch{config, [config, archives] { return StartMirror(config, archives); }};
   launch.listeners.push_back({config.standby.host, config.standby.port});
   if (config.channel) launch.listeners.push_back(*config.channel);
   if (config.archive) launch.listeners.push_back(config.archive->listen);
-  launch.try_rest = [config, past]() -> Result<> {
-    if (past) TRY(TryDirectory(past->directory));
+  launch.try_rest = [config, archives]() -> Result<> {
+    if (archives.past) TRY(TryDirectory(archives.past->directory));
+    if (archives.history) TRY(TryDirectory(archives.history->directory));
     TRY(TryMemory(config.standby));
     // A process that only acts as another user cannot set up a user namespace.
     return getuid() == geteuid() ? TryPrograms(config) : Result<>();

@@ -12,6 +12,7 @@
 #include "mirror/node/shared_memory.h"
 #include "mirror/node/transfers.h"
 #include "ops/status/freshest.h"
+#include "past/history/keeper.h"
 #include "past/keeper/vault_keeper.h"
 
 namespace pgdiode {
@@ -39,7 +40,7 @@ class MirrorNode final : public Node {
   MirrorNode(MirrorConfig config, std::stop_source retire)
       : config_(std::move(config)), retire_(std::move(retire)), machine_(config_) {}
 
-  Result<> Start(const std::optional<PastConfig>& past) {
+  Result<> Start(const MirrorArchives& archives) {
     TRY(machine_.CheckPostgres());
     auto memory = OpenBootMemory(config_.name, config_.keys.states.at(0).id, config_.data_dir);
     lifecycle_ = TRY(
@@ -47,7 +48,12 @@ class MirrorNode final : public Node {
                          config_.keys.verifier, config_.max_skew, kQuickReplay, config_.skips_gaps},
                         machine_, memory ? std::move(*memory) : std::make_unique<BootMemory>()));
     lifecycle_->context().troubles.Note("memory of this boot", memory);
-    if (past) vault_ = std::make_unique<VaultKeeper>(config_, *past);
+    if (archives.past) vault_ = std::make_unique<VaultKeeper>(config_, *archives.past);
+    if (archives.history) {
+      history_.emplace(*archives.history, archives.config_file,
+                       history::Keeper::Vault{std::bind_front(&VaultKeeper::until, vault_.get()),
+                                              std::bind_front(&VaultKeeper::KeepSince, vault_.get())});
+    }
     machine_.Serve(lifecycle_->context(), vault_.get());
     prover_.emplace(config_, *lifecycle_, machine_.early_digests());
     if (config_.channel) {
@@ -70,6 +76,7 @@ class MirrorNode final : public Node {
       threads_.Start("vault", [this](const std::stop_token& stop) { vault_->Maintain(*lifecycle_, stop); });
       threads_.Start("vault-scrub", std::bind_front(&VaultKeeper::Scrub, vault_.get()));
     }
+    if (history_) threads_.Start("history", std::bind_front(&history::Keeper::Run, &*history_));
     threads_.Every("certificate", 1s, [this] { NoteFingerprint(); });
     threads_.Start("notes", std::bind_front(&MirrorNode::SaveNotes, this));
     threads_.Every("state", Lifecycle::kTick, [this] { Tick(); });
@@ -212,6 +219,7 @@ class MirrorNode final : public Node {
                             {"bytes", building->bytes},
                             {"estimated_bytes", building->estimated_bytes}};
     if (vault_) vault_->Describe(status);
+    if (history_) history_->Describe(status);
     status["receivers_answering"] = outlook.answering;
     status["plant"] = ToJson(outlook.heard, now);
     status_.Set({std::move(status), now});
@@ -221,6 +229,7 @@ class MirrorNode final : public Node {
   std::stop_source retire_;  // Of StandbyConfig::retire.
   std::atomic<Presence::Phase> phase_by_status_ = Presence::kReturning;
   std::unique_ptr<VaultKeeper> vault_;  // Outlives the databases whose WAL it stores.
+  std::optional<history::Keeper> history_;
   RealMachine machine_;
   std::unique_ptr<Lifecycle> lifecycle_;
   std::optional<Prover> prover_;
@@ -236,7 +245,7 @@ class MirrorNode final : public Node {
 
 }  // namespace
 
-Result<std::unique_ptr<Node>> StartMirror(const MirrorConfig& config, const std::optional<PastConfig>& past) {
+Result<std::unique_ptr<Node>> StartMirror(const MirrorConfig& config, const MirrorArchives& archives) {
   KeepCodeResident();
   MirrorConfig completed = config;
   if (config.standby.tls.key.empty())
@@ -244,7 +253,7 @@ Result<std::unique_ptr<Node>> StartMirror(const MirrorConfig& config, const std:
   const std::stop_source retire;
   completed.standby.retire = retire.get_token();
   auto node = std::make_unique<MirrorNode>(std::move(completed), retire);
-  TRY(node->Start(past));
+  TRY(node->Start(archives));
   return node;
 }
 

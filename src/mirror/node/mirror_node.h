@@ -2,10 +2,18 @@
 #pragma once
 
 #include "ops/node/node.h"
+#include "past/history/config.h"
 #include "past/vault/past_config.h"
 
 namespace pgdiode {
 
-Result<std::unique_ptr<Node>> StartMirror(const MirrorConfig& config, const std::optional<PastConfig>& past);
+// What a mirror keeps of the past.
+struct MirrorArchives {
+  std::optional<PastConfig> past;
+  std::optional<history::Config> history;  // Only with a vault.
+  Path config_file;                        // For the command that packs history.
+};
+
+Result<std::unique_ptr<Node>> StartMirror(const MirrorConfig& config, const MirrorArchives& archives);
 
 }  // namespace pgdiode

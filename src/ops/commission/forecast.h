@@ -24,6 +24,7 @@ struct Demand {
   Duration outage = 8h;                   // To size the sender's spool for,
   uint64_t sender_quota = 0;              // unless this is given.
   Duration past{};                        // That a vault is to keep.
+  double readings_per_second = 0;         // That history is to keep.
 };
 
 // The link's part of a commit's lag.

@@ -103,6 +103,14 @@ std::string VaultSection(const Demand& demand) {
          "\n";
 }
 
+std::string HistorySection(const Demand& demand) {
+  constexpr double kBytesPerReading = 6;  // Of noise at random times. Real readings have taken 1.2 to 3.7.
+  const double daily = demand.readings_per_second * 86400 * kBytesPerReading;
+  if (daily == 0) return "";
+  return "History, at most\n" + Line("A day", FormatBytes(daily)) +
+         Line("A year", FormatBytes(365.25 * daily)) + "\n";
+}
+
 std::string LinkSection(const Demand& demand, const LinkBudget& link) {
   const std::map<Repair, double> rates = LeastRates(demand, link);
   const auto least = [&](const char* name, Repair level) {
@@ -118,9 +126,10 @@ std::string LinkSection(const Demand& demand, const LinkBudget& link) {
 
 std::string ForecastReport(const Demand& demand, const LinkBudget& link) {
   const DiskForecast disks = ForecastDisks(demand, link);
-  return fmt::format("{}\n{}\n{}\n{}\n{}{}{}", LoadSection(demand), LagSection(demand, link),
+  return fmt::format("{}\n{}\n{}\n{}\n{}{}{}{}", LoadSection(demand), LagSection(demand, link),
                      OutageSection(demand, link, disks.longest_outage), DiskSection(demand, link, disks),
-                     CopySection(demand, link), VaultSection(demand), LinkSection(demand, link));
+                     CopySection(demand, link), VaultSection(demand), HistorySection(demand),
+                     LinkSection(demand, link));
 }
 
 }  // namespace pgdiode

@@ -50,6 +50,8 @@ TEST(Forecast, AVaultHoldsItsWindowAndAllWalSinceTheNewestCopy) {
   Demand demand{.wal_bytes_per_second = 7e6, .database_bytes = 1e11, .past = 35 * 24h};
   EXPECT_DOUBLE_EQ(ForecastVault(demand).wal_bytes, 35 * 86400e6);
   EXPECT_THAT(ForecastReport(demand, {}), HasSubstr("with 8 base copies"));
+  demand.readings_per_second = 7400;
+  EXPECT_THAT(ForecastReport(demand, {}), ::testing::ContainsRegex("A year +1.4 TB"));
   demand.copy_interval = 70 * 24h;
   EXPECT_DOUBLE_EQ(ForecastVault(demand).wal_bytes, 70 * 86400e6);
 }

@@ -155,6 +155,17 @@ const SettingList& MirrorSettingList() {
        "The size at which the vault [counts as full](past.md#keep-a-vault)"},
       {"past.snapshot_minutes", setting::Number{0.01, 1440}, 15.0,
        "Between snapshots. Fewer of them take less room, and make a restore replay more"},
+      {"history.tables", setting::Table{}, Unset{},
+       "The tables whose rows it [keeps for years](history.md#keep-a-table). It needs a vault"},
+      {"history.database", setting::Text{}, Unset{"required with that"}, "The database that has them"},
+      {"history.small_tables", setting::Words{}, Unset{},
+       "Tables that explain the readings, such as the tags. Each day has all their rows"},
+      {"history.directory", setting::File{}, Unset{"`history` in `data_dir`"},
+       "The history's directory, which no other mirror may share"},
+      {"history.basic_encodings", setting::Flag{}, Unset{"`false`"},
+       "Writes larger files that [more programs can read](history.md#read-it)"},
+      {"history.day_seconds", setting::Whole{1, 86400}, 86400.0,
+       "The length of a day, also in `plant_keeps_days`. Shorten it only to try history out"},
   };
   return settings;
 }

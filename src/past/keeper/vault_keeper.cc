@@ -257,7 +257,10 @@ Result<> VaultKeeper::WriteRecords() {
 
 Result<> VaultKeeper::Expire() {
   TRY(Open());
-  Result<> expired = expiry_.Run(now().age - past_.keep, WriterOptions().damaged);
+  // The vault's age stands still while the mirror is down, so this keeps no less than was asked.
+  const Duration asked = WallNow() - std::min(keep_since_.load(), WallNow());
+  const Duration keep = std::clamp(asked, past_.keep, past_.keep + std::max<Duration>(past_.keep, 7 * 24h));
+  Result<> expired = expiry_.Run(now().age - keep, WriterOptions().damaged);
   if (expired) troubles_.Note("part of the vault cannot be read", expiry_.readable());
   if (expired) expired = WriteRecords();
   TRY(Survey());
@@ -501,15 +504,20 @@ Result<> VaultKeeper::ScrubOnce(VaultScrubNotes& notes, const std::stop_token& s
   return {};
 }
 
-void VaultKeeper::Describe(Json& status) const {
+std::optional<WallTime> VaultKeeper::until() const {
   const State state = state_.Get();
   const bool growing = state.until && state.recording && state.recording->period.name() == state.surveyed;
+  return growing ? state.recording->until : state.until;
+}
+
+void VaultKeeper::Describe(Json& status) const {
+  const State state = state_.Get();
   status["past"] = {
       {"bytes", space_.used()},
       {"room_bytes", state.room},
       {"full", state.full.has_value()},
       {"from_ms", Milliseconds(state.from)},
-      {"until_ms", Milliseconds(growing ? state.recording->until : state.until)},
+      {"until_ms", Milliseconds(until())},
       {"stored_lsn", state.recording ? Json(FormatLsn(state.recording->end)) : Json()},
       {"behind_seconds", Seconds(Now() - state.caught_up_at)},
       {"snapshot_lsn", state.snapshot ? Json(FormatLsn(state.snapshot->id.start)) : Json()},

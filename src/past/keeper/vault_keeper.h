@@ -32,6 +32,10 @@ class VaultKeeper {
   void Scrub(const std::stop_token& stop);
 
   Result<> RequestSnapshot();
+  // The last moment that it has.
+  std::optional<WallTime> until() const;
+  // Keeps the moments since then beyond past.keep_days, but at most as long again, or a week if that is more.
+  void KeepSince(WallTime time) { keep_since_ = time; }
   // Adds `past`, and any warnings, to the mirror's status. It never waits for the disk.
   void Describe(Json& status) const;
 
@@ -109,7 +113,8 @@ class VaultKeeper {
   std::vector<std::string> measured_;  // The periods from which the age was taken.
   std::shared_ptr<File> lock_;         // Keeps other mirrors out of the directory.
   std::atomic<Instant> born_ = Now();  // When the vault's age was zero.
-  std::mutex recorder_;                // Held by the one RecordWal() that writes.
+  std::atomic<WallTime> keep_since_ = WallTime::max();
+  std::mutex recorder_;  // Held by the one RecordWal() that writes.
   Guarded<State> state_;
   Signal changed_;
   Signal close_asked_;

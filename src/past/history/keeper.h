@@ -1,0 +1,47 @@
+#pragma once
+
+#include "base/text/json.h"
+#include "base/troubles.h"
+#include "past/history/list.h"
+
+namespace pgdiode::history {
+
+// Runs `pgdiode history pack` beside a mirror whenever a day is due, and says how far history has come. That
+// command is a process of its own, so nothing that goes wrong there can hold the mirror up. Thread-safe.
+class Keeper {
+ public:
+  // What it needs of the mirror's vault.
+  struct Vault {
+    std::function<std::optional<WallTime>()> until;  // Its last moment.
+    std::function<void(WallTime)> keep_since;
+  };
+
+  Keeper(Config config, Path config_file, Vault vault);
+
+  // Needs a thread of its own.
+  void Run(const std::stop_token& stop);
+  // Adds `history`, and any warnings, to the mirror's status. It never waits for the disk.
+  void Describe(Json& status) const;
+
+ private:
+  struct Summary {
+    std::filesystem::file_time_type changed_at;  // Of its list.
+    std::optional<Step> step;
+    uint64_t bytes = 0;
+    uint64_t disputed = 0;
+    uint64_t late_rows = 0;
+  };
+
+  // Returns when the next step is due.
+  Micros ReadLists();
+  Result<> Pack(const std::stop_token& stop);
+
+  const Config config_;
+  const Path config_file_;
+  const Vault vault_;
+  Guarded<std::map<std::string, Summary>> summaries_;
+  Guarded<std::string> doing_;
+  Troubles troubles_;
+};
+
+}  // namespace pgdiode::history

@@ -1,0 +1,203 @@
+#include "past/history/list.h"
+
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+
+#include "base/crypto/sha256.h"
+
+namespace pgdiode::history {
+namespace {
+
+constexpr int kFormat = 1;
+constexpr size_t kHashDigits = 64;
+constexpr Micros kLastTime = Micros{1} << 53;
+// A line is these around the hash and the entry. So the entry's own bytes are hashed, however it is parsed.
+constexpr std::string_view kBeforeHash = R"({"hash":")";
+constexpr std::string_view kBeforeEntry = R"(","entry":)";
+constexpr std::array kRoles{"rows", "vanished", "added", "late", "left out", "replaced"};
+
+std::string Chained(std::string_view head, std::string_view entry) {
+  Sha256 hash;
+  hash.Add(AsBytes(head));
+  hash.Add(AsBytes(entry));
+  return fmt::format("{:02x}", fmt::join(hash.value(), ""));
+}
+
+std::string LineOf(std::string_view hash, std::string_view entry) {
+  return fmt::format("{}{}{}{}}}", kBeforeHash, hash, kBeforeEntry, entry);
+}
+
+void Require(bool sound) {
+  if (!sound) throw std::invalid_argument("a value is out of its range");
+}
+
+Micros TimeAt(const Json& json, const char* key) {
+  const auto time = json.at(key).get<Micros>();
+  Require(time >= 0 && time < kLastTime);
+  return time;
+}
+
+Json ToJson(const Moment& moment) {
+  return {{"period", moment.period}, {"lsn", moment.lsn}, {"time_us", moment.time}};
+}
+
+Moment ReadMoment(const Json& json) { return {json.at("period"), json.at("lsn"), TimeAt(json, "time_us")}; }
+
+Json RulesOf(const Series& series) {
+  return {{"time", series.time},
+          {"keys", series.keys},
+          {"time_unit_us", series.time_unit},
+          {"day_us", series.day}};
+}
+
+Slice ReadSlice(const Json& json) {
+  Slice slice{TimeAt(json, "from_us"),       TimeAt(json, "to_us"), json.at("closed"),
+              ReadMoment(json.at("moment")), json.at("seen"),       json.at("dispute")};
+  for (const Json& file : json.at("files")) {
+    const auto* const role = std::ranges::find(kRoles, file.at("role").get<std::string>());
+    const std::string sha256 = file.at("sha256");
+    Require(role != kRoles.end() && sha256.size() == kHashDigits &&
+            sha256.find_first_not_of("0123456789abcdef") == std::string::npos);
+    slice.files.push_back({static_cast<RowFile::Role>(role - kRoles.begin()), sha256, file.at("bytes"),
+                           file.at("rows"), std::stoull(file.at("digest").get<std::string>(), nullptr, 16),
+                           file.at("order")});
+  }
+  return slice;
+}
+
+}  // namespace
+
+std::string NameOfTime(Micros time) {
+  const std::tm utc = fmt::gmtime(static_cast<time_t>(time / 1'000'000));
+  if (time % kDay == 0) return fmt::format("{:%F}", utc);
+  return fmt::format("{:%FT%H%M%S}{}", utc,
+                     time % 1'000'000 == 0 ? "" : fmt::format("-{:06}", time % 1'000'000));
+}
+
+uint64_t Slice::Rows(RowFile::Role role) const {
+  uint64_t rows = 0;
+  for (const RowFile& file : files) rows += file.role == role ? file.rows : 0;
+  return rows;
+}
+
+uint64_t Slice::VisibleRows() const {
+  return Rows(RowFile::Role::kRows) + Rows(RowFile::Role::kVanished) + Rows(RowFile::Role::kAdded);
+}
+
+std::map<std::string, std::string> Slice::Visible() const {
+  constexpr size_t kDigitsInName = 12;
+  std::map<std::string, std::string> names;
+  for (const RowFile& file : files) {
+    if (!file.visible()) continue;
+    // A closing takes its draft's name, so that no reader finds both or neither.
+    const std::string more =
+        file.role == RowFile::Role::kRows ? "" : "." + file.sha256.substr(0, kDigitsInName);
+    names[NameOfTime(from) + more + ".parquet"] = file.sha256;
+  }
+  return names;
+}
+
+Result<List> List::Parse(std::string_view text) {
+  List list;
+  constexpr size_t kEntryAt = kBeforeHash.size() + kHashDigits + kBeforeEntry.size();
+  for (size_t number = 1, end = 0; (end = text.find('\n', list.size_)) != std::string_view::npos; ++number) {
+    const std::string_view line = text.substr(list.size_, end - list.size_);
+    const std::string_view entry =
+        line.size() > kEntryAt ? line.substr(kEntryAt, line.size() - kEntryAt - 1) : "";
+    const std::string hash = Chained(list.head_, entry);
+    if (line != LineOf(hash, entry))
+      return Fail(fmt::format("line {} is damaged, or has been changed", number));
+    try {
+      list.Apply(Json::parse(entry));
+    } catch (const std::exception& error) {
+      return Fail(fmt::format("line {} is not of this release's format: {}", number, error.what()));
+    }
+    list.hashes_.insert(list.head_ = hash);
+    list.size_ = end + 1;
+  }
+  return list;
+}
+
+std::string List::Begin(const Series& series) {
+  return Append({{"begin", {{"format", kFormat}, {"table", series.table}, {"rules", RulesOf(series)}}}});
+}
+
+std::string List::Put(const Slice& slice) {
+  Json files = Json::array();
+  for (const RowFile& file : slice.files) {
+    files.push_back({{"role", kRoles.at(static_cast<size_t>(file.role))},
+                     {"sha256", file.sha256},
+                     {"bytes", file.bytes},
+                     {"rows", file.rows},
+                     {"digest", fmt::format("{:016x}", file.digest)},
+                     {"order", file.order}});
+  }
+  return Append({{"slice",
+                  {{"from_us", slice.from},
+                   {"to_us", slice.to},
+                   {"closed", slice.closed},
+                   {"moment", ToJson(slice.moment)},
+                   {"seen", slice.seen},
+                   {"dispute", slice.dispute},
+                   {"files", files},
+                   {"visible", slice.Visible()}}}});
+}
+
+std::string List::Put(const Step& step) {
+  return Append({{"step",
+                  {{"moment", ToJson(step.moment)},
+                   {"closed_until_us", step.closed_until},
+                   {"drafted_until_us", step.drafted_until},
+                   {"table", step.table ? Json{{"oid", step.table->oid}, {"attnums", step.table->attnums}}
+                                        : Json()}}}});
+}
+
+std::string List::Expire(Micros until) { return Append({{"expire", {{"until_us", until}}}}); }
+
+Result<> List::CheckFits(const Series& series) const {
+  if (size_ == 0 || rules_ == RulesOf(series)) return {};
+  return Fail(fmt::format("it was begun with {}", rules_.dump()),
+              "set those again, since a renamed column is followed by itself. To begin anew, give the table "
+              "another name under history.tables");
+}
+
+std::string List::Append(const Json& entry) {
+  std::string text = Dump(entry);
+  text.pop_back();
+  Apply(Json::parse(text));
+  hashes_.insert(head_ = Chained(head_, text));
+  text = LineOf(head_, text) + "\n";
+  size_ += text.size();
+  return text;
+}
+
+void List::Apply(const Json& entry) {
+  if (size_ == 0) {
+    Require(entry.at("begin").at("format") == kFormat);
+    rules_ = entry["begin"].at("rules");
+    Require((day_ = TimeAt(rules_, "day_us")) > 0);
+  } else if (entry.contains("slice")) {
+    const Slice slice = ReadSlice(entry["slice"]);
+    Drop(slices_[slice.from]);
+    for (const auto& visible : slice.Visible()) dropped_.names.erase(visible.first);
+    for (const RowFile& file : slice.files) dropped_.files.erase(file.sha256);
+    slices_[slice.from] = slice;
+  } else if (entry.contains("step")) {
+    const Json& step = entry["step"];
+    step_ = {ReadMoment(step.at("moment")), TimeAt(step, "closed_until_us"),
+             TimeAt(step, "drafted_until_us")};
+    if (const Json& table = step.at("table"); !table.is_null())
+      step_->table = {table.at("oid"), table.at("attnums")};
+  } else {
+    expired_until_ = TimeAt(entry.at("expire"), "until_us");
+    while (!slices_.empty() && slices_.begin()->second.to <= expired_until_)
+      Drop(slices_.extract(slices_.begin()).mapped());
+  }
+}
+
+void List::Drop(const Slice& slice) {
+  for (const auto& visible : slice.Visible()) dropped_.names.insert(visible.first);
+  for (const RowFile& file : slice.files) dropped_.files.insert(file.sha256);
+}
+
+}  // namespace pgdiode::history

@@ -1,0 +1,128 @@
+// The list of one series: a file of JSON lines that only grows, each with the hash of all before it.
+// docs/internals/history.md describes it.
+#pragma once
+
+#include <set>
+
+#include "base/text/json.h"
+#include "past/history/config.h"
+#include "pgformat/lsn.h"
+
+namespace pgdiode::history {
+
+// A restored moment of the vault.
+struct Moment {
+  uint32_t period = 0;
+  Lsn lsn = 0;
+  Micros time = 0;
+
+  bool operator==(const Moment&) const = default;
+};
+
+struct RowFile {
+  enum class Role {
+    // Readers see these three.
+    kRows,      // What the plant had at the slice's moment.
+    kVanished,  // What it had earlier and no longer, while that is disputed.
+    kAdded,     // Vanished or late rows that an operator has kept.
+    kLate,      // What came after the closing, until an operator decides.
+    kLeftOut,   // Vanished or late rows that an operator has left out.
+    kReplaced,  // Rows that the plant has corrected away, and the drafts of disputed slices.
+  };
+
+  Role role = Role::kRows;
+  std::string sha256;
+  uint64_t bytes = 0;
+  uint64_t rows = 0;
+  uint64_t digest = 0;        // The sum of the rows' hashes, so neither order nor compression changes it.
+  std::vector<size_t> order;  // The positions of the columns by which it is sorted: the keys, then the time.
+
+  bool visible() const { return role <= Role::kAdded; }
+  bool operator==(const RowFile&) const = default;
+};
+
+// The rows of a day, or of a 24th of a busy one. A slice that never had rows or a dispute is not listed.
+struct Slice {
+  Micros from = 0;  // The one from 0 also has all earlier rows.
+  Micros to = 0;
+  bool closed = false;
+  Moment moment;        // At which its rows were read.
+  std::string seen;     // Tally::Text() of the plant's rows, at the last look.
+  std::string dispute;  // Why it may lack rows, or have some that it should not.
+  std::vector<RowFile> files;
+
+  uint64_t Rows(RowFile::Role role) const;
+  uint64_t VisibleRows() const;
+  bool AwaitsOperator() const { return !dispute.empty() || Rows(RowFile::Role::kLate) > 0; }
+  // What readers see: each file's SHA-256, by its name in the series' directory.
+  std::map<std::string, std::string> Visible() const;
+  bool operator==(const Slice&) const = default;
+};
+
+// The plant's table, so that a renamed column can be followed.
+struct TableIdentity {
+  uint32_t oid = 0;
+  std::vector<int32_t> attnums;  // Of the keys and the time.
+
+  bool operator==(const TableIdentity&) const = default;
+};
+
+// All that was due at a moment has been done.
+struct Step {
+  Moment moment;
+  Micros closed_until = 0;
+  Micros drafted_until = 0;
+  std::optional<TableIdentity> table;  // Nothing if the plant had no such table.
+
+  bool operator==(const Step&) const = default;
+};
+
+// As in 2027-01-05, or 2027-01-05T140000 if it is not midnight in UTC.
+std::string NameOfTime(Micros time);
+
+class List {
+ public:
+  // A last line that is not ended was cut short by a crash, and does not count.
+  static Result<List> Parse(std::string_view text);
+
+  // Each takes the entry in, and returns the line to write at size().
+  std::string Begin(const Series& series);
+  std::string Put(const Slice& slice);
+  std::string Put(const Step& step);
+  std::string Expire(Micros until);
+
+  // Fails if the list was begun with other columns, or days of another length.
+  Result<> CheckFits(const Series& series) const;
+  bool Passed(const std::string& head) const { return hashes_.contains(head); }
+
+  uint64_t size() const { return size_; }
+  const std::string& head() const { return head_; }
+  Micros day() const { return day_; }
+  const std::map<Micros, Slice>& slices() const { return slices_; }  // By their starts.
+  const std::optional<Step>& step() const { return step_; }
+  Micros expired_until() const { return expired_until_; }
+
+  // What the list once named and no longer does, since the last call or its start.
+  struct Dropped {
+    std::set<std::string> names;  // In the series' directory.
+    std::set<std::string> files;  // By their SHA-256.
+  };
+  Dropped TakeDropped() { return std::exchange(dropped_, {}); }
+
+ private:
+  std::string Append(const Json& entry);
+  void Apply(const Json& entry);
+  void Drop(const Slice& slice);
+
+  uint64_t size_ = 0;
+  std::string head_;
+  std::set<std::string> hashes_;
+  Json rules_;
+  Micros day_ = kDay;
+  std::map<Micros, Slice> slices_;
+  std::optional<Step> step_;
+  Micros expired_until_ = 0;
+  Dropped dropped_;
+};
+
+}  // namespace pgdiode::history

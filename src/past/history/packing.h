@@ -1,0 +1,15 @@
+#pragma once
+
+#include "past/history/plant_table.h"
+#include "past/history/shelf.h"
+
+namespace pgdiode::history {
+
+using OnPackingProgress = std::function<void(uint64_t rows, uint64_t all_rows)>;
+
+// Does all that is due for a series at `moment`, whose server `session` is on, and records the step. If it is
+// interrupted, the slices that it has finished stay. Returns the number of rows that it read.
+Result<uint64_t> PackStep(Connection& session, const Series& series, Shelf& shelf, const Moment& moment,
+                          bool breaks_off, const OnPackingProgress& progress, const std::stop_token& stop);
+
+}  // namespace pgdiode::history

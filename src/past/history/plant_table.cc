@@ -1,0 +1,372 @@
+#include "past/history/plant_table.h"
+
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+
+#include <boost/algorithm/string.hpp>
+
+#include "base/text/quote.h"
+#include "past/history/copy_rows.h"
+
+namespace pgdiode::history {
+namespace {
+
+using parquet::Type;
+
+constexpr uint32_t kText = 25, kVarchar = 1043, kNumeric = 1700;
+const std::map<uint32_t, Type>& BinaryTypes() {
+  static const std::map<uint32_t, Type> types{
+      {16, Type::kBool},        {17, Type::kBytes},         {20, Type::kInt64},   {21, Type::kInt16},
+      {23, Type::kInt32},       {700, Type::kFloat},        {701, Type::kDouble}, {1082, Type::kDate},
+      {1114, Type::kTimestamp}, {1184, Type::kTimestampTz}, {2950, Type::kUuid}};
+  return types;
+}
+Type TypeOf(uint32_t oid) { return BinaryTypes().contains(oid) ? BinaryTypes().at(oid) : Type::kText; }
+bool IsInteger(Type type) { return type >= Type::kInt16 && type <= Type::kInt64; }
+bool IsTime(Type type) { return type >= Type::kDate && type <= Type::kTimestampTz; }
+
+std::string Identifier(const std::string& name) {
+  return '"' + boost::replace_all_copy(name, "\"", "\"\"") + '"';
+}
+
+// format() calls a type's output function, where a cast could run a function that the plant's users wrote.
+std::string AsText(const std::string& column) {
+  return fmt::format("CASE WHEN num_nulls({0}) = 0 THEN format('%s', {0}) END", column);
+}
+
+// Each row has a table's OID, its quoted name and its kind. A member of another member is read with that one.
+constexpr const char* kNamedTable = R"(
+  SELECT c.oid, format('%I.%I', nspname, relname), relkind
+  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, parse_ident($1) parts
+  WHERE relname = parts[cardinality(parts)] AND nspname = coalesce(parts[cardinality(parts) - 1], 'public'))";
+constexpr const char* kMatchingTables = R"(
+  WITH RECURSIVE matching AS (
+    SELECT c.oid, format('%I.%I', nspname, relname) AS name, relkind
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND nspname || '.' || relname ILIKE $1),
+  below AS (
+    SELECT inhrelid FROM pg_inherits JOIN matching m ON m.oid = inhparent
+    UNION SELECT i.inhrelid FROM pg_inherits i JOIN below b ON b.inhrelid = i.inhparent)
+  SELECT * FROM matching WHERE oid NOT IN (TABLE below) ORDER BY name COLLATE "C")";
+constexpr const char* kColumns = R"(
+  WITH RECURSIVE typed AS (
+    SELECT attname, attnum, attnotnull, atttypid AS type, atttypmod AS typmod FROM pg_attribute
+    WHERE attrelid = $1::oid AND attnum > 0 AND NOT attisdropped
+    UNION ALL SELECT attname, attnum, attnotnull OR typnotnull, typbasetype, typtypmod
+    FROM typed JOIN pg_type t ON t.oid = type WHERE typtype = 'd')
+  SELECT attname, attnum, type, typmod, attnotnull
+  FROM typed JOIN pg_type t ON t.oid = type WHERE typtype <> 'd' ORDER BY attnum)";
+// Without its library, a hypertable would be read without its compressed rows.
+constexpr const char* kLacksTimescale = R"(
+  SELECT EXISTS (SELECT FROM pg_extension WHERE extname = 'timescaledb')
+    AND NOT EXISTS (SELECT FROM pg_settings WHERE name = 'timescaledb.enable_transparent_decompression'))";
+
+std::string LikePattern(std::string pattern) {
+  if (pattern.find('.') == std::string::npos) pattern.insert(0, "public.");
+  for (const std::string special : {"\\", "%", "_"}) boost::replace_all(pattern, special, "\\" + special);
+  return boost::replace_all_copy(pattern, "*", "%");
+}
+
+}  // namespace
+
+Result<Connection> OpenPackingSession(const std::string& conninfo, const std::string& database,
+                                      const std::stop_token& stop) {
+  // The plant's own settings must not shape the files, nor end a long read.
+  const ConnectOptions options{.keywords = {{"dbname", database}, {"client_encoding", "UTF8"}},
+                               .settings = {{"search_path", "pg_catalog"},
+                                            {"role", "none"},
+                                            {"session_preload_libraries", ""},
+                                            {"local_preload_libraries", ""},
+                                            {"default_transaction_isolation", "read committed"},
+                                            {"statement_timeout", "0"},
+                                            {"idle_session_timeout", "0"},
+                                            {"lock_timeout", "100ms"},
+                                            {"temp_file_limit", "-1"},
+                                            {"work_mem", "256MB"},
+                                            {"max_parallel_workers_per_gather", "1"},
+                                            {"parallel_tuple_cost", "0"},
+                                            {"jit", "off"},
+                                            {"TimeZone", "UTC"},
+                                            {"DateStyle", "ISO"},
+                                            {"IntervalStyle", "postgres"},
+                                            {"extra_float_digits", "1"},
+                                            {"bytea_output", "hex"},
+                                            {"standard_conforming_strings", "on"}},
+                               .settings_from_17 = {{"event_triggers", "off"}, {"transaction_timeout", "0"}},
+                               .timeout = 7 * 24h};
+  Result<Connection> opened = Connection::Open(conninfo, options, stop);
+  if (!opened) {
+    // The socket's name means nothing to an operator, and differs each time.
+    const std::string& words = opened.error().message;
+    const size_t fatal = words.find("FATAL: ");
+    return Fail(fatal == std::string::npos ? words : words.substr(fatal), "check history.database");
+  }
+  Connection session = std::move(*opened);
+  if (TRY(session.QueryValue(kLacksTimescale)) == "t")
+    return Fail("the plant has TimescaleDB, whose library did not load", "install the plant's version of it");
+  return session;
+}
+
+Result<std::optional<PlantTable>> PlantTable::Find(Connection& session, const Series& series,
+                                                   const std::optional<TableIdentity>& known) {
+  const bool pattern = series.table.find('*') != std::string::npos;
+  const Rows members = TRY(pattern ? session.Query(kMatchingTables, {LikePattern(series.table)})
+                                   : session.Query(kNamedTable, {series.table}));
+  if (members.empty()) return std::nullopt;
+  if (members[0][2] != "r" && members[0][2] != "p")
+    return Fail(members[0][1] + " is not a table", "name the tables that it reads");
+  PlantTable table(session, series);
+  table.in_utf8_ = TRY(session.QueryValue("SHOW server_encoding")) == "UTF8";
+  TRY(table.TakeMembers(members));
+  if (!pattern) table.identity_.oid = static_cast<uint32_t>(TRY(ParseInteger(members[0][0])));
+  if (!series.small()) TRY(table.FindOrder(known));
+  return table;
+}
+
+// Members' columns go by name. One that a member lacks is null there, and one whose types differ is widened.
+Result<> PlantTable::TakeMembers(const Rows& members) {
+  std::vector<std::map<std::string, Column>> own(members.size());
+  for (size_t member = 0; member < members.size(); ++member) {
+    for (const Row& row : TRY(session_->Query(kColumns, {members[member][0]}))) {
+      Column column{row[0], static_cast<int32_t>(TRY(ParseInteger(row[1]))),
+                    static_cast<uint32_t>(TRY(ParseInteger(row[2]))),
+                    static_cast<int32_t>(TRY(ParseInteger(row[3])))};
+      own[member][column.name] = column;
+      if (row[4] != "t") nullable_.insert(column.name);
+      const auto met = std::ranges::find(columns_, column.name, &Column::name);
+      if (met == columns_.end()) {
+        if (member > 0) column.attnum = columns_.empty() ? 1 : columns_.back().attnum + 1;
+        columns_.push_back(column);
+      } else if (met->type != column.type || met->typmod != column.typmod) {
+        const Type one = TypeOf(met->type);
+        const Type other = TypeOf(column.type);
+        if (!IsInteger(one) || !IsInteger(other))
+          met->type = kText;
+        else if (other > one)
+          met->type = column.type;
+        met->typmod = -1;
+      }
+    }
+  }
+  if (columns_.empty()) return Fail(members[0][1] + " has no columns");
+  std::vector<std::string> selects;
+  for (size_t member = 0; member < members.size(); ++member) {
+    std::vector<std::string> values;
+    for (const Column& column : columns_) {
+      const auto has = own[member].find(column.name);
+      const std::string name = Identifier(column.name);
+      if (has == own[member].end()) {
+        nullable_.insert(column.name);
+        const std::string type =
+            TRY(session_->QueryValue("SELECT $1::oid::regtype", {std::to_string(column.type)}));
+        values.push_back(fmt::format("NULL::{} AS {}", type, name));
+      } else {
+        values.push_back(column.type == kText && has->second.type != kText ? AsText(name) + " AS " + name
+                                                                           : name);
+      }
+    }
+    selects.push_back(fmt::format("SELECT {} FROM {}", fmt::join(values, ", "), members[member][1]));
+  }
+  source_ = fmt::format("({}) kept", fmt::join(selects, " UNION ALL "));
+  return {};
+}
+
+Result<> PlantTable::FindOrder(const std::optional<TableIdentity>& known) {
+  std::vector<std::string> names = series_->keys;
+  names.push_back(series_->time);
+  const bool same =
+      known && known->oid != 0 && known->oid == identity_.oid && known->attnums.size() == names.size();
+  for (size_t key = 0; key < names.size(); ++key) {
+    auto found = same ? std::ranges::find(columns_, known->attnums[key], &Column::attnum) : columns_.end();
+    if (found == columns_.end()) found = std::ranges::find(columns_, names[key], &Column::name);
+    if (found == columns_.end())
+      found = std::ranges::find_if(columns_,
+                                   [&](const Column& any) { return boost::iequals(any.name, names[key]); });
+    if (found == columns_.end())
+      return Fail(fmt::format("{} has no column {}", series_->table, Quoted(names[key])));
+    order_.push_back(found - columns_.begin());
+    identity_.attnums.push_back(found->attnum);
+  }
+  const Column& time = columns_[order_.back()];
+  if (!IsTime(TypeOf(time.type)) && !IsInteger(TypeOf(time.type))) {
+    return Fail(fmt::format("column {} of {} holds no time", Quoted(time.name), series_->table),
+                "it must be a timestamp, a date or a whole number, and the same in all tables of a pattern");
+  }
+  if (nullable_.contains(time.name)) {
+    return Fail(fmt::format("column {} of {} may be null, and such a row would be in no day",
+                            Quoted(time.name), series_->table),
+                "make it NOT NULL on the plant");
+  }
+  return {};
+}
+
+std::string PlantTable::Literal(Micros time) const {
+  const Type type = TypeOf(columns_[order_.back()].type);
+  if (IsInteger(type)) return fmt::format("int8 '{}'", (time + series_->time_unit - 1) / series_->time_unit);
+  return fmt::format("{} '{:%F %T}.{:06}'", type == Type::kTimestampTz ? "timestamptz" : "timestamp",
+                     fmt::gmtime(static_cast<time_t>(time / 1'000'000)), time % 1'000'000);
+}
+
+std::string PlantTable::Between(Micros from, Micros to) const {
+  const std::string time = Identifier(columns_[order_.back()].name);
+  const std::string before = fmt::format("{} < {}", time, Literal(to));
+  return from == 0 ? before : fmt::format("{} >= {} AND {}", time, Literal(from), before);
+}
+
+// A float8 holds the microseconds of any time before the year 2100 exactly, and is far quicker than a
+// numeric.
+std::string PlantTable::MicrosOfTime() const {
+  const Column& time = columns_[order_.back()];
+  if (IsInteger(TypeOf(time.type)))
+    return fmt::format("(greatest({}::int8, 0) * {})", Identifier(time.name), series_->time_unit);
+  return fmt::format("(greatest(date_part('epoch', {}), 0) * 1e6::float8)::int8", Identifier(time.name));
+}
+
+Result<> PlantTable::Count(Micros from, Micros to, Census& census) {
+  if (from >= to) return {};
+  const std::string sql = fmt::format(
+      "SELECT {0} * {1} / {2}, count(*), sum({0} % {2}) % 4611686018427387904 FROM {3} WHERE {4} GROUP BY 1",
+      MicrosOfTime(), kParts, series_->day, source_, Between(from, to));
+  for (const Row& row : TRY(session_->Query(sql))) {
+    census[TRY(ParseInteger(row[0]))] = {static_cast<uint64_t>(TRY(ParseInteger(row[1]))),
+                                         static_cast<uint64_t>(TRY(ParseInteger(row[2])))};
+  }
+  return {};
+}
+
+Result<bool> PlantTable::HasRows(Micros from, Micros to) {
+  return TRY(session_->QueryValue(
+             fmt::format("SELECT EXISTS (SELECT FROM {} WHERE {})", source_, Between(from, to)))) == "t";
+}
+
+PlantTable::Shape PlantTable::ShapeOfColumns() const {
+  Shape shape;
+  for (size_t index = 0; index < columns_.size(); ++index) {
+    const Column& column = columns_[index];
+    const bool sorts = std::ranges::count(order_, index) > 0;
+    parquet::Field field{column.name, column.attnum, TypeOf(column.type), 0, 0, column.type, column.typmod};
+    // The bits of a float, and the digits of a decimal whose scale can change, do not sort as its values do.
+    if (sorts && (field.type == Type::kFloat || field.type == Type::kDouble)) field.type = Type::kText;
+    const parquet::Field decimal{
+        column.name, column.attnum, Type::kDecimal, (column.typmod - 4) >> 16, (column.typmod - 4) & 0xFFFF,
+        column.type, column.typmod};
+    std::string expression = Identifier(column.name);
+    if (column.type == kNumeric && !sorts && !numerics_as_text_ && parquet::HasValidDigits(decimal)) {
+      field = decimal;
+      expression = fmt::format("({}::numeric * 1e{})::int8", expression, decimal.scale);
+    } else if (field.type == Type::kText) {
+      expression = column.type == kText || column.type == kVarchar ? fmt::format("{}::text", expression)
+                                                                   : AsText(expression);
+      if (text_as_bytes_) {
+        field.type = Type::kBytes;
+        expression = fmt::format("convert_to({}, 'SQL_ASCII')", expression);
+      }
+    }
+    shape.fields.push_back(field);
+    shape.expressions.push_back(expression);
+  }
+  return shape;
+}
+
+template <typename Query>
+std::invoke_result_t<Query> PlantTable::InAShapeThatFits(const Query& read) {
+  constexpr std::string_view kNotANumber = "0A000";
+  constexpr std::string_view kBadBytes = "22021";
+  constexpr std::string_view kUntranslatable = "22P05";
+  numerics_as_text_ = text_as_bytes_ = false;
+  for (;;) {
+    auto outcome = read();
+    if (outcome) return outcome;
+    const std::string& code = outcome.error().code;
+    if (code == kNotANumber && !std::exchange(numerics_as_text_, true)) continue;
+    if ((code == kBadBytes || code == kUntranslatable) && !std::exchange(text_as_bytes_, true)) continue;
+    return outcome;
+  }
+}
+
+class PlantTable::RowStream {
+ public:
+  RowStream(Connection& session, const std::vector<parquet::Field>& fields)
+      : session_(session), rows_(fields) {}
+
+  Result<> Start(const std::string& query) {
+    TRY(session_.Send(fmt::format("COPY ({}) TO STDOUT (FORMAT binary)", query)));
+    if (TRY(session_.NextReply()).kind == Connection::Reply::Kind::kCopyOut) return {};
+    return Fail("the server did not begin to copy");
+  }
+
+  // Empty after the last row, once the server has said that all went well.
+  Result<std::span<const parquet::Value>> Next() {
+    for (;;) {
+      const Connection::CopyMessage message = TRY(session_.ReadCopy(Instant::max()));
+      if (message.kind == Connection::CopyMessage::Kind::kEnd) break;
+      if (const auto row = TRY(rows_.Decode(message.bytes)); !row.empty()) return row;
+    }
+    TRY(session_.Finish());
+    return {};
+  }
+
+ private:
+  Connection& session_;
+  CopyRows rows_;
+};
+
+Result<std::vector<RowFile>> PlantTable::Read(std::span<const Reading> readings, const RowFiles& files,
+                                              const std::function<void(uint64_t)>& progress) {
+  return InAShapeThatFits([&]() -> Result<std::vector<RowFile>> {
+    const Shape shape = ShapeOfColumns();
+    std::vector<std::string> sort;
+    std::vector<std::string> ends;
+    for (const Reading& reading : readings) ends.push_back(Literal(reading.to));
+    if (ends.size() > 1) {
+      sort.push_back(fmt::format("width_bucket({}, ARRAY[{}])", Identifier(columns_[order_.back()].name),
+                                 fmt::join(ends, ", ")));
+    }
+    for (const size_t column : order_) {
+      const std::string& value = shape.expressions[column];
+      sort.push_back(shape.fields[column].type != Type::kText ? value
+                     : in_utf8_                               ? value + " COLLATE \"C\""
+                                                              : fmt::format("convert_to({}, 'UTF8')", value));
+    }
+    // Names of the query's own, so that ORDER BY cannot take a column for an expression of it.
+    std::vector<std::string> values;
+    for (const std::string& expression : shape.expressions)
+      values.push_back(fmt::format("{} AS \"pgdiode {}\"", expression, values.size()));
+    RowStream stream(*session_, shape.fields);
+    TRY(stream.Start(fmt::format("SELECT {} FROM {} WHERE {} ORDER BY {}", fmt::join(values, ", "), source_,
+                                 Between(readings.front().from, readings.back().to), fmt::join(sort, ", "))));
+    const auto miscounted = [&] {
+      return session_->Abandon({"the rows that were read are not those that were counted"});
+    };
+    std::vector<RowFile> written;
+    uint64_t rows = 0;
+    for (const Reading& reading : readings) {
+      const auto draft = TRY(files.Begin(shape.fields, order_));
+      for (uint64_t left = reading.tally.rows; left > 0; --left) {
+        const auto row = TRY(stream.Next());
+        if (row.empty()) return miscounted();
+        TRY(draft->Add(row));
+        if (++rows % parquet::kMaxGroupRows == 0) progress(rows);
+      }
+      written.push_back(TRY(draft->Finish()));
+    }
+    if (!TRY(stream.Next()).empty()) return miscounted();
+    return written;
+  });
+}
+
+Result<RowFile> PlantTable::ReadWhole(Micros day, const RowFiles& files) {
+  return InAShapeThatFits([&]() -> Result<RowFile> {
+    constexpr int32_t kNoAttnum = parquet::kMaxFields + 1;
+    Shape shape = ShapeOfColumns();
+    shape.fields.insert(shape.fields.begin(), {"pgdiode_day", kNoAttnum, Type::kTimestampTz, 0, 0, 1184});
+    RowStream stream(*session_, shape.fields);
+    TRY(stream.Start(fmt::format("SELECT to_timestamp({}), {} FROM {}", day / 1'000'000,
+                                 fmt::join(shape.expressions, ", "), source_)));
+    const auto draft = TRY(files.Begin(shape.fields, {}));
+    for (auto row = TRY(stream.Next()); !row.empty(); row = TRY(stream.Next())) TRY(draft->Add(row));
+    return draft->Finish();
+  });
+}
+
+}  // namespace pgdiode::history

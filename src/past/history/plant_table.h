@@ -1,0 +1,73 @@
+// A series' table, as a server of the past has it.
+#pragma once
+
+#include "past/history/row_files.h"
+#include "past/history/schedule.h"
+#include "primary/connection.h"
+
+namespace pgdiode::history {
+
+// An Error::code. A transaction had the table locked at this moment, and so has for as long as it is served.
+inline constexpr const char* kLocked = "55P03";
+
+// Opens the superuser's session in which the tables are read.
+Result<Connection> OpenPackingSession(const std::string& conninfo, const std::string& database,
+                                      const std::stop_token& stop);
+
+class PlantTable {
+ public:
+  // Nothing if there is no such table. `known` finds columns that have since been renamed.
+  static Result<std::optional<PlantTable>> Find(Connection& session, const Series& series,
+                                                const std::optional<TableIdentity>& known);
+
+  const TableIdentity& identity() const { return identity_; }
+
+  // Adds the rows from `from` up to `to`, which begin days.
+  Result<> Count(Micros from, Micros to, Census& census);
+  Result<bool> HasRows(Micros from, Micros to);
+
+  // Writes a file for each of `readings`, which must have rows, and none between them.
+  Result<std::vector<RowFile>> Read(std::span<const Reading> readings, const RowFiles& files,
+                                    const std::function<void(uint64_t rows)>& progress);
+  // Writes all of a small table, after a column that has `day` in each row.
+  Result<RowFile> ReadWhole(Micros day, const RowFiles& files);
+
+ private:
+  struct Column {
+    std::string name;
+    int32_t attnum = 0;
+    uint32_t type = 0;  // A domain's base type.
+    int32_t typmod = -1;
+  };
+  // How a column is asked for.
+  struct Shape {
+    std::vector<parquet::Field> fields;
+    std::vector<std::string> expressions;
+  };
+  class RowStream;
+
+  PlantTable(Connection& session, const Series& series) : session_(&session), series_(&series) {}
+
+  Result<> TakeMembers(const Rows& members);
+  Result<> FindOrder(const std::optional<TableIdentity>& known);
+  Shape ShapeOfColumns() const;
+  std::string Literal(Micros time) const;
+  std::string Between(Micros from, Micros to) const;
+  std::string MicrosOfTime() const;
+  // Calls `read` again in a plainer shape if a value does not fit this one.
+  template <typename Query>
+  std::invoke_result_t<Query> InAShapeThatFits(const Query& read);
+
+  Connection* session_;
+  const Series* series_;
+  TableIdentity identity_;
+  std::string source_;  // For FROM.
+  std::vector<Column> columns_;
+  std::set<std::string> nullable_;
+  std::vector<size_t> order_;  // Of the keys and the time, in `columns_`.
+  bool in_utf8_ = true;
+  bool numerics_as_text_ = false;
+  bool text_as_bytes_ = false;
+};
+
+}  // namespace pgdiode::history

@@ -1,0 +1,70 @@
+// Which moment of the vault comes next, and what is read there. It does no I/O.
+#pragma once
+
+#include "past/history/list.h"
+#include "past/vault/vault.h"
+
+namespace pgdiode::history {
+
+// A moment to restore.
+struct Visit {
+  uint32_t period = 0;
+  Micros time = 0;
+  // Set if the vault breaks off here, as at a gap or a fork. The open days are then read again as they stand.
+  std::optional<Lsn> last_position;
+
+  auto operator<=>(const Visit&) const = default;  // NOLINT(modernize-use-nullptr): a false alarm
+};
+
+// The next midnight. 0 before the first step.
+Micros DueAt(const List& list);
+// Nothing if the vault does not reach that far yet, or this machine's clock `now` does not.
+std::optional<Visit> NextVisit(const List& list, const std::vector<VaultSpan>& spans, Micros now);
+
+// Enough to notice that a slice's rows have changed, though not their values.
+struct Tally {
+  uint64_t rows = 0;
+  uint64_t sum = 0;  // Of their times.
+
+  std::string Text() const { return fmt::format("{}:{:x}", rows, sum); }
+};
+// The plant's rows, by the number since 1970 of each 24th of a day. Earlier rows are in the first.
+using Census = std::map<int64_t, Tally>;
+inline constexpr int kParts = 24;
+Micros StartOfPart(int64_t part, Micros day);
+
+// A day with more rows is cut into its parts, so that no sort is larger than that of an hour.
+inline constexpr uint64_t kBusyRows = 100'000'000;
+
+struct Reading {
+  enum class Purpose { kDraft, kClose, kLateRows };
+
+  Micros from = 0;
+  Micros to = 0;
+  Purpose purpose = Purpose::kDraft;
+  Tally tally;
+  bool unseen = false;  // The plant may have removed rows that no draft has.
+};
+
+class StepPlan {
+ public:
+  StepPlan(const Series& series, const List& list, const Moment& moment, bool breaks_off);
+
+  // The times that the census must cover.
+  std::vector<std::pair<Micros, Micros>> Ranges() const;
+  // In the order of time. It leaves out what an interrupted step has done.
+  std::vector<Reading> Readings(const Census& census, bool table_is_absent = false) const;
+  // To record once they are done.
+  const Step& step() const { return step_; }
+
+ private:
+  std::optional<Reading> ReadingOf(Micros from, Micros to, const Tally& tally, bool table_is_absent) const;
+
+  const Series& series_;
+  const List& list_;
+  const Step before_;
+  const bool breaks_off_;
+  Step step_;
+};
+
+}  // namespace pgdiode::history

@@ -1,0 +1,167 @@
+#include "past/history/shelf.h"
+
+#include <sys/stat.h>
+
+namespace pgdiode::history {
+namespace {
+
+constexpr uint64_t kLongestList = uint64_t{4} << 30;
+
+// As OpenToWrite().
+Result<> MakeDirectory(const Path& path) {
+  if (mkdir(path.c_str(), 0750) == 0) return RealDisk().SyncDirectory(path / "..");
+  return errno == EEXIST ? Result<>() : FailErrno("cannot make " + path.string());
+}
+
+Result<Json> ReadHeads(const Path& path) {
+  if (!RealDisk().Exists(path)) return Json::object();
+  const Json heads = Json::parse(TRY(RealDisk().ReadFile(path)), nullptr, false);
+  return heads.is_object() ? heads : Json::object();
+}
+
+bool IsSameFile(const Path& one, const Path& other) {
+  std::error_code error;
+  return std::filesystem::equivalent(one, other, error);
+}
+
+}  // namespace
+
+Path ListPath(const Path& directory, const std::string& name) {
+  return directory / kRecords / name / "list.jsonl";
+}
+
+Result<std::vector<std::string>> ListSeries(const Path& directory) {
+  if (!RealDisk().Exists(directory / kRecords)) return std::vector<std::string>();
+  std::vector<std::string> names = TRY(RealDisk().List(directory / kRecords));
+  std::erase_if(names, [&](const std::string& name) {
+    return name.starts_with('_') || !RealDisk().Exists(ListPath(directory, name));
+  });
+  return names;
+}
+
+Result<List> ReadList(const Path& directory, const std::string& name) {
+  const Path path = ListPath(directory, name);
+  if (!RealDisk().Exists(path)) return List();
+  Result<List> list = List::Parse(TRY(RealDisk().ReadFile(path, kLongestList)));
+  if (!list) return Fail(path.string() + ": " + list.error().message, "put it back from a copy");
+  return list;
+}
+
+Result<std::shared_ptr<File>> LockToWrite(const Path& directory) {
+  umask(0077);
+  TRY(RealDisk().MakeDirectories((directory / "").parent_path().parent_path()));
+  TRY(MakeDirectory(directory));
+  TRY(MakeDirectory(directory / kRecords));
+  std::shared_ptr<File> lock = TRY(RealDisk().Open(directory / kRecords / "_lock", Disk::Mode::kWrite));
+  return TRY(lock->TryLock(File::Lock::kExclusive)) ? lock : nullptr;
+}
+
+Shelf::Shelf(const Config& config, std::string name, List list)
+    : directory_(config.directory),
+      heads_(config.heads),
+      name_(std::move(name)),
+      list_(std::move(list)),
+      files_(directory_ / kRecords / name_, {.basic_encodings = config.basic_encodings}) {}
+
+Result<Shelf> Shelf::Open(const Config& config, const std::string& name) {
+  Shelf shelf(config, name, TRY(ReadList(config.directory, name)));
+  if (const std::string head = TextAt(TRY(ReadHeads(config.heads)), name);
+      !head.empty() && !shelf.list_.Passed(head)) {
+    return Fail(fmt::format("{} is missing, or older than this mirror has known it",
+                            ListPath(config.directory, name).string()),
+                fmt::format("mount its disk, or put it back. To go on from what is there, remove {}",
+                            config.heads.string()));
+  }
+  TRY(MakeDirectory(config.directory / kRecords / name));
+  TRY(MakeDirectory(config.directory / name));
+  for (const auto& slice : shelf.list_.slices()) TRY(shelf.Link(slice.second));
+  TRY(shelf.RemoveDropped());
+  return shelf;
+}
+
+Result<> Shelf::Begin(const Series& series) {
+  if (list_.size() > 0) return list_.CheckFits(series);
+  if (!TRY(RealDisk().List(directory_ / name_)).empty()) {
+    return Fail(fmt::format("{} has files, and no list names them", (directory_ / name_).string()),
+                fmt::format("put {} back from a copy, or move those files aside",
+                            ListPath(directory_, name_).string()));
+  }
+  return Write(list_.Begin(series));
+}
+
+Result<> Shelf::Put(const Slice& slice) {
+  TRY(Write(list_.Put(slice)));
+  TRY(Link(slice));
+  return RemoveDropped();
+}
+
+Result<> Shelf::Expire(Micros until) {
+  TRY(Write(list_.Expire(until)));
+  return RemoveDropped();
+}
+
+Result<> Shelf::Write(const std::string& line) {
+  const Path path = ListPath(directory_, name_);
+  const auto file = TRY(OpenToWrite(path));
+  const uint64_t at = list_.size() - line.size();
+  if (TRY(file->Size()) > at && truncate(path.c_str(), static_cast<off_t>(at)) != 0)
+    return FailErrno("cannot cut the torn line off " + path.string());
+  // Its end comes last, so that no crash leaves a line that is ended and not whole.
+  TRY(file->Write(at, AsBytes(line).first(line.size() - 1)));
+  TRY(file->Sync());
+  TRY(file->Write(at + line.size() - 1, AsBytes("\n")));
+  TRY(file->Sync());
+  if (at == 0) TRY(RealDisk().SyncDirectory(path.parent_path()));
+  Json heads = TRY(ReadHeads(heads_));
+  heads[name_] = list_.head();
+  return RealDisk().ReplaceFile(heads_, Dump(heads));
+}
+
+Result<> Shelf::Link(const Slice& slice) const {
+  const Path staged = directory_ / kRecords / name_ / "link.part";
+  for (const auto& [name, sha256] : slice.Visible()) {
+    const Path file = files_.PathOf(sha256);
+    // `verify` names a file that is lost. It must not stop the days to come.
+    if (IsSameFile(file, directory_ / name_ / name) || !RealDisk().Exists(file)) continue;
+    TRY(RealDisk().Remove(staged));
+    if (link(file.c_str(), staged.c_str()) != 0)
+      return FailErrno("cannot link " + file.string(),
+                       "history.directory needs a file system with hard links");
+    TRY(RealDisk().Rename(staged, directory_ / name_ / name));
+  }
+  return {};
+}
+
+Result<> Shelf::RemoveDropped() {
+  const List::Dropped dropped = list_.TakeDropped();
+  for (const std::string& name : dropped.names) TRY(RealDisk().Remove(directory_ / name_ / name));
+  for (const std::string& sha256 : dropped.files) TRY(files_.Remove(sha256));
+  return RealDisk().SyncDirectory(directory_ / name_);
+}
+
+std::vector<std::string> Verify(const Path& directory, const std::string& name, const List& list,
+                                const std::function<void(uint64_t)>& progress) {
+  const RowFiles files(directory / kRecords / name, {});
+  std::vector<std::string> faults;
+  std::set<std::string> listed;
+  for (const auto& [from, slice] : list.slices()) {
+    for (const RowFile& file : slice.files) {
+      if (const Result<> sound = files.Verify(file); !sound)
+        faults.push_back(fmt::format("{} of {}: {}", NameOfTime(from), name, sound.error().message));
+      progress(file.bytes);
+    }
+    for (const auto& [link, sha256] : slice.Visible()) {
+      listed.insert(link);
+      const Path path = directory / name / link;
+      // A copy may have files in place of the links.
+      if (!IsSameFile(path, files.PathOf(sha256)) && HashFile(path).value_or("") != sha256)
+        faults.push_back(path.string() + " is missing, or is not the file that the list names");
+    }
+  }
+  for (const std::string& link : RealDisk().List(directory / name).value_or(std::vector<std::string>())) {
+    if (!listed.contains(link)) faults.push_back((directory / name / link).string() + " is not in the list");
+  }
+  return faults;
+}
+
+}  // namespace pgdiode::history

@@ -1,0 +1,52 @@
+// One series on the disk. Its list and files lie in _records/NAME, and NAME has links to those that count.
+#pragma once
+
+#include "past/history/row_files.h"
+
+namespace pgdiode::history {
+
+inline constexpr const char* kRecords = "_records";
+
+// The series that a history's directory holds, whether or not they are still configured.
+Result<std::vector<std::string>> ListSeries(const Path& directory);
+// It is empty if there is none. This needs no lock.
+Result<List> ReadList(const Path& directory, const std::string& name);
+Path ListPath(const Path& directory, const std::string& name);
+
+// Makes the directory, and keeps other writers out for as long as the result lasts. Null if one is at work.
+Result<std::shared_ptr<File>> LockToWrite(const Path& directory);
+
+// For the holder of that lock. After a failure, throw it away.
+class Shelf {
+ public:
+  // Finishes what a crash has cut short. Fails if the list is not as long as this mirror has known it.
+  static Result<Shelf> Open(const Config& config, const std::string& name);
+
+  // Each is durable when it returns.
+  Result<> Begin(const Series& series);
+  Result<> Put(const Slice& slice);
+  Result<> Put(const Step& step) { return Write(list_.Put(step)); }
+  Result<> Expire(Micros until);
+
+  const List& list() const { return list_; }
+  const RowFiles& files() const { return files_; }
+
+ private:
+  Shelf(const Config& config, std::string name, List list);
+
+  Result<> Write(const std::string& line);
+  Result<> Link(const Slice& slice) const;
+  Result<> RemoveDropped();
+
+  Path directory_;
+  Path heads_;
+  std::string name_;
+  List list_;
+  RowFiles files_;
+};
+
+// What is wrong with a series' list, files and links, in sentences. `progress` is given each file's size.
+std::vector<std::string> Verify(const Path& directory, const std::string& name, const List& list,
+                                const std::function<void(uint64_t)>& progress);
+
+}  // namespace pgdiode::history
