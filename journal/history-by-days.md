@@ -43,4 +43,5 @@ The sort and the encoding follow each other, so the second core was idle. [Perfo
 ## Wrong guesses
 
 - That the session which a mirror uses for its own checks would do. It turns TimescaleDB off, so a hypertable would have been read without its compressed rows. The packing now refuses a plant whose TimescaleDB has not loaded. Nothing here has been run against TimescaleDB.
+- That the planner could choose. Once the table had statistics, it read by the index on the key and the time, to save the sort. Each row then unpacked a group of the vault's pages, and it wrote about 2,000 readings a second.
 - That a few fixed shifts would get past a lock. A lock that outlasts the last of them would have stopped history for good.

@@ -72,28 +72,33 @@ std::string LikePattern(std::string pattern) {
 Result<Connection> OpenPackingSession(const std::string& conninfo, const std::string& database,
                                       const std::stop_token& stop) {
   // The plant's own settings must not shape the files, nor end a long read.
-  const ConnectOptions options{.keywords = {{"dbname", database}, {"client_encoding", "UTF8"}},
-                               .settings = {{"search_path", "pg_catalog"},
-                                            {"role", "none"},
-                                            {"session_preload_libraries", ""},
-                                            {"local_preload_libraries", ""},
-                                            {"default_transaction_isolation", "read committed"},
-                                            {"statement_timeout", "0"},
-                                            {"idle_session_timeout", "0"},
-                                            {"lock_timeout", "100ms"},
-                                            {"temp_file_limit", "-1"},
-                                            {"work_mem", "256MB"},
-                                            {"max_parallel_workers_per_gather", "1"},
-                                            {"parallel_tuple_cost", "0"},
-                                            {"jit", "off"},
-                                            {"TimeZone", "UTC"},
-                                            {"DateStyle", "ISO"},
-                                            {"IntervalStyle", "postgres"},
-                                            {"extra_float_digits", "1"},
-                                            {"bytea_output", "hex"},
-                                            {"standard_conforming_strings", "on"}},
-                               .settings_from_17 = {{"event_triggers", "off"}, {"transaction_timeout", "0"}},
-                               .timeout = 7 * 24h};
+  const ConnectOptions options{
+      .keywords = {{"dbname", database}, {"client_encoding", "UTF8"}},
+      .settings =
+          {{"search_path", "pg_catalog"},
+           {"role", "none"},
+           {"session_preload_libraries", ""},
+           {"local_preload_libraries", ""},
+           {"default_transaction_isolation", "read committed"},
+           {"statement_timeout", "0"},
+           {"idle_session_timeout", "0"},
+           {"lock_timeout", "100ms"},
+           {"temp_file_limit", "-1"},
+           {"work_mem", "256MB"},
+           {"max_parallel_workers_per_gather", "1"},
+           {"parallel_tuple_cost", "0"},
+           // A vault unpacks many pages at once, so reading in an index's order is a hundred times as slow.
+           {"enable_indexscan", "off"},
+           {"enable_indexonlyscan", "off"},
+           {"jit", "off"},
+           {"TimeZone", "UTC"},
+           {"DateStyle", "ISO"},
+           {"IntervalStyle", "postgres"},
+           {"extra_float_digits", "1"},
+           {"bytea_output", "hex"},
+           {"standard_conforming_strings", "on"}},
+      .settings_from_17 = {{"event_triggers", "off"}, {"transaction_timeout", "0"}},
+      .timeout = 7 * 24h};
   Result<Connection> opened = Connection::Open(conninfo, options, stop);
   if (!opened) {
     // The socket's name means nothing to an operator, and differs each time.
