@@ -91,6 +91,10 @@ void Follower::LimitAhead(uint64_t bytes) {
   holdings_.With([&](Holdings& held) { held.room = bytes; });
 }
 
+void Follower::LiftBound(bool lifted) {
+  holdings_.With([&](Holdings& held) { held.bound = lifted ? UINT64_MAX : Holdings::kMaxAhead; });
+}
+
 Result<> Follower::Maintain(Lsn needed) {
   const auto [keep, last_run] = holdings_.With([&](const Holdings& held) {
     const WalLayout& layout = held.branch.layout;

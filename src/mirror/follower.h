@@ -41,6 +41,8 @@ class Follower final : public FrameSink, public WalFeed {
 
   // It fetches no more than this beyond what has been read. The rest waits at the receivers.
   void LimitAhead(uint64_t bytes);
+  // Whether that is the only limit, without Holdings::kMaxAhead.
+  void LiftBound(bool lifted);
 
   // Call about once a second. Saves the tip, and drops the WAL that is over a segment older than `needed`.
   Result<> Maintain(Lsn needed);

@@ -76,6 +76,15 @@ TEST_F(FollowerTest, ItFetchesNoFurtherAheadOfItsReaderThanThereIsRoom) {
   EXPECT_TRUE(follower->Next(catalog, {1}));
 }
 
+TEST(HoldingsTest, OnlyRoomLimitsADatabaseWhoseBoundIsLifted) {
+  Holdings held{.branch = {.tip = {{1, 2 * Holdings::kMaxAhead}}}};
+  EXPECT_TRUE(held.IsFull());
+  held.bound = UINT64_MAX;
+  EXPECT_FALSE(held.IsFull());
+  held.room = Holdings::kMaxAhead;
+  EXPECT_TRUE(held.IsFull());
+}
+
 TEST_F(FollowerTest, AStartGoesOnFromASegmentWhoseFirstFrameLacksThePreviousHash) {
   ASSERT_EQ(Offer(Cut(1, 0, kWalSegment)), kWalSegment);
   const Lsn start = kFirstLsn + kWalSegment;

@@ -87,7 +87,9 @@ std::optional<Halt> Gap(const Situation& situation, const SenderRuns& runs, bool
       fmt::format("bring it across with `pgdiode export --from {} --to {}` and `pgdiode import`, or run "
                   "`pgdiode reseed` once a newer base copy has come",
                   from, to),
-      false, end};
+      false,
+      end,
+      missing->upper()};
 }
 
 }  // namespace

@@ -14,7 +14,8 @@ struct Halt {
   std::string hint;
   // The plant's history is known to differ from the WAL held here, and so from whatever continues that WAL.
   bool contradicted = false;
-  Lsn gap_end = 0;  // Of the range that it names, if any.
+  Lsn gap_end = 0;      // Of the range that it names, if any.
+  Lsn missing_end = 0;  // Of the WAL in it that is missing already.
 
   Health At(Lsn lsn) const;
 };

@@ -9,7 +9,8 @@ namespace pgdiode {
 
 // The WAL that one of a mirror's databases holds, and what it has found out about other runs.
 struct Holdings {
-  static constexpr uint64_t kMaxAhead = 1 << 30;  // Of the standby, in WAL bytes.
+  // Of the standby, in WAL bytes. After a start it replays all that it holds before it opens.
+  static constexpr uint64_t kMaxAhead = 1 << 30;
 
   Branch branch;            // Its last frames may not be durable yet.
   std::set<RunId> foreign;  // Runs that contradict the branch.
@@ -22,11 +23,12 @@ struct Holdings {
   bool hashed = false;         // Since the start. Until then the tip has no anchor.
   Lsn read_to = 0;             // By the standby.
   uint64_t room = UINT64_MAX;  // On the disk, for WAL beyond that.
+  uint64_t bound = kMaxAhead;
   Scout scout;
 
   Lsn tip() const { return branch.tip.point.lsn; }
   // Whether further WAL must wait at the receivers until the standby has read more.
-  bool IsFull() const { return tip() > read_to + std::min(kMaxAhead, room); }
+  bool IsFull() const { return tip() > read_to && tip() - read_to > std::min(bound, room); }
   bool Refuses(RunId run) const { return foreign.contains(run) || unproven.contains(run); }
   bool MayContinue(const RunSummary& run) const {
     return !run.facts.is_copy && run.facts.system_id == branch.layout.system_id && !Refuses(run.run);

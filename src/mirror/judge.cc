@@ -140,9 +140,9 @@ void Judge::TrackHalt(const Situation& situation, bool stale) {
   }
   // A beacon has room for only some of the sender's gaps, and within one run none of them closes.
   if (same_run && !halt) return;
-  // An operator may already be acting on the range that was named.
+  // An operator may already be acting on the range that was named, so it stays for as long as it would do.
   const bool same_gap = same_run && halt->cause == Halt::kGap && halt_->cause == Halt::kGap;
-  if (!same_gap) halt_ = std::move(halt);
+  if (!same_gap || halt->missing_end > halt_->gap_end) halt_ = std::move(halt);
 }
 
 Health Judge::Assess(const Situation& given) {

@@ -157,6 +157,14 @@ TEST_F(JudgeTest, AGapsRangeTakesInWhatFullReceiversEvictNext) {
   catalog.evicted = {{0, 0x2000}, {1, 0x2000}};
   Hear(Plant(0x3000));
   EXPECT_THAT(Assess().reason, HasSubstr("--from 0/1000 --to 0/2400"));
+  const auto evict_to = [&](Lsn lsn) {
+    catalog.runs[0].held = Intervals(Interval(lsn, 0x3000));
+    catalog.evicted = {{0, lsn}, {1, lsn}};
+    Hear(Plant(0x3000));
+    return Assess().reason;
+  };
+  EXPECT_THAT(evict_to(0x2400), HasSubstr("--from 0/1000 --to 0/2400"));
+  EXPECT_THAT(evict_to(0x2800), HasSubstr("--from 0/1000 --to 0/2A00"));
 }
 
 TEST_F(JudgeTest, EachKindOfForkHaltsWithItsReason) {

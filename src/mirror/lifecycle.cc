@@ -93,7 +93,8 @@ Lifecycle::Lifecycle(const MirrorSettings& settings, Machine& machine, std::uniq
       machine_(machine),
       started_(machine.now()),
       sources_(settings.receivers, settings.verifier, settings.max_skew),
-      context_{settings_, machine, sources_, troubles_},
+      waiting_wal_(machine.disk(), settings.data_dir, settings.verifier, sources_),
+      context_{settings_, machine, sources_, troubles_, waiting_wal_},
       records_{.memory = std::move(memory), .changed_at = started_},
       saved_notes_(notes),
       roll_file_(RollFile(machine.disk(), settings.data_dir)),
@@ -156,7 +157,44 @@ void Lifecycle::Retire(std::derived_from<Running> auto& place) {
   lock.unlock();
 }
 
+std::optional<Lsn> Lifecycle::Running::WalToStore(const Outlook& outlook, Lsn waiting_end) const {
+  const Health& health = report.log_health;
+  const Lsn tip = report.log.tip.point.lsn;
+  if (tip == 0 || health.state == State::kLive) return std::nullopt;
+  if (health.cause == "fork") return 0;  // The next copy may begin anywhere in the plant's new history.
+  const bool held_up = health.cause == "gap" || health.cause == "hole" ||
+                       (report.log.full && outlook.catalog.EvictedOf(0) > 0);
+  return held_up || tip < waiting_end ? std::optional(tip) : std::nullopt;
+}
+
+Result<> Lifecycle::TendWaitingWal() {
+  const Lsn waiting_end = waiting_wal_.end();
+  std::optional<Lsn> from = seeder_.wal_from();
+  std::unique_lock lock(mutex_);
+  const bool settled = current_.report.health.state == State::kLive && current_.report.cleared &&
+                       !staged_.replica && !WantsAnother() && !from;
+  lock.unlock();
+  if (settled) {
+    collecting_.reset();
+    return waiting_wal_.Clear();
+  }
+  const Instant now = machine_.now();
+  const Outlook outlook = sources_.outlook(now);
+  lock.lock();
+  for (const Running* running : std::initializer_list<const Running*>{&current_, &staged_}) {
+    if (const auto own = running->WalToStore(outlook, waiting_end))
+      from = std::min(from.value_or(*own), *own);
+  }
+  lock.unlock();
+  if (!from) collecting_.reset();
+  const bool collects = TRY(waiting_wal_.Tend(
+      from, outlook.heard, [this] { return machine_.FreeBytes(); }, now));
+  if (collects && !collecting_) collecting_ = machine_.StartPulls(waiting_wal_);
+  return {};
+}
+
 Duration Lifecycle::Step() {
+  troubles_.Note("waiting WAL", TendWaitingWal());
   std::unique_lock lock(mutex_);
   const bool had_turn = current_.report.standby.owners_turn;
   lock.unlock();
@@ -396,7 +434,7 @@ void Lifecycle::TickDatabase(Running& running, const Outlook& outlook, Instant n
 
 Lifecycle::Report Lifecycle::Tick() {
   const Instant now = machine_.now();
-  Report report{.outlook = sources_.outlook(now)};
+  Report report{.outlook = sources_.OutlookOfBranches(now)};
   const std::lock_guard lock(mutex_);
   if (!report.outlook.silent.empty()) receiver_silent_at_ = now;
   if (current_.replica) TickDatabase(current_, report.outlook, now);
@@ -472,6 +510,7 @@ void Lifecycle::ReviewCurrent(const Outlook& outlook, Instant now) {
         (Continues(staged_.report, current, current_.reach, offered, outlook) ||
          (current_.outdated && HasAllShown(staged_.report, current, current_.shown_reach, outlook)));
   }
+  current_.replica->FetchFarAhead(WantsAnother());
   current_.replica->Rest(HasGivenUp() && health.cause == "fork");
   current_.follows = health.state == State::kLive || (health.cause == kUnanswerableCause && current.current &&
                                                       now - current.current->at <= Judge::kLiveLimit);

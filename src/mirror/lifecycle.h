@@ -86,6 +86,9 @@ class Lifecycle {
     Replica::Report report;  // Of the last Tick().
     Instant lost_since;      // When `report.log.lost` last changed.
 
+    // From where WAL must wait on this mirror for it, given the end of what waits already.
+    std::optional<Lsn> WalToStore(const Outlook& outlook, Lsn waiting_end) const;
+
     std::optional<Health> HealthIfRunning() const {
       return replica ? std::optional(report.health) : std::nullopt;
     }
@@ -118,6 +121,7 @@ class Lifecycle {
   Result<> Advance();
   bool StepRepair(const MirrorNotes& notes, const std::optional<Health>& current);
   void NoteFirstBuild();
+  Result<> TendWaitingWal();
   // These are called with `mutex_` held.
   void WantPastGap(bool unasked = false);
   void TickDatabase(Running& running, const Outlook& outlook, Instant now);
@@ -147,6 +151,7 @@ class Lifecycle {
   const Instant started_;
   Sources sources_;
   Troubles troubles_;
+  WaitingWal waiting_wal_;
   const MirrorContext context_;
   Records records_;
   Guarded<MirrorNotes> saved_notes_;  // Taken before `mutex_`.
@@ -166,6 +171,7 @@ class Lifecycle {
   Staged staged_;
 
   // Only for Step().
+  std::unique_ptr<Activity> collecting_;  // For `waiting_wal_`.
   Repair repair_;
   int repairs_ = 0;  // That have succeeded since a database was last open.
 

@@ -5,6 +5,7 @@
 #include "base/troubles.h"
 #include "mirror/copy_fetcher.h"
 #include "mirror/seed_order.h"
+#include "mirror/waiting_wal.h"
 #include "mirror/workshop.h"
 #include "standby/standby.h"
 
@@ -100,6 +101,7 @@ class Machine : public Clocks {
 
   // Of the disk that has the databases, less the standby's reserve.
   virtual uint64_t FreeBytes() = 0;
+  virtual uint64_t DiskId() = 0;
   virtual uint64_t SizeOf(const Path& pgdata) = 0;
 };
 
@@ -123,6 +125,7 @@ struct MirrorContext {
   Machine& machine;
   Sources& sources;
   Troubles& troubles;
+  WaitingWal& waiting_wal;
 };
 
 }  // namespace pgdiode

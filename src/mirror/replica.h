@@ -46,6 +46,8 @@ class Replica {
   void Overrule();
   // While it rests it asks for no WAL, which receivers would keep for it at the cost of a base copy.
   void Rest(bool resting) { recorder_.Rest(resting); }
+  // A repair or a new database must be proven against its branch, however far behind its replay is.
+  void FetchFarAhead(bool far) { follower_->LiftBound(far); }
 
   // Call each second. It waits for the disk.
   void Maintain();

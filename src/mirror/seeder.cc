@@ -101,7 +101,7 @@ void Seeder::RejectLast(const Health& dead_end) {
 
 // What has been fetched of `passes` counts as held, whether or not a receiver still has it.
 Outlook Seeder::OutlookWith(const std::vector<RunSummary>& passes) const {
-  Outlook outlook = context_.sources.outlook(context_.machine.now());
+  Outlook outlook = context_.sources.OutlookOfBranches(context_.machine.now());
   AddPasses(passes, outlook.catalog.runs);
   return outlook;
 }
@@ -122,6 +122,11 @@ Result<> Seeder::CheckRoom(const SeedSource& source, const Outlook& outlook,
         std::max(size, std::min(*beside_bytes_, size + WalSince(*outlook.catalog.Find(source.id), outlook)));
   const uint64_t needed = size + std::min(size, kSpareBytes);
   uint64_t room = context_.machine.FreeBytes();
+  // These two give way as the disk fills.
+  if (room < needed) room += context_.waiting_wal.bytes();
+  if (const auto lent = outlook.borrowed.find(context_.machine.DiskId());
+      room < needed && lent != outlook.borrowed.end())
+    room += lent->second;
   if (room < needed && source.kind == SeedSource::Kind::kCopy && !notes.passes.empty())
     room += context_.machine.SizeOf(workshop_.pgdata());
   if (room < needed) room += context_.machine.SizeOf(sibling_workshop_.pgdata());
@@ -147,6 +152,7 @@ Result<> Seeder::Start(const SeedSource& source, const std::vector<RunSummary>& 
   const bool in_workshop = !passes.empty() && passes.back().facts.basis.pieces;
   if (in_workshop && passes.front().held.empty()) TRY(workshop_.Clear());
   TRY(in_workshop ? workshop_.Make() : machine.disk().MakeDirectories(*directory_));
+  attempt.wal_from = passes.back().facts.log_start;
   attempt.fetcher = std::make_unique<CopyFetcher>(passes, context_.settings.verifier);
   attempt.pulls = machine.StartPulls(*attempt.fetcher);
   if (source.kind == SeedSource::Kind::kPatch) {
@@ -194,7 +200,7 @@ void Seeder::TryNext() {
     last_kind_ = SeedSource::Kind::kCopy;
     if (shunned_until_.contains(last_source_)) return;
     progress_.With([&](Progress& progress) { progress.doing = "finishing a database from " + last_source_; });
-    attempt_.emplace(Attempt{.finishing = true, .logged_at = now});
+    attempt_.emplace(Attempt{.finishing = true, .logged_at = now, .wal_from = notes->branch->tip.point.lsn});
     if (const Result<> cleared = machine.disk().Remove(*directory_); !cleared) return Conclude(cleared);
     attempt_->transfer = machine.Finish(workshop_, *directory_);
     return;

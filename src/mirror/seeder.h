@@ -34,6 +34,10 @@ class Seeder {
   bool Step();
   // It is to build, but has no source or no room.
   bool waiting() const { return directory_ && !attempt_; }
+  // The first WAL that the new database may need, unless that comes with it from a sibling.
+  std::optional<Lsn> wal_from() const {
+    return !directory_ ? std::nullopt : attempt_ ? attempt_->wal_from : 0;
+  }
   // Throws away what it has built.
   void Cancel();
 
@@ -76,6 +80,7 @@ class Seeder {
     Instant began_at;
     Instant advanced_at;
     Instant logged_at;
+    std::optional<Lsn> wal_from;
   };
 
   void TryNext();

@@ -44,11 +44,23 @@ void Sources::Note(size_t receiver, Catalog catalog, Instant now, WallTime wall,
   source.failure = "no answer lately";
   source.catalog->OfferBeacons(beacons_, now, wall, slack);
   const auto held = [&](RunId run) {
-    return std::ranges::any_of(sources_,
-                               [&](const Source& any) { return any.catalog && any.catalog->Find(run); });
+    return (waiting_ && waiting_->Find(run)) || std::ranges::any_of(sources_, [&](const Source& any) {
+             return any.catalog && any.catalog->Find(run);
+           });
   };
   beacons_.rivalry().KeepVouched(held, now);
   live_ = Survey(now);
+}
+
+void Sources::NoteWaiting(std::vector<RunSummary> runs) {
+  auto waiting = runs.empty() ? nullptr : std::make_shared<Catalog>(Catalog{.runs = std::move(runs)});
+  const std::lock_guard lock(mutex_);
+  waiting_ = std::move(waiting);
+}
+
+std::shared_ptr<const Catalog> Sources::waiting() const {
+  const std::lock_guard lock(mutex_);
+  return waiting_;
 }
 
 LiveRuns Sources::Survey(Instant now) const {
@@ -68,6 +80,7 @@ LiveRuns Sources::Survey(Instant now) const {
   for (const Source& source : sources_) {
     if (source.Answers(now)) live.catalogs.push_back(source.catalog);
   }
+  if (waiting_) live.catalogs.push_back(waiting_);
   // A clone that is named vouches for the run that it was cloned from.
   for (const HeardBeacon& heard : all) {
     if (beacons_.Barred(heard.beacon))
@@ -142,6 +155,7 @@ Outlook Sources::outlook(Instant now) const {
       for (auto& [run, position] : outlook.catalog.evicted)
         position = std::min(position, source.catalog->EvictedOf(run));
     }
+    outlook.borrowed[source.catalog->disk] += source.catalog->borrowed_bytes;
     outlook.testimonies.emplace_back(source.name, source.catalog->testimony);
     for (const RunSummary& run : source.catalog->runs) {
       RunSummary& merged = runs[run.run];
@@ -153,6 +167,18 @@ Outlook Sources::outlook(Instant now) const {
   }
   for (auto& run : runs) outlook.catalog.runs.push_back(std::move(run.second));
   return outlook;
+}
+
+Outlook Sources::OutlookOfBranches(Instant now) const {
+  Outlook all = outlook(now);
+  const std::lock_guard lock(mutex_);
+  // It is taken only with a receiver's knowledge.
+  if (!waiting_ || all.answering == 0) return all;
+  for (const RunSummary& run : waiting_->runs) {
+    AddRun(run, all.catalog.runs);
+    if (!beacons_.rivalry().roll().Vouched(run.run)) all.shunned.insert(run.run);
+  }
+  return all;
 }
 
 }  // namespace pgdiode

@@ -17,9 +17,10 @@ struct Outlook {
   std::vector<std::pair<std::string, std::optional<Testimony>>> testimonies;
 
   Plants plants = Plants::kOne;
-  std::vector<HeardBeacon> others;   // The latest beacons of the other runs that are being heard.
-  std::set<RunId> shunned;           // The runs in the catalog that nobody vouches for.
-  std::vector<RunSummary> withheld;  // Those that For() has left out.
+  std::vector<HeardBeacon> others;        // The latest beacons of the other runs that are being heard.
+  std::set<RunId> shunned;                // The runs in the catalog that nobody vouches for.
+  std::vector<RunSummary> withheld;       // Those that For() has left out.
+  std::map<uint64_t, uint64_t> borrowed;  // The bytes that those have borrowed, by DiskId().
   std::set<RunId> doubted;  // Runs that the sender may hold, but that its present word does not vouch for.
 
   // As a database that follows `run`, or has none yet for 0, must see it. Until there is known to be one
@@ -36,10 +37,16 @@ class Sources {
   void Note(size_t receiver, Catalog catalog, Instant now, WallTime wall, Duration slack = {});
   void NoteFailure(size_t receiver, const Error& error);
 
+  // What the mirror's WaitingWal holds.
+  void NoteWaiting(std::vector<RunSummary> runs);
+
   Outlook outlook(Instant now) const;
+  // The same for a branch, which can also take the WAL that waits on this mirror.
+  Outlook OutlookOfBranches(Instant now) const;
   // The receiver's latest catalog, or null, and the runs that carry a log now.
   std::pair<std::shared_ptr<const Catalog>, LiveRuns> Latest(size_t receiver) const;
   LiveRuns live_runs() const;
+  std::shared_ptr<const Catalog> waiting() const;  // Null if no WAL waits.
   // To tell the receivers, so that one which was emptied learns them again.
   ClockOffset offset() const;
   Roll roll() const;
@@ -61,6 +68,7 @@ class Sources {
 
   mutable std::mutex mutex_;
   std::vector<Source> sources_;
+  std::shared_ptr<const Catalog> waiting_;
   BeaconTracker beacons_;
   LiveRuns live_;  // As of the last catalog.
 };

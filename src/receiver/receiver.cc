@@ -475,6 +475,8 @@ Intervals Receiver::Obtainable(uint64_t system_id) {
 
 Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
   Catalog catalog{.runs = Offered(), .evicted = retention_.FloorPositions()};
+  if (const uint64_t held = spool_->bytes(); held > settings_.quota && settings_.disk != 0)
+    std::tie(catalog.disk, catalog.borrowed_bytes) = std::pair(settings_.disk, held - settings_.quota);
   // A mirror must not wait for a repair that will be refused. It resumes if sound frames come after all.
   Intervals refused = check_.revoked();
   for (const RunSummary& run : spool_->Runs()) {
@@ -510,13 +512,16 @@ Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
 }
 
 Result<std::vector<Frame>> Receiver::Fetch(const FetchRequest& request, Spool::Cursor& cursor) {
-  if (!request.scouting) retention_.NoteFetch(request.run, request.from, maintained_at_);
-  std::vector<Frame> frames = TRY(revoked_.ReadSound(request.run, request.from, request.until, cursor));
-  if (frames.empty()) frames = upstreams_.Forward(request);
+  std::vector<Frame> frames;
+  if (request.waiting_until == 0) {
+    if (!request.scouting) retention_.NoteFetch(request.run, request.from, maintained_at_);
+    frames = TRY(revoked_.ReadSound(request.run, request.from, request.until, cursor));
+    if (frames.empty()) frames = upstreams_.Forward(request);
+  }
   if (!request.statement) return frames;
   std::unique_lock lock(mutex_);
   mirrors_.NoteFetch(request, maintained_at_);
-  const bool other_run = testimonies_.Note(*request.statement, frames);
+  const bool other_run = testimonies_.Note(*request.statement, frames, request.run, request.waiting_until);
   lock.unlock();
   // A new database opens on this reply, so a crash should not bring back the record of the one before.
   if (other_run) Save();

@@ -24,6 +24,7 @@ struct ReceiverSettings {
   Duration max_skew = 2s;
   Loan loan;
   std::function<uint64_t()> free_bytes = [] { return 0; };  // On its disk.
+  uint64_t disk = 0;                                        // Its DiskId().
 };
 
 // The logic of `pgdiode receive`, with no sockets, clocks or threads of its own.

@@ -229,9 +229,10 @@ std::optional<Retention::Victim> Retention::NextToEvict(uint64_t limit, const st
   const RunSummary* best = nullptr;  // The newest complete copy.
   const RunSummary* next = nullptr;  // A newer one that is still arriving, or a patch.
   for (const RunSummary& run : runs) {
-    // A copy that has lost its start is of use only to a mirror that takes it as it is sent.
+    // A copy that has lost its start or its first WAL is of use only to a mirror that takes both as they
+    // come.
     const bool being_sent = beacon && beacon->copy.run == run.run && beacon->copy.bytes > 0;
-    if (!run.facts.is_copy || Stranded(run)) continue;
+    if (!run.facts.is_copy || (!being_sent && Stranded(run))) continue;
     if (!being_sent &&
         std::ranges::any_of(PassesOf(&run, runs), [&](RunId pass) { return floors_.contains(pass); }))
       continue;

@@ -110,6 +110,12 @@ TEST_F(RetentionTest, TheLastCompleteCopyGivesWayToOneThatIsArrivingOnlyWhenItMu
   EXPECT_THAT(Evict(4), ElementsAre(kLog, kOldCopy, kOldCopy, kLog));
 }
 
+TEST_F(RetentionTest, ACopyThatIsArrivingIsKeptThoughItsFirstWalHasGone) {
+  Evict(1);
+  AddCopy(kNewCopy, 0, false);
+  EXPECT_THAT(Evict(1), ElementsAre(kLog));
+}
+
 TEST_F(RetentionTest, ACopyThatWasEvictedBeforeABeaconNamedItIsCollectedAgain) {
   AddCopy(kOldCopy, 0);
   const Beacon earlier = beacon;

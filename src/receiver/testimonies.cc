@@ -2,7 +2,7 @@
 
 namespace pgdiode {
 
-bool Testimonies::Note(const Statement& statement, const std::vector<Frame>& frames) {
+bool Testimonies::Note(const Statement& statement, const std::vector<Frame>& frames, RunId run, Lsn until) {
   if (by_mirror_.size() == kMaxMirrors && !by_mirror_.contains(statement.mirror)) return false;
   Testimony& held = by_mirror_[statement.mirror];
   const Shown& shown = statement.shown;
@@ -12,10 +12,11 @@ bool Testimonies::Note(const Statement& statement, const std::vector<Frame>& fra
     return false;
   }
   Shown served = shown;
-  if (!frames.empty() && frames.back().header().end > shown.lsn) {
-    served.lsn = frames.back().header().end;
-    served.run = frames.back().header().place.segment.run;
+  if (!frames.empty()) {
+    until = frames.back().header().end;
+    run = frames.back().header().place.segment.run;
   }
+  if (until > shown.lsn) std::tie(served.lsn, served.run) = std::tie(until, run);
   return std::exchange(held, {shown, {{served, statement.receivers}}}).shown.run != shown.run;
 }
 

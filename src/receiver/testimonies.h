@@ -14,7 +14,8 @@ class Testimonies {
   static constexpr size_t kMaxMirrors = 1024;
 
   // Call before `frames` leave. Returns whether the mirror has moved to another run, which is worth a save.
-  bool Note(const Statement& statement, const std::vector<Frame>& frames);
+  // With no frames, the mirror may take its own of `run` up to `until`.
+  bool Note(const Statement& statement, const std::vector<Frame>& frames, RunId run = 0, Lsn until = 0);
   std::optional<Testimony> About(const std::string& mirror) const;
   const std::map<std::string, Testimony>& by_mirror() const { return by_mirror_; }
 

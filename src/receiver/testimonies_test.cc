@@ -17,6 +17,10 @@ TEST(TestimoniesTest, EachStatementReplacesTheLastAndWhatWasServedAfterIt) {
 
   testimonies.Note({"north-1", {kNoon + 1s, kSystem, 5, 77}}, {});
   EXPECT_EQ(testimonies.About("north-1").value().first_hand.value().served.lsn, 5);
+
+  testimonies.Note({"north-1", {kNoon + 2s, kSystem, 5, 77}}, {}, 78, 900);
+  const Shown own = testimonies.About("north-1").value().first_hand.value().served;
+  EXPECT_EQ(std::pair(own.run, own.lsn), std::pair(RunId{78}, Lsn{900}));
 }
 
 TEST(TestimoniesTest, AStatementOutOfOrderEndsTheReceiversWord) {

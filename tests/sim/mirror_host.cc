@@ -82,7 +82,8 @@ class MirrorHost::Model final : public Machine {
     return FinishAssembly(SiteAt(directory), workshop);
   }
 
-  uint64_t FreeBytes() override { return UINT64_MAX; }
+  uint64_t FreeBytes() override { return world_.plan.mirror_free_bytes; }
+  uint64_t DiskId() override { return 0; }
   uint64_t SizeOf(const Path& /*pgdata*/) override { return world_.plan.copy_bytes; }
 
   std::unique_ptr<Transfer> CopySibling(size_t sibling, const Workshop& workshop,
@@ -129,8 +130,9 @@ class MirrorHost::Model final : public Machine {
       if (request) {
         const auto frames = client.Fetch(*request);
         if (!frames) return client.due();
+        const bool waiting = request->waiting_until != 0;
         pull.Take(*std::exchange(request, std::nullopt), *frames);
-        if (*frames && !(*frames)->empty()) world_.scheduler.Wake(dynamic_cast<void*>(&sink));
+        if (*frames && (waiting || !(*frames)->empty())) world_.scheduler.Wake(dynamic_cast<void*>(&sink));
       }
       return resume_at = now() + pull.pause();
     };

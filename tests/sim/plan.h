@@ -62,6 +62,7 @@ struct Plan {  // NOLINT(clang-analyzer-optin.performance.Padding): its fields a
   Duration sibling_piece_time{};  // For each piece of a sibling's copy, so that faults can interrupt it.
   uint64_t sender_quota = 1 << 30;
   uint64_t receiver_quota = 1 << 30;
+  uint64_t mirror_free_bytes = uint64_t{1} << 40;
   Duration channel_delay = 1ms;  // The longest that an answer takes on the corporate network.
 
   WalLayout layout{.system_id = 7001, .segment_bytes = 1 << 20, .page_bytes = 8192};

@@ -103,5 +103,24 @@ TEST_P(SmallestSenderScenarioTest, ABatchOfOverTwiceTheQuotaIsSentAgainAfterACut
 }
 INSTANTIATE_TEST_SUITE_P(CutAtMs, SmallestSenderScenarioTest, ::testing::Values(0, 1000));
 
+TEST(SmallSpoolsCopyScenarioTest, ACopyOutlastsWalOfTwiceTheirSize) {
+  spdlog::set_level(spdlog::level::off);
+  Simulation simulation(Plan{.link = {.rate_mbit = 100, .burst_mean_gap = 1000h},
+                             .receivers = 1,
+                             .mirrors = 1,
+                             .sender_quota = 16 * kMegabyte,
+                             .receiver_quota = 16 * kMegabyte,
+                             .copy_bytes = 40 * kMegabyte});
+  uint64_t megabytes = 0;
+  for (; !simulation.site.mirrors[0]->Visible() && megabytes < 100; ++megabytes) {
+    simulation.world.plant.Fill(kMegabyte, 8000, 1);
+    simulation.world.PlantChanged();
+    simulation.RunFor(500ms);
+  }
+  EXPECT_GT(megabytes, 32);
+  EXPECT_TRUE(simulation.RunUntil([&] { return simulation.CaughtUp(); }, 1min));
+  EXPECT_EQ(simulation.world.violation, "");
+}
+
 }  // namespace
 }  // namespace pgdiode::sim

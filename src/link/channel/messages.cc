@@ -3,6 +3,9 @@
 namespace pgdiode {
 namespace {
 
+// A catalog lists these among its evictions, where an earlier release passes over them.
+constexpr RunId kDiskKey = UINT64_MAX, kBorrowedKey = UINT64_MAX - 1;
+
 constexpr uint8_t kVersion = 3;
 constexpr size_t kMaxNameSize = 256;
 // Far beyond the loss budget a run can have a hole in every other frame. The lowest ones hold up the mirrors.
@@ -105,8 +108,11 @@ Bytes EncodeRequest(const Request& request) {
       fetch->statement->shown.Write(out);
       out.U32(fetch->statement->receivers);
     }
-    if (fetch->forwarded || fetch->scouting) out.U8(fetch->forwarded);
-    if (fetch->scouting) out.U8(1);
+    if (fetch->forwarded || fetch->scouting || fetch->waiting_until != 0) {
+      out.U8(fetch->forwarded);
+      out.U8(fetch->scouting);
+      out.U64(fetch->waiting_until);
+    }
   } else if (const auto* offer = std::get_if<ImportRequest>(&request)) {
     out.U8(kImport);
     out.U64(offer->bytes);
@@ -154,6 +160,7 @@ Result<Request> ParseRequest(ByteView bytes) {
       if (in.U8() != 0) fetch.statement = {in.Text(), Shown::Read(in), in.U32()};
       fetch.forwarded = !in.rest().empty() && in.U8() != 0;
       fetch.scouting = !in.rest().empty() && in.U8() != 0;
+      fetch.waiting_until = in.rest().empty() ? 0 : in.U64();
       if (!fetch.statement || fetch.statement->mirror.size() <= kMaxNameSize) request = fetch;
       break;
     }
@@ -262,8 +269,10 @@ Bytes Catalog::Encode() const {
   roll.Write(out);
   WriteTestimony(out, testimony);
   out.U8(has_fibre);
-  out.U32(evicted.size());
-  for (const auto& [run, position] : evicted) {
+  std::map<RunId, uint64_t> pairs = evicted;
+  if (borrowed_bytes > 0) pairs.insert({{kDiskKey, disk}, {kBorrowedKey, borrowed_bytes}});
+  out.U32(pairs.size());
+  for (const auto& [run, position] : pairs) {
     out.U64(run);
     out.U64(position);
   }
@@ -283,6 +292,8 @@ Result<Catalog> Catalog::Parse(ByteView bytes) {
   catalog.testimony = ReadTestimony(in);
   catalog.has_fibre = in.U8() != 0;
   for (uint32_t left = in.U32(); left > 0 && in.ok(); --left) catalog.evicted.insert({in.U64(), in.U64()});
+  if (const auto pair = catalog.evicted.extract(kDiskKey)) catalog.disk = pair.mapped();
+  if (const auto pair = catalog.evicted.extract(kBorrowedKey)) catalog.borrowed_bytes = pair.mapped();
   catalog.runs = ReadRuns(in);
   if (!in.ok()) return Fail("a catalog is cut short");
   return catalog;

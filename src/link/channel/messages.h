@@ -66,6 +66,9 @@ struct FetchRequest {
   std::optional<Statement> statement;
   bool scouting = false;   // The asker will only look at them, so no room is kept for them.
   bool forwarded = false;  // A receiver asks for one of its mirrors, so no other peer is asked in turn.
+  // Unless zero, the asker has these frames itself and will take them up to here. The receiver only notes
+  // that.
+  Lsn waiting_until = 0;
 };
 
 // Answers a FetchRequest.
@@ -136,6 +139,8 @@ struct Catalog {
   bool has_fibre = true;
   ClockOffset offset;
   Roll roll;
+  uint64_t disk = 0;            // Its DiskId(), if it has borrowed.
+  uint64_t borrowed_bytes = 0;  // What it holds beyond its own quota, and gives back as that disk fills.
 
   const RunSummary* Find(RunId run) const;
   uint64_t EvictedOf(RunId run) const { return evicted.contains(run) ? evicted.at(run) : 0; }

@@ -1,6 +1,7 @@
 #include "link/clocks/this_boot.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <fstream>
@@ -63,6 +64,12 @@ BootInfo ThisBoot() {
   timespec up{};
   clock_gettime(CLOCK_BOOTTIME, &up);
   return {id, std::chrono::seconds(up.tv_sec) + Duration(up.tv_nsec) - Now().time_since_epoch(), machine};
+}
+
+uint64_t DiskId(const Path& directory) {
+  static const uint64_t boot = ReadBootId();
+  struct stat status {};
+  return boot != 0 && stat(directory.c_str(), &status) == 0 ? boot ^ status.st_dev : 0;
 }
 
 }  // namespace pgdiode

@@ -23,4 +23,7 @@ MachineId ReadMachineId(const Path& classes = "/sys/class");
 // Fails if a clone of a sender on that machine could pass for it. None can reach a loopback address.
 Result<> CheckMachine(MachineId machine, const std::vector<Endpoint>& to);
 
+// Names the file system that has `directory`, for as long as this machine is up. Zero if unknown.
+uint64_t DiskId(const Path& directory);
+
 }  // namespace pgdiode

@@ -1,6 +1,7 @@
 #include "mirror/node/real_machine.h"
 
 #include "link/channel/client.h"
+#include "link/clocks/this_boot.h"
 #include "mirror/lending/archive_feed.h"
 #include "mirror/node/receivers_wal.h"
 #include "mirror/node/repairs.h"
@@ -134,6 +135,8 @@ uint64_t RealMachine::FreeBytes() {
   const std::filesystem::space_info disk = std::filesystem::space(config_.data_dir, error);
   return disk.available - std::min(disk.available, DiskReserve(disk.capacity));
 }
+
+uint64_t RealMachine::DiskId() { return pgdiode::DiskId(config_.data_dir); }
 
 uint64_t RealMachine::SizeOf(const Path& pgdata) {
   uint64_t bytes = 0;

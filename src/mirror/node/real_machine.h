@@ -46,6 +46,7 @@ class RealMachine final : public Machine {
   std::unique_ptr<Transfer> Finish(const Workshop& workshop, const Path& directory) override;
   std::unique_ptr<Transfer> Repair(Replica& replica) override;
   uint64_t FreeBytes() override;
+  uint64_t DiskId() override;
   uint64_t SizeOf(const Path& pgdata) override;
 
  private:

@@ -16,7 +16,7 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kRestartpointPatience = 2min;
-constexpr Duration kWalPatience = 5s;  // Siblings get the same WAL at about the same time.
+constexpr Duration kWalPatience = 5s;  // While none of the WAL that a sibling has arrives.
 // After a power cut, a mirror finds its damage before its siblings have opened. It waits for them for less
 // time than a new database would take to build.
 constexpr double kFastestBuildBytesPerSecond = 1e9;
@@ -133,9 +133,13 @@ class FileRepair {
   // Makes durable all that a page of that sibling's needs, before one is written.
   Result<> Prepare(const Branch& theirs) {
     Follower& follower = replica_.follower();
-    for (const Instant deadline = Now() + kWalPatience;;) {
-      Result<> fit = CheckRepairSource(follower.branch(), theirs);
+    Lsn fetched = 0;
+    for (Instant deadline = Now() + kWalPatience;;) {
+      const Branch ours = follower.branch();
+      Result<> fit = CheckRepairSource(ours, theirs);
       if (fit) break;
+      if (ours.tip.point.lsn > std::exchange(fetched, ours.tip.point.lsn) && fetched <= theirs.tip.point.lsn)
+        deadline = Now() + kWalPatience;
       if (fit.error().code != kWalAwaited || Now() > deadline || !Sleep(10ms, stop_)) return fit;
     }
     if (theirs.tip.point.lsn <= prepared_to_) return {};

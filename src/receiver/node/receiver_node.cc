@@ -7,6 +7,7 @@
 #include "base/turnstile.h"
 #include "link/channel/client.h"
 #include "link/channel/server.h"
+#include "link/clocks/this_boot.h"
 #include "receiver/hole_watch.h"
 #include "receiver/import.h"
 #include "receiver/node/fibres.h"
@@ -311,8 +312,9 @@ class ReceiverHost {
       const std::shared_ptr<Intake> intake = TRY(IntakeAt(*listen, one_is_there));
       inlets.push_back({*listen, intake, std::make_unique<Intake::Queue>(*intake, config.keys.link->tags())});
     }
-    auto receiver =
-        TRY(Receiver::Open(RealDisk(), config.settings, *config.keys.link, config.keys.verifier, Now()));
+    ReceiverSettings settings = config.settings;
+    settings.disk = DiskId(settings.data_dir);
+    auto receiver = TRY(Receiver::Open(RealDisk(), settings, *config.keys.link, config.keys.verifier, Now()));
     auto node = std::make_unique<ReceiverNode>(config, std::move(inlets), solving_, std::move(receiver));
     TRY(node->Start());
     return node;

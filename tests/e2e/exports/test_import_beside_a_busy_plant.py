@@ -1,13 +1,16 @@
 """The plant goes on writing while an operator imports the WAL of a gap."""
 
 import re
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from kits.exports import a_mirror_that_was_down, gap_of, said, stream
-from steps import brief, noise, repeating, shows, within
-from story import commit, wait_for_row
+from steps import brief, lsn_number, noise, repeating, shows, within
+from story import assert_mirrored, commit, wait_for_row
 from verdict import promise
+
+from lab import wait_for
 
 
 def export(h, missing, out="gap.pgdiode"):
@@ -41,12 +44,32 @@ def test_an_import_of_just_the_gap_ends_the_halt(new_lab):
     promise(resumed and done.returncode == 0, f"{said(done)}\n{brief(mirror)}")
 
 
+def test_a_gap_does_not_grow_while_the_mirror_has_room_for_the_wal_beyond_it(new_lab):
+    h = a_mirror_that_was_down(new_lab, 140)
+    (mirror,), receiver = h.mirrors, h.receivers[0]
+    missing = gap_of(mirror)
+    export(h, missing)
+    while lsn_number(receiver.status()["spool"]["wal"][-1][0]) < lsn_number(missing[3]) + (16 << 20):
+        stream(h, 4)
+    mirror.kill()
+    mirror.start()
+    assert gap_of(mirror)[:2] == missing[:2]
+    receiver.run("import", "gap.pgdiode")
+    assert_mirrored(h)
+    wait_for(lambda: not (mirror.data_dir / "waiting-wal").exists(), "the mirror to give the room back")
+
+
 def carried_beside_the_plant(new_lab, missing):
     """Imports that range after the plant has written 12 MB more. Returns the outcome, and a row."""
     h = a_mirror_that_was_down(new_lab, 140)
     row = commit(h)
     export(h, missing(h))
+    (mirror,) = h.mirrors
+    mirror.stop()
+    shutil.rmtree(mirror.data_dir / "waiting-wal", ignore_errors=True)  # As if it had no room for that.
     stream(h, 12)
+    mirror.start()
+    gap_of(mirror)
     return h, h.receivers[0].run("import", "gap.pgdiode", check=False), row
 
 
