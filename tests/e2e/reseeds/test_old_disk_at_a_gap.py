@@ -56,6 +56,10 @@ def test_it_is_replaced_by_one_that_has_all_that_readers_saw(new_lab, source):
 def test_it_waits_for_an_order_if_the_plant_has_lost_what_readers_saw(new_lab):
     h, old_disk = start(new_lab, mirrors=1)
     (mirror,) = h.mirrors
+    # A plant that still had the old disk's next WAL would ship it again, and leave no gap.
+    slot_is_near = "SELECT pg_current_wal_lsn() - min(restart_lsn) < 64e6 FROM pg_replication_slots"
+    wait_for(lambda: h.primary.value(slot_is_near), "the slot to move on")
+    h.primary.sql("CHECKPOINT")
     backup = save(h.primary)
     h.primary.wait_until_ready()
     row = commit(h)
