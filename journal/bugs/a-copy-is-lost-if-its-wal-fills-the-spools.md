@@ -6,8 +6,8 @@
 
 **Cause.** A mirror fetches no WAL until it has the whole copy. By then both spools have evicted the first of it.
 
-**What failed.** We let the mirror store the copy's WAL in its workshop as the copy arrived, and count that WAL as held. The copy was still lost. By our reading, a receiver takes a copy for useless once its first WAL is evicted, and then evicts that copy first. So it must also keep a copy that is being sent or fetched. That half was not tried, and neither is in the code.
+**What failed.** We let the mirror store the copy's WAL in its workshop as the copy arrived, and count that WAL as held. The copy was still lost. By our reading, a receiver takes a copy for useless once its first WAL is evicted, and then evicts that copy first. So it must also keep a copy that is being sent or fetched.
 
-**Test.** `test_wal_during_a_copy.py` is expected to fail.
+**Fix.** Both halves: see [WAL that waits on the mirror](../wal-that-waits-on-the-mirror.md).
 
-Open.
+**Test.** `test_wal_during_a_copy.py`, `SmallSpoolsCopyScenarioTest`, `RetentionTest`.

@@ -94,7 +94,11 @@ Action DeclareExport(CLI::App& app) {
       app.add_flag("--trust-archive")
           ->description("Sign files that the sender cannot check: no other server can have overwritten them")
           ->needs(wal_dir);
-  const auto* out = app.add_option("--out", "The file to write")->required()->type_name("FILE");
+  const auto* out =
+      app.add_option("--out", "The file to write. With --copy, a disk's directory, once for each disk")
+          ->required()
+          ->multi_option_policy(CLI::MultiOptionPolicy::TakeAll)
+          ->type_name("PATH");
   auto* for_plant =
       app.add_flag("--for-plant")
           ->description("Gather all that a lost plant is rebuilt from, by a mirror's or a receiver's file")
@@ -105,7 +109,15 @@ Action DeclareExport(CLI::App& app) {
   const auto* without_patches = app.add_flag("--without-patches")
                                     ->description("Stop at a gap even if a patch leads over it")
                                     ->needs(for_plant);
+  auto* copy = app.add_flag("--copy")
+                   ->description("Write a base copy to removable disks, or go on with one (plant side)")
+                   ->excludes(range.from, wal_dir, for_plant);
+  const auto* afresh =
+      app.add_flag("--afresh")->description("Give up a base copy that is unfinished")->needs(copy);
   return [=]() -> Result<> {
+    if (*copy)
+      return ExportCopy(Value(config), {out->results().begin(), out->results().end()}, !afresh->empty());
+    if (out->count() > 1) return Fail("--out is given more than once", "only --copy can span several disks");
     if (*for_plant)
       return ExportForPlant(Value(config), Value(out), !partial->empty(), without_patches->empty());
     if (!*range.from) throw CLI::RequiredError("--from");

@@ -1,9 +1,7 @@
 #include "cli/export_draft.h"
 
 namespace pgdiode {
-namespace {
 
-// That of the plant key in use, as far as this side can tell.
 Result<Secret> SealingKey(const Path& key_file) {
   const KeyFile keys = TRY(KeyFile::Read(key_file));
   if (const PlantKey* signing = keys.Signing()) return *signing->ExportKey();
@@ -12,8 +10,6 @@ Result<Secret> SealingKey(const Path& key_file) {
   if (newest != keys.plant.rend()) return *newest->ExportKey();
   return Fail("every plant key is revoked, so there is none to seal an export with", "enrol a new one first");
 }
-
-}  // namespace
 
 Result<std::unique_ptr<ExportDraft>> ExportDraft::Begin(const Keys& keys, const Path& out) {
   const Secret key = TRY(SealingKey(keys.file));

@@ -5,6 +5,9 @@
 
 namespace pgdiode {
 
+// That of the plant key in use, as far as this side can tell.
+Result<Secret> SealingKey(const Path& key_file);
+
 // An export that is being written. It gets its name only once it is whole, and is otherwise removed.
 class ExportDraft {
  public:

@@ -1,4 +1,5 @@
 #include "cli/commands.h"
+#include "cli/disk_set.h"
 #include "cli/export_index.h"
 #include "cli/lsn_ranges.h"
 #include "cli/media.h"
@@ -74,15 +75,17 @@ Result<> Serve(const ReceiverConfig& config, ExportIndex& index) {
 
 }  // namespace
 
+Error RefusalOfImport(const Endpoint& receiver, const Error& cause) {
+  return {fmt::format("the import at receiver {} is not complete: {}", receiver.Text(), cause.message),
+          cause.hint.empty() ? "check that it is running, and is of this release" : cause.hint};
+}
+
 Result<> Import(const Path& config_path, const Path& path, Lsn from) {
   const ReceiverConfig config = TRY(LoadReceiverConfig(config_path));
   ExportReader reader = TRY(ExportReader::Open(RealDisk(), path, config.keys.verifier.historian(),
                                                TRY(KeyFile::Read(config.keys.file)).export_keys()));
-  const auto refusal = [&](const Error& error) {
-    return Fail(
-        fmt::format("the import at receiver {} is not complete: {}", config.channel.Text(), error.message),
-        error.hint.empty() ? "check that it is running, and is of this release" : error.hint);
-  };
+  if (!reader.label().empty()) return ImportCopy(config_path, {path});
+  const auto refusal = [&](const Error& error) { return Fail(RefusalOfImport(config.channel, error)); };
   const auto catalog = ReceiverClient(config.channel, *config.keys.channel, {}).Describe({});
   if (!catalog) return refusal(catalog.error());
   ExportIndex index = TRY(Vet(config, path, reader, catalog->roll, from));
@@ -99,10 +102,19 @@ Result<> Import(const Path& config_path, const Path& path, Lsn from) {
 
 Action DeclareImport(CLI::App& app) {
   const auto* config = AddConfigOption(app, "receiver's");
-  const auto* file = app.add_option("file", "The export")->required()->type_name("FILE");
+  const auto* file = app.add_option("file", "An export of WAL, or the directories of a base copy's disks")
+                         ->required()
+                         ->expected(1, -1)
+                         ->allow_extra_args()
+                         ->type_name("PATH");
   const auto* from = app.add_option("--from", "Leave out the WAL before this position")->type_name("LSN");
   return [=]() -> Result<> {
-    return Import(Value(config), Value(file), *from ? TRY(ParseLsn(Value(from))) : 0);
+    const std::vector<Path> paths(file->results().begin(), file->results().end());
+    if (paths.size() > 1 || DiskSet::Has(paths.front())) {
+      if (*from) return Fail("--from is for one export of WAL", "an import of a base copy goes on by itself");
+      return ImportCopy(Value(config), paths);
+    }
+    return Import(Value(config), paths.front(), *from ? TRY(ParseLsn(Value(from))) : 0);
   };
 }
 

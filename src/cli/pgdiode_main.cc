@@ -36,7 +36,7 @@ constexpr std::initializer_list<Subcommand> kSubcommands = {
     {"status", DeclareStatus, "Show the state of a node, or of the whole fleet"},
     {"fleet", DeclareFleet, "Serve a web page of the whole fleet"},
     {"resend", DeclareResend, "Have the sender send a range of WAL again, or a new base copy"},
-    {"export", DeclareExport, "Write a range of WAL as signed frames, for removable media"},
+    {"export", DeclareExport, "Write a range of WAL or a base copy as signed frames, for removable media"},
     {"import", DeclareImport, "Give an export to a running receiver"},
     {"reseed", DeclareReseed, "Move a mirror to a newer base copy, keeping the old data until the new works"},
     {"open", DeclareOpen, "Open a closed mirror, even if that shows older data than before"},

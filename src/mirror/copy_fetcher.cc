@@ -8,8 +8,8 @@ constexpr Duration kFetchWait = 100ms;
 
 }  // namespace
 
-CopyFetcher::CopyFetcher(std::vector<RunSummary> passes, Verifier verifier)
-    : passes_(std::move(passes)), verifier_(std::move(verifier)) {}
+CopyFetcher::CopyFetcher(std::vector<RunSummary> passes, Verifier verifier, std::string builder)
+    : passes_(std::move(passes)), verifier_(std::move(verifier)), builder_(std::move(builder)) {}
 
 uint64_t CopyFetcher::EndOf(size_t pass) const {
   return pass + 1 < passes_.size() ? passes_[pass + 1].facts.basis.parent_bytes : UINT64_MAX;
@@ -33,7 +33,11 @@ std::optional<FetchRequest> CopyFetcher::Next(const Catalog& /*catalog*/, const 
   if (ended_ || buffered_ >= kMaxBuffered || runs.roll.contested() || !runs.roll.Vouched(copy()))
     return std::nullopt;
   const std::vector<RunSummary> begun = PassesAfter(position_);
-  return FetchRequest{begun.back().run, ReachFrom(begun.back().held, 0), EndOf(begun.size() - 1), kFetchWait};
+  return FetchRequest{.run = begun.back().run,
+                      .from = ReachFrom(begun.back().held, 0),
+                      .until = EndOf(begun.size() - 1),
+                      .wait = kFetchWait,
+                      .builder = builder_};
 }
 
 Result<> CopyFetcher::Offer(const std::vector<Frame>& frames) {

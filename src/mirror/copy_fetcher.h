@@ -14,7 +14,8 @@ namespace pgdiode {
 class CopyFetcher final : public FrameSink {
  public:
   // `passes` are oldest first. It gives what they do not hold, as far as each next one builds on them.
-  CopyFetcher(std::vector<RunSummary> passes, Verifier verifier);
+  // `builder` is the mirror's name, if it builds a database from them.
+  CopyFetcher(std::vector<RunSummary> passes, Verifier verifier, std::string builder = {});
   CopyFetcher(RunId copy, Verifier verifier)
       : CopyFetcher(std::vector<RunSummary>{{copy}}, std::move(verifier)) {}
 
@@ -40,6 +41,7 @@ class CopyFetcher final : public FrameSink {
 
   const std::vector<RunSummary> passes_;
   const Verifier verifier_;
+  const std::string builder_;
   Signal changed_;
 
   std::mutex offer_mutex_;

@@ -40,6 +40,22 @@ uint64_t EstimatedSize(RunId copy, const Outlook& outlook) {
                                                                  : 0;
 }
 
+// A copy that has come on disks is worth a second export, of the WAL that was evicted while they travelled.
+std::optional<std::string> WalThatAnImportLacks(const Outlook& outlook) {
+  const RunSummary* copy = outlook.heard ? outlook.catalog.Find(outlook.heard->beacon.copy.run) : nullptr;
+  if (!copy || !(copy->CompleteCopy() || outlook.catalog.importing.contains(copy->run))) return std::nullopt;
+  const Intervals held = HeldLog(outlook.catalog.runs, copy->facts.system_id);
+  const Lsn from = ReachFrom(held, copy->facts.log_start);
+  const std::optional<Lsn> to = NextAbove(held, from);
+  if (!to || copy->facts.is_patch()) return std::nullopt;
+  return fmt::format(
+      "waiting for a base copy whose WAL is held, since copy {0} lacks that from {1} to {2}. Hint: bring it "
+      "across "
+      "with `pgdiode export --from {1} --to {2}` and `pgdiode import`, or run `pgdiode resend --copy` on the "
+      "plant",
+      FormatRun(copy->run), FormatLsn(from), FormatLsn(*to));
+}
+
 }  // namespace
 
 Result<> FinishDatabase(Disk& disk, const Path& directory, const Branch& branch) {
@@ -153,7 +169,7 @@ Result<> Seeder::Start(const SeedSource& source, const std::vector<RunSummary>& 
   if (in_workshop && passes.front().held.empty()) TRY(workshop_.Clear());
   TRY(in_workshop ? workshop_.Make() : machine.disk().MakeDirectories(*directory_));
   attempt.wal_from = passes.back().facts.log_start;
-  attempt.fetcher = std::make_unique<CopyFetcher>(passes, context_.settings.verifier);
+  attempt.fetcher = std::make_unique<CopyFetcher>(passes, context_.settings.verifier, context_.settings.name);
   attempt.pulls = machine.StartPulls(*attempt.fetcher);
   if (source.kind == SeedSource::Kind::kPatch) {
     std::unique_ptr<PatchCheck> check = machine.CheckPatch(workshop_, *attempt.fetcher, *patient_);
@@ -217,6 +233,11 @@ void Seeder::TryNext() {
     order.clear();  // At a gap, no WAL will come to free a replay that stands still.
   }
   std::ranges::copy(OrderOf(outlook), std::back_inserter(order));
+  for (const SeedSource& source : order) {
+    if (source.kind == SeedSource::Kind::kCopy &&
+        ProspectOf(*outlook.catalog.Find(source.id), outlook) == Prospect::kReady)
+      ready_copies_.insert(source.id);
+  }
   PreferBegunSibling(order);
   Result<> room;
   for (const SeedSource& source : order) {
@@ -249,13 +270,13 @@ void Seeder::TryNext() {
   if (!room) return progress_.Set({"it does not begin, because " + room.error().Text()});
   if (outlook.plants == Plants::kTwo)
     return progress_.Set({"waiting for an operator to name one of two plants"});
-  progress_.Set(
-      {fmt::format("waiting for a base copy that is whole and whose WAL is held. Hint: if the plant is not "
-                   "sending one, run "
-                   "`pgdiode resend --copy` there{}",
-                   patient_ ? fmt::format(", or `pgdiode resend --since {}` for a patch",
-                                          FormatLsn(machine.RestartPoint(patient_->pgdata)))
-                            : "")});
+  if (const auto lacking = WalThatAnImportLacks(outlook)) return progress_.Set({*lacking});
+  progress_.Set({fmt::format(
+      "waiting for a base copy that is whole and whose WAL is held. Hint: if none is on its way, "
+      "over the link or on disks, run `pgdiode resend --copy` on the plant{}",
+      patient_ ? fmt::format(", or `pgdiode resend --since {}` for a patch",
+                             FormatLsn(machine.RestartPoint(patient_->pgdata)))
+               : "")});
 }
 
 // Once the files are patched there is no way back. So the WAL that makes them consistent and lets readers
@@ -345,6 +366,17 @@ void Seeder::NoteProgress() {
   spdlog::info("{}: {}", latest.doing, FormatProgress(latest.bytes, latest.estimated_bytes));
 }
 
+// Disks can arrive while a copy creeps over the link. Each whole copy gets one such turn.
+bool Seeder::IsOvertaken(const CopyFetcher& fetcher) {
+  const Outlook outlook = OutlookWith(fetcher.PassesAfter(fetcher.position())).For(0);
+  const RunSummary* own = outlook.catalog.Find(fetcher.copy());
+  if (!own || ProspectOf(*own, outlook) != Prospect::kArriving) return false;
+  const std::vector<SeedSource> order = OrderOf(outlook);
+  const auto best = std::ranges::find(order, SeedSource::Kind::kCopy, &SeedSource::kind);
+  return best != order.end() && ProspectOf(*outlook.catalog.Find(best->id), outlook) == Prospect::kReady &&
+         ready_copies_.insert(best->id).second;
+}
+
 std::optional<Result<>> Seeder::Watch() {
   Attempt& attempt = *attempt_;
   const Instant now = context_.machine.now();
@@ -359,6 +391,10 @@ std::optional<Result<>> Seeder::Watch() {
     attempt.patch_is_ready = *ready;
     return patient_ ? std::nullopt
                     : std::optional<Result<>>(Fail("the database is no longer halted at a gap"));
+  }
+  if (!outcome && attempt.fetcher && !attempt.check && now >= attempt.compare_at) {
+    attempt.compare_at = now + kStalledAfter;
+    if (IsOvertaken(*attempt.fetcher)) return Fail(Error{"a whole copy has come meanwhile", {}, kNoNews});
   }
   if (outcome || !attempt.fetcher || now - attempt.advanced_at < kStalledAfter) return outcome;
   const CopyFetcher& fetcher = *attempt.fetcher;
@@ -383,10 +419,13 @@ std::optional<Result<>> Seeder::Watch() {
   const bool known = next != nullptr && next->facts.is_copy;
   if (fetcher.basis().pieces && !known && sending.estimated_bytes > 0 && sending.first_held == 0)
     return std::nullopt;
-  const bool goes_on = known && std::ranges::count(EarlierPasses(*next, outlook.catalog.runs), fetcher.copy(),
-                                                   &EarlierPass::run) > 0;
+  // The plant has given it up for one that the link does not carry, or has yet to begin.
+  const bool replaced = sending.owed && !known && sending.run != fetcher.copy();
+  const bool goes_on = replaced || std::ranges::any_of(outlook.catalog.runs, [&](const RunSummary& later) {
+                         return later.facts.is_copy && later.facts.basis.parent == fetcher.copy();
+                       });
   return Fail(Error{fmt::format("it can no longer be completed, after {} MB", fetcher.position() / 1'000'000),
-                    "if the plant does not send another by itself, run `pgdiode resend --copy` there",
+                    "if the plant neither sends nor exports another, run `pgdiode resend --copy` there",
                     goes_on ? kNoNews : ""});
 }
 

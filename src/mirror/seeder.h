@@ -81,6 +81,7 @@ class Seeder {
     Instant advanced_at;
     Instant logged_at;
     std::optional<Lsn> wal_from;
+    Instant compare_at;  // With the other sources.
   };
 
   void TryNext();
@@ -93,6 +94,7 @@ class Seeder {
   Result<bool> ReadyPatch();
   void Stop();
   void NoteProgress();
+  bool IsOvertaken(const CopyFetcher& fetcher);
   std::optional<Result<>> Watch();
   void Conclude(const Result<>& outcome);
 
@@ -115,6 +117,7 @@ class Seeder {
   int repeats_ = 0;  // Of that damage, with no database opening in between.
   std::map<std::string, Instant> shunned_until_;
   std::set<std::string> once_damaged_;
+  std::set<RunId> ready_copies_;  // That it has had to choose from.
   Guarded<Progress> progress_;
 };
 

@@ -156,6 +156,7 @@ Outlook Sources::outlook(Instant now) const {
         position = std::min(position, source.catalog->EvictedOf(run));
     }
     outlook.borrowed[source.catalog->disk] += source.catalog->borrowed_bytes;
+    outlook.catalog.importing.insert(source.catalog->importing.begin(), source.catalog->importing.end());
     outlook.testimonies.emplace_back(source.name, source.catalog->testimony);
     for (const RunSummary& run : source.catalog->runs) {
       RunSummary& merged = runs[run.run];

@@ -492,6 +492,8 @@ Catalog Receiver::Describe(const DescribeRequest& request, Instant now) {
   upstreams_.AddOffers(catalog.runs, request.mirror.empty() ? std::nullopt : std::optional(CollectedFrom()));
   std::unique_lock lock(mutex_);
   mirrors_.NoteDescribe(request, now);
+  takers_.NoteDescribe(request, now);
+  catalog.importing = importing_;
   bool decided = beacons_.Learn(request.offset);
   decided |= beacons_.Learn(request.roll);
   catalog.TakeBeacons(beacons_, now);
@@ -518,8 +520,10 @@ Result<std::vector<Frame>> Receiver::Fetch(const FetchRequest& request, Spool::C
     frames = TRY(revoked_.ReadSound(request.run, request.from, request.until, cursor));
     if (frames.empty()) frames = upstreams_.Forward(request);
   }
-  if (!request.statement) return frames;
+  if (!request.statement && request.builder.empty()) return frames;
   std::unique_lock lock(mutex_);
+  takers_.NoteFetch(request, frames);
+  if (!request.statement) return frames;
   mirrors_.NoteFetch(request, maintained_at_);
   const bool other_run = testimonies_.Note(*request.statement, frames, request.run, request.waiting_until);
   lock.unlock();
@@ -589,7 +593,7 @@ Result<> Receiver::Store(const std::vector<Frame>& frames, Origin origin) {
   for (const Frame& frame : frames) {
     const SymbolRange& place = frame.header().place;
     if (origin == Origin::kPeer && spool_->Holds(place)) continue;
-    TRY(CheckSigned(frame));
+    if (origin != Origin::kCopyImport) TRY(CheckSigned(frame));
     MakeRoom(place.bytes());
     if (auto stored = spool_->Put(frame); !stored) {
       NoteDiskError(stored.error());
@@ -598,7 +602,7 @@ Result<> Receiver::Store(const std::vector<Frame>& frames, Origin origin) {
     counters_.With([&](Counters& counters) { counters.frames_from_peers += origin == Origin::kPeer; });
     frames_stored_.Notify();
   }
-  if (origin == Origin::kPeer) return {};
+  if (origin != Origin::kMedia) return {};
   Vouch(frames);
   return spool_->Sync();
 }
@@ -609,13 +613,32 @@ void Receiver::NoteImport(const Interval& wal, Instant now) {
   imported_ = wal;
 }
 
-Result<bool> Receiver::MakeRoomForImport(uint64_t bytes, Instant now) {
+void Receiver::BeginCopyImport(const std::vector<RunId>& passes, Lsn log_start, Instant now) {
+  retention_.NoteImportedCopy(passes);
+  NoteImport(Interval(log_start, log_start + 1), now);
+  const std::lock_guard lock(mutex_);
+  takers_.ForgetFetches();
+  for (const RunId pass : passes) importing_.erase(pass);
+  importing_.insert(passes.back());
+}
+
+void Receiver::EndCopyImport(RunId last_pass) {
+  const std::lock_guard lock(mutex_);
+  importing_.erase(last_pass);
+}
+
+std::map<std::string, CopyTakers::Taker> Receiver::Takers() const {
+  const std::lock_guard lock(mutex_);
+  return takers_.by_name();
+}
+
+Result<bool> Receiver::MakeRoomForImport(uint64_t bytes, Instant now, bool of_copy) {
   const uint64_t limit = Collectable(SpaceLimit(room_).target());
   const uint64_t more = ScratchBytes() + bytes;
   const auto heard = beacon();
   NoteMirrors(now);
   TRY(retention_.MakeRoomForImport(limit - std::min(limit, more),
-                                   heard ? std::optional(heard->beacon) : std::nullopt, now));
+                                   heard ? std::optional(heard->beacon) : std::nullopt, now, of_copy));
   return spool_->bytes() + more <= limit;
 }
 

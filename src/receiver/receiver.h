@@ -4,6 +4,7 @@
 #include "link/channel/messages.h"
 #include "link/plants/roll_file.h"
 #include "link/spool/space_limit.h"
+#include "receiver/copy_takers.h"
 #include "receiver/express_store.h"
 #include "receiver/frame_gatherer.h"
 #include "receiver/known_mirrors.h"
@@ -70,7 +71,7 @@ class Receiver {
   // of the log.
   std::vector<FetchRequest> Wanted(const Catalog& peer, Instant now, WallTime wall);
   Result<> CheckSigned(const Frame& frame);
-  enum class Origin { kPeer, kMedia };
+  enum class Origin { kPeer, kMedia, kCopyImport /* Which has checked the frames, and syncs them itself. */ };
   Result<> Store(const std::vector<Frame>& frames, Origin origin);
   Upstreams& upstreams() { return upstreams_; }
   Guarded<ExpressStore>& express() { return express_; }
@@ -81,13 +82,19 @@ class Receiver {
   // a little beyond its usual size, so that the plant's new WAL does not evict what follows the import.
   void NoteImport(const Interval& wal, Instant now);
   // Makes room if that costs no mirror anything. Returns whether `bytes` more can be kept for long.
-  Result<bool> MakeRoomForImport(uint64_t bytes, Instant now);
+  Result<bool> MakeRoomForImport(uint64_t bytes, Instant now, bool of_copy = false);
   void Vouch(std::span<const Frame> frames);
   void CountImported(size_t frames);
   std::vector<MirrorPlace> Mirrors(const Interval& wal, Instant now) const;  // As KnownMirrors::For().
   std::vector<RunId> HeardRuns() const;                                      // As in BeaconTracker.
   // All the WAL of the plant's present history that a mirror can get here, now or once it has been repaired.
   Intervals Obtainable(uint64_t system_id);
+
+  // These are for a CopyImport. Until its end, mirrors take the last of `passes` for a copy that is arriving.
+  void BeginCopyImport(const std::vector<RunId>& passes, Lsn log_start, Instant now);
+  void EndCopyImport(RunId last_pass);
+  std::map<std::string, CopyTakers::Taker> Takers() const;
+  Result<> SyncSpool() { return spool_->Sync(); }
 
   struct Counters {
     uint64_t packets = 0;  // That arrived, good or bad.
@@ -193,6 +200,8 @@ class Receiver {
   std::optional<Instant> fibre_heard_;
   Testimonies testimonies_;
   KnownMirrors mirrors_;
+  CopyTakers takers_;
+  std::set<RunId> importing_;
   Interval imported_;  // The WAL of the latest import.
 };
 

@@ -124,6 +124,12 @@ void Retention::ForgetFloor(RunId run) {
   if (floors_.erase(run) > 0) ForgetEvictions([&](const Eviction& eviction) { return eviction.run == run; });
 }
 
+void Retention::NoteImportedCopy(const std::vector<RunId>& passes) {
+  const std::lock_guard lock(mutex_);
+  imported_passes_ = passes;
+  for (const RunId pass : passes) ForgetFloor(pass);
+}
+
 // Lowers the floors that lie above `from`, unless what was evicted from there on takes more than `room`.
 bool Retention::MakeCollectable(Lsn from, uint64_t room) {
   std::map<RunId, Floor> lowered;
@@ -232,7 +238,8 @@ std::optional<Retention::Victim> Retention::NextToEvict(uint64_t limit, const st
     // A copy that has lost its start or its first WAL is of use only to a mirror that takes both as they
     // come.
     const bool being_sent = beacon && beacon->copy.run == run.run && beacon->copy.bytes > 0;
-    if (!run.facts.is_copy || (!being_sent && Stranded(run))) continue;
+    const bool imported = std::ranges::count(imported_passes_, run.run) > 0;
+    if (!run.facts.is_copy || (!being_sent && !imported && Stranded(run))) continue;
     if (!being_sent &&
         std::ranges::any_of(PassesOf(&run, runs), [&](RunId pass) { return floors_.contains(pass); }))
       continue;
@@ -372,10 +379,12 @@ bool Retention::GiveUp(const SegmentId& id, Instant now) {
 }
 
 // A copy from before a gap seeds nobody until the gap is filled, so it gives way too.
-Result<> Retention::MakeRoomForImport(uint64_t limit, const std::optional<Beacon>& beacon, Instant now) {
+Result<> Retention::MakeRoomForImport(uint64_t limit, const std::optional<Beacon>& beacon, Instant now,
+                                      bool of_copy) {
+  if (spool_.bytes() <= limit) return {};
   const std::lock_guard one_at_a_time(trim_mutex_);
   const Lsn needed_from = beacon ? NeededFrom(capacity_, *beacon, now) : UINT64_MAX;
-  const Worth dearest = CanSeed() ? Worth::kLogBeforeBestCopy : Worth::kLog;
+  const Worth dearest = !of_copy && CanSeed() ? Worth::kLogBeforeBestCopy : Worth::kLog;
   std::unique_lock lock(mutex_);
   const Lsn start = imported_.lower();
   lock.unlock();

@@ -59,8 +59,12 @@ class Retention {
   void NoteFetch(RunId run, uint64_t from, Instant now);
   // The WAL of the latest import, and the position from which a mirror has yet to read it, if any.
   void NoteImport(const Interval& wal, std::optional<Lsn> unread_from);
-  // Evicts towards `limit`, but only what lies before the latest import and is of no use to any mirror.
-  Result<> MakeRoomForImport(uint64_t limit, const std::optional<Beacon>& beacon, Instant now);
+  // Evicts towards `limit`, but only what lies before the latest import and is of no use to any mirror. A
+  // copy may also displace an earlier one.
+  Result<> MakeRoomForImport(uint64_t limit, const std::optional<Beacon>& beacon, Instant now,
+                             bool of_copy = false);
+  // It is kept as one that is arriving is, and whatever was evicted of it may be stored again.
+  void NoteImportedCopy(const std::vector<RunId>& passes);
   // Runs that may be a clone's. What was evicted of them is not collected again, so it needs no room.
   void Disown(std::set<RunId> runs);
 
@@ -114,6 +118,7 @@ class Retention {
   Instant crowded_until_;
   Interval imported_;
   std::optional<Lsn> import_unread_from_;
+  std::vector<RunId> imported_passes_;
   std::set<RunId> disowned_;
   std::set<RunId> squeezed_;           // Runs whose floors a full disk has raised.
   std::optional<Beacon> beacon_;       // The last that Trim() was given.

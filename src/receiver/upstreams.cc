@@ -19,7 +19,7 @@ Upstreams::Source::~Source() {
 }
 
 void Upstreams::Source::Offer(std::vector<RunSummary> runs) {
-  std::erase_if(runs, [](const RunSummary& run) { return run.facts.is_copy; });
+  if (!entry_->peer.empty()) std::erase_if(runs, [](const RunSummary& run) { return run.facts.is_copy; });
   const std::lock_guard lock(all_.mutex_);
   entry_->runs = std::move(runs);
 }
@@ -46,7 +46,8 @@ void Upstreams::AddOffers(std::vector<RunSummary>& runs, std::optional<Lsn> peer
   for (const auto& entry : entries_) {
     for (RunSummary run : entry->runs) {
       if (!entry->peer.empty()) run.held &= Interval(0, peers_below.value_or(0));
-      if (!run.held.empty()) AddRun(run, runs);
+      // A peer would only store and evict a copy that is too large to keep.
+      if (!run.held.empty() && (peers_below || !run.facts.is_copy)) AddRun(run, runs);
     }
   }
 }

@@ -7,7 +7,7 @@
 
 namespace pgdiode {
 
-// The WAL that a receiver offers without holding it: its peers', and that of exports which are being
+// What a receiver offers without holding it: its peers' WAL, and the exports and disks that are being
 // imported. A mirror's fetch of it is forwarded, and nothing is kept. So it needs no room, and each mirror
 // reads at its own position and pace. Thread-safe.
 class Upstreams {
@@ -36,8 +36,8 @@ class Upstreams {
   // `check` judges the signature of each frame from a peer. An export's reader has to do that itself.
   explicit Upstreams(std::function<Result<>(const Frame&)> check) : check_(std::move(check)) {}
 
-  // Adds the exports' WAL to `runs`, and the peers' WAL below `peers_below`, if that is given. Later WAL is
-  // never forwarded from a peer, so that one which hangs cannot delay the live log.
+  // Adds the exports' WAL to `runs`, and if `peers_below` is given, their copies and the peers' WAL below
+  // that. Later WAL is never forwarded from a peer, so that one which hangs cannot delay the live log.
   void AddOffers(std::vector<RunSummary>& runs, std::optional<Lsn> peers_below);
   bool Offers(RunId run) const;
   // Gives no frames if no source that offers them can be read.

@@ -65,6 +65,7 @@ struct Board {
     uint64_t requests = 0;  // `copy_requests` when it began.
     Lsn start = 0;
     bool patch = false;
+    bool on_disks = false;
   };
   std::optional<FinishedCopy> finished_copy;
 
@@ -81,7 +82,7 @@ struct Board {
   void OweCopy() {
     ledger.copy_owed = true;
     ledger.copies.patch_since = 0;
-    ledger.copies.resumable = false;
+    ledger.copies.resumable = ledger.copies.on_disks = false;
     ++copy_requests;
   }
 
@@ -121,6 +122,9 @@ struct Board {
       ledger.copies.whole_start = finished_copy->start;
       ledger.copies.whole_bytes = copy_read;
     }
+    // Whoever carries the disks can tell whether they arrive, so that copy is not repeated.
+    if (finished_copy->on_disks) ledger.copies.needed_at = {};
+    ledger.copies.on_disks = false;
     ledger.last_copy_time = finished_copy->time;
     ledger.copy_owed = copy_requests != finished_copy->requests;
     if (!ledger.copy_owed) ledger.ordered_after.reset();

@@ -51,8 +51,8 @@ std::optional<SentFiles> SentFiles::Parse(ByteView bytes) {
   return in.ok() ? std::optional(std::move(sent)) : std::nullopt;
 }
 
-CopyPass::CopyPass(const Shipyard& yard, Disk& disk, Path file, WallTime wall)
-    : yard_(yard), disk_(disk), file_(std::move(file)), shipper_(yard, wall) {
+CopyPass::CopyPass(const Shipyard& yard, Disk& disk, Path file, WallTime wall, CopyCarrier* carrier)
+    : yard_(yard), disk_(disk), file_(std::move(file)), shipper_(yard, wall, carrier) {
   if (const auto saved = LoadState(disk_, file_).value_or(std::nullopt))
     sent_ = SentFiles::Parse(*saved).value_or(SentFiles{});
 }
@@ -68,7 +68,7 @@ Result<> CopyPass::Begin(const BackupStart& start) {
     spdlog::info("base copy {} goes on in another pass, which leaves out the pages that were sent",
                  FormatRun(sent_.run));
   } else {
-    basis_.since = copies.patch_since;
+    basis_.since = MayBePatch() ? copies.patch_since : 0;
     yard_.board.With([&](Board& board) {
       if (basis_.since == 0 || copies.whole_bytes != 0 || board.ledger.ordered_after ||
           start.estimated_bytes >= board.patch_from_bytes)
@@ -99,15 +99,12 @@ Lsn CopyPass::BaseOf(const CopyPiece& piece) const {
   return old ? basis_.since : 0;
 }
 
-bool CopyPass::AllHasLeft() const {
+bool CopyPass::AllHasLeft(Instant now) {
   const Board board = yard_.board.Get();
-  return SafeBytes(board) >= board.copy.bytes;
-}
-
-// Frames that have not left would reach a mirror only after the repair of all before them.
-uint64_t CopyPass::SafeBytes(const Board& board) const {
-  const Transmitter::Progress progress = yard_.transmitter.progress(Lane::kCopy);
-  return progress.run == board.copy.run ? std::min(progress.sent, board.copy_durable) : 0;
+  const uint64_t safe_bytes = shipper_.SafeBytes(board);
+  if (!shipper_.on_disks()) return safe_bytes >= board.copy.bytes;
+  SaveProgress(now, /*at_once=*/false);
+  return unsafe_.empty() || unsafe_.front().end > safe_bytes || board.log_run != shipper_.log_run();
 }
 
 // A piece counts once its frames have left and are durable, so that they can be repaired. And the log must
@@ -123,7 +120,7 @@ void CopyPass::SaveProgress(Instant now, bool at_once) {
       piece.committed = board.plant->committed;
   }
   const size_t before = unsafe_.size();
-  const uint64_t safe_bytes = SafeBytes(board);
+  const uint64_t safe_bytes = shipper_.SafeBytes(board);
   for (; !unsafe_.empty(); unsafe_.pop_front()) {
     const Unsafe& piece = unsafe_.front();
     if (piece.end > safe_bytes || piece.committed.value_or(UINT64_MAX) > board.log_durable) break;

@@ -32,10 +32,10 @@ struct SentFiles {
 class CopyPass {
  public:
   // Make this before asking the primary for the backup. SentFiles are kept in `file`.
-  CopyPass(const Shipyard& yard, Disk& disk, Path file, WallTime wall);
+  CopyPass(const Shipyard& yard, Disk& disk, Path file, WallTime wall, CopyCarrier* carrier = nullptr);
 
   // If it may, tell it the plant's relations first.
-  bool MayBePatch() const { return shipper_.ledger().copies.patch_since != 0; }
+  bool MayBePatch() const { return shipper_.ledger().copies.patch_since != 0 && !shipper_.on_disks(); }
   void NoteRelations(RelationFiles relations) { relations_ = std::move(relations); }
 
   Result<> Begin(const BackupStart& start);
@@ -46,7 +46,8 @@ class CopyPass {
   Result<> Add(CopyPiece piece, Instant now);
   Result<bool> Finish(Lsn consistent_at, Instant now, uint64_t read_ahead = 0);
   // After a failure, wait a moment for this. Then Abandon() saves all that a later pass can build on.
-  bool AllHasLeft() const;
+  // On disks, it waits for the log to be shipped past what they hold.
+  bool AllHasLeft(Instant now);
   void Abandon(Instant now) { SaveProgress(now, /*at_once=*/true); }
 
  private:
@@ -60,7 +61,6 @@ class CopyPass {
   };
 
   Lsn BaseOf(const CopyPiece& piece) const;
-  uint64_t SafeBytes(const Board& board) const;
   void SaveProgress(Instant now, bool at_once);
   Result<bool> Drain(Instant now);
 

@@ -11,14 +11,16 @@ constexpr uint64_t kMaxInTransit = 64 << 20;  // Of a backup: far more than sock
 
 }  // namespace
 
-CopyShipper::CopyShipper(const Shipyard& yard, WallTime wall)
+CopyShipper::CopyShipper(const Shipyard& yard, WallTime wall, CopyCarrier* carrier)
     : yard_(yard),
+      carrier_(carrier),
       before_(yard.board.With([](Board& board) {
         board.reconnections.clear();
         board.file_copies.clear();
         return board;
       })),
       writer_(yard.new_run(), yard.transmitter.limits(), yard.signer) {
+  header_.place.segment.run = writer_.run();
   // Copies are ordered by this time, so it must grow even if the clock goes back.
   header_.time = std::max(wall, before_.ledger.last_copy_time + 1ms);
 }
@@ -54,8 +56,8 @@ Result<> CopyShipper::Begin(const BackupStart& start, const CopyBasis& basis) {
     copies.passes.push_back(writer_.run());
     copies.resumable = basis.pieces && basis.since == 0 && board.copy_requests == before_.copy_requests;
   });
-  spdlog::info("sending base copy {} of about {} MB, from WAL position {}", FormatRun(writer_.run()),
-               start.estimated_bytes / 1'000'000, FormatLsn(start.start));
+  spdlog::info("{} base copy {} of about {} MB, from WAL position {}", carrier_ ? "exporting" : "sending",
+               FormatRun(writer_.run()), start.estimated_bytes / 1'000'000, FormatLsn(start.start));
   return {};
 }
 
@@ -89,6 +91,7 @@ Result<> CopyShipper::CheckFileCopies(Lsn until) const {
 Result<bool> CopyShipper::HasRoom() const {
   TRY(CheckRuns());
   TRY(CheckFileCopies(UINT64_MAX));
+  if (carrier_) return carrier_->HasRoom();
   // A copy may be larger than the spool. It then advances as its first parts are repaired and evicted.
   // All of it beyond its share must be free to go, in case the log needs the room.
   const auto oldest = yard_.spool.Oldest(writer_.run());
@@ -107,6 +110,8 @@ Result<bool> CopyShipper::HasRoom() const {
 }
 
 size_t CopyShipper::TargetContent() const {
+  // The first frame has the notes too.
+  if (carrier_) return header_.end == 0 ? kLeastContent : CopyCarrier::kFrameContent;
   return std::clamp(writer_.TargetContent(), kLeastContent, yard_.transmitter.limits().copy_content);
 }
 
@@ -121,26 +126,44 @@ Result<> CopyShipper::Add(ByteView bytes, Instant now) {
 
 Result<> CopyShipper::Cut(Instant now) {
   const size_t size = std::min(pending_.size(), TargetContent());
-  const FrameBody body(header_.end == 0 ? notes_ : FrameNotes{}, ByteView(pending_).first(size));
-  if (!writer_.Fits(body)) {  // The next try is smaller.
+  const FrameNotes notes = header_.end == 0 ? notes_ : FrameNotes{};
+  if (!TRY(Ship(FrameKind::kCopy, notes, ByteView(pending_).first(size), now))) {  // The next try is smaller.
     return size > kLeastContent ? Result<>() : Fail("the plant's inventory does not fit in one frame");
   }
   pending_.erase(pending_.begin(), pending_.begin() + static_cast<ptrdiff_t>(size));
-  return Ship(FrameKind::kCopy, body, now);
+  return {};
 }
 
-Result<> CopyShipper::Ship(FrameKind kind, const FrameBody& body, Instant now) {
+// False if that would make too large a frame.
+Result<bool> CopyShipper::Ship(FrameKind kind, const FrameNotes& notes, ByteView content, Instant now) {
+  const auto body = carrier_ ? std::nullopt : std::optional(FrameBody(notes, content));
+  if (body && !writer_.Fits(*body)) return false;
   header_.kind = kind;
   header_.start = header_.end;
-  header_.end += body.content_size();
-  TRY(yard_.Ship(writer_.Sign(header_, body), now));
+  header_.end += content.size();
+  if (body) {
+    TRY(yard_.Ship(writer_.Sign(header_, *body), now));
+  } else {
+    carrier_->Put(header_, notes, {content.begin(), content.end()});
+  }
   yard_.board.With([&](Board& board) { board.copy.bytes = header_.end; });
-  return {};
+  return true;
+}
+
+uint64_t CopyShipper::BytesThatHaveLeft() const {
+  if (carrier_) return carrier_->Durable(writer_.run());
+  const Transmitter::Progress progress = yard_.transmitter.progress(Lane::kCopy);
+  return progress.run == writer_.run() ? progress.sent : 0;
+}
+
+// Frames that have not left would reach a mirror only after the repair of all before them.
+uint64_t CopyShipper::SafeBytes(const Board& board) const {
+  return carrier_ ? BytesThatHaveLeft() : std::min(BytesThatHaveLeft(), board.copy_durable);
 }
 
 Result<bool> CopyShipper::Finish(Lsn consistent_at, Instant now, uint64_t read_ahead) {
   while (!pending_.empty()) {
-    if (!yard_.frame_fits()) return false;
+    if (!carrier_ && !yard_.frame_fits()) return false;
     TRY(Cut(now));
   }
   const Board board = yard_.board.Get();
@@ -158,22 +181,24 @@ Result<bool> CopyShipper::Finish(Lsn consistent_at, Instant now, uint64_t read_a
       return Fail("the primary changed while the base copy was being taken");
     // A frame needs content. The notes come again, for a mirror that has restarted since the first frame.
     notes_.consistent_at = consistent_at;
-    const FrameBody last(notes_, Bytes(kLeastContent));
-    if (!writer_.Fits(last)) return Fail("the plant's inventory does not fit in one frame");
-    TRY(Ship(FrameKind::kCopyEnd, last, now));
+    if (!TRY(Ship(FrameKind::kCopyEnd, notes_, Bytes(kLeastContent), now)))
+      return Fail("the plant's inventory does not fit in one frame");
     ended_ = true;
   }
   if (board.ledger.last_copy == writer_.run()) {
-    spdlog::info("base copy {} has been sent in full: {} MB", FormatRun(writer_.run()),
-                 header_.end / 1'000'000);
+    spdlog::info("base copy {} has been {} in full: {} MB", FormatRun(writer_.run()),
+                 carrier_ ? "exported" : "sent", header_.end / 1'000'000);
     return true;
   }
   if (yard_.transmitter.Broken(writer_.run())) TRY(CheckRuns());
-  const auto progress = yard_.transmitter.progress(Lane::kCopy);
-  if (progress.run == writer_.run() && progress.sent >= header_.end) {
+  const Result<bool> carried = carrier_ ? carrier_->HasRoom() : true;  // It may end just after its last word.
+  if (BytesThatHaveLeft() >= header_.end) {
     yard_.board.With([&](Board& b) {
-      b.finished_copy = {header_.time, before_.copy_requests, start_, CopyBasis::Of(header_).since != 0};
+      b.finished_copy = {header_.time, before_.copy_requests, start_, CopyBasis::Of(header_).since != 0,
+                         on_disks()};
     });
+  } else {
+    TRY(carried);
   }
   return false;
 }

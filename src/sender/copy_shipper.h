@@ -3,6 +3,7 @@
 #include "link/wire/copy_basis.h"
 #include "primary/base_backup.h"
 #include "sender/board.h"
+#include "sender/copy_carrier.h"
 
 namespace pgdiode {
 
@@ -14,8 +15,8 @@ namespace pgdiode {
 // that fails is removed from the spool, unless another pass can build on it. For one thread at a time.
 class CopyShipper {
  public:
-  // Make this before asking the primary for the backup.
-  CopyShipper(const Shipyard& yard, WallTime wall);
+  // Make this before asking the primary for the backup. With a `carrier`, no frame enters the spool.
+  CopyShipper(const Shipyard& yard, WallTime wall, CopyCarrier* carrier = nullptr);
   CopyShipper(const CopyShipper&) = delete;
   CopyShipper& operator=(const CopyShipper&) = delete;
   ~CopyShipper();
@@ -26,6 +27,10 @@ class CopyShipper {
   // As they were when this was made.
   const Ledger& ledger() const { return before_.ledger; }
   RunId log_run() const { return before_.log_run; }
+
+  bool on_disks() const { return carrier_ != nullptr; }
+  // How much of it a later pass could build on.
+  uint64_t SafeBytes(const Board& board) const;
 
   Result<> Begin(const BackupStart& start, const CopyBasis& basis = {});
   // Counts bytes of the plant's files, whether or not they are sent.
@@ -42,9 +47,11 @@ class CopyShipper {
   Result<> CheckFileCopies(Lsn until) const;
   size_t TargetContent() const;
   Result<> Cut(Instant now);
-  Result<> Ship(FrameKind kind, const FrameBody& body, Instant now);
+  Result<bool> Ship(FrameKind kind, const FrameNotes& notes, ByteView content, Instant now);
+  uint64_t BytesThatHaveLeft() const;
 
   const Shipyard& yard_;
+  CopyCarrier* const carrier_;
   const Board before_;
   RunWriter writer_;
   Lsn start_ = UINT64_MAX;  // Of the copy's replay.

@@ -8,6 +8,7 @@ namespace {
 constexpr const char* kLedgerName = "ledger";
 // Which of the last fields are there.
 constexpr uint8_t kOrdered = 1, kEarlierDoubts = 2;
+constexpr uint8_t kResumable = 1, kOnDisks = 2;  // Of the copy under way.
 
 void WriteRuns(ByteWriter& out, const std::vector<RunId>& runs) {
   out.U16(runs.size());
@@ -18,6 +19,14 @@ std::vector<RunId> ReadRuns(ByteReader& in) {
   std::vector<RunId> runs(in.U16());
   for (RunId& run : runs) run = in.U64();
   return runs;
+}
+
+Ledger::Copies ReadCopies(ByteReader& in) {
+  const Lsn patch_since = in.U64();
+  const std::vector<RunId> passes = ReadRuns(in);
+  const uint8_t flags = in.U8();
+  return {patch_since, passes,   (flags & kResumable) != 0, ReadRuns(in), in.Span(), in.U64(),
+          in.U64(),    in.U64(), (flags & kOnDisks) != 0};
 }
 
 void WriteContest(ByteWriter& out, const Contest& contest) {
@@ -94,7 +103,7 @@ Bytes Ledger::Encode() const {
   }
   out.U64(copies.patch_since);
   WriteRuns(out, copies.passes);
-  out.U8(copies.resumable);
+  out.U8((copies.resumable ? kResumable : 0) | (copies.on_disks ? kOnDisks : 0));
   WriteRuns(out, copies.last_passes);
   out.Span(copies.needed_at);
   out.U64(copies.whole_start);
@@ -130,9 +139,7 @@ std::optional<Ledger> Ledger::Parse(ByteView bytes) {
     ledger.log->furthest_run = in.U64();
     ledger.log->proof_from = in.U64();
   }
-  if (!in.rest().empty())
-    ledger.copies = {in.U64(),  ReadRuns(in), in.U8() != 0, ReadRuns(in),
-                     in.Span(), in.U64(),     in.U64(),     in.U64()};
+  if (!in.rest().empty()) ledger.copies = ReadCopies(in);
   if (!in.rest().empty()) ledger.life = in.U64();
   if (!in.rest().empty()) ledger.skipped_to = in.U64();
   if (!in.rest().empty()) ledger.backfill = Interval{in.U64(), in.U64()};

@@ -46,6 +46,7 @@ struct Ledger {
     Lsn whole_start = 0;             // Of the last whole copy.
     uint64_t whole_bytes = 0;
     Lsn redo = 0;  // Of the last checkpoint that was sent. A standby's files can be no newer throughout.
+    bool on_disks = false;  // The copy under way goes to removable disks, and none is sent meanwhile.
   } copies;
 
   Life life = 0;  // Of the primary, when it last streamed.

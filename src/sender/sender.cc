@@ -146,12 +146,22 @@ bool Sender::CopyDue(WallTime wall, bool its_turn) {
     if (!ledger.copy_owed && board.plant && (its_turn || settings_.copy_schedule.interval) &&
         settings_.copy_schedule.Due(ledger, board.plant->flushed, repairable, wall))
       board.OweCopy();
-    return ledger.copy_owed && board.plant && !board.inventory.empty();
+    return ledger.copy_owed && !ledger.copies.on_disks && board.plant && !board.inventory.empty();
   });
 }
 
-std::unique_ptr<CopyPass> Sender::NewCopyPass(WallTime wall) const {
-  return std::make_unique<CopyPass>(yard_, disk_, settings_.data_dir / kSentFilesName, wall);
+Result<bool> Sender::TurnToDisks(RunId resumes) {
+  return board_.With([&](Board& board) -> Result<bool> {
+    if (board.spare) return Fail("this sender is the spare", "run this on the sender that works");
+    Ledger::Copies& copies = board.ledger.copies;
+    copies.resumable &= copies.on_disks && !copies.passes.empty() && copies.passes.front() == resumes;
+    copies.on_disks = true;
+    return board.plant && !board.inventory.empty() && !IsSpareRun(board.log_run);
+  });
+}
+
+std::unique_ptr<CopyPass> Sender::NewCopyPass(WallTime wall, CopyCarrier* carrier) const {
+  return std::make_unique<CopyPass>(yard_, disk_, settings_.data_dir / kSentFilesName, wall, carrier);
 }
 
 void Sender::RequestCopy(Lsn since, bool works) {

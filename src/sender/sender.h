@@ -41,7 +41,10 @@ class Sender {
 
   // Without `its_turn`, a copy that would merely pay does not fall due.
   bool CopyDue(WallTime wall = {}, bool its_turn = true);
-  std::unique_ptr<CopyPass> NewCopyPass(WallTime wall) const;
+  // Makes the next copy one for removable disks, in place of any that is owed. It builds on the passes of
+  // `resumes`, if that is the one under way. Returns whether it can begin now.
+  Result<bool> TurnToDisks(RunId resumes);
+  std::unique_ptr<CopyPass> NewCopyPass(WallTime wall, CopyCarrier* carrier = nullptr) const;
   // Waits for the disk, so that the request outlives a crash. With `since`, a patch will do. Unless this
   // sender `works`, its partner may have begun a copy already, which does not count.
   void RequestCopy(Lsn since = 0, bool works = true);

@@ -115,6 +115,52 @@ class SenderTest : public ::testing::Test {
   size_t largest = 0;  // Of the datagrams.
 };
 
+// Its disks sync each frame at once.
+struct InstantCarrier : CopyCarrier {
+  Result<bool> HasRoom() const override { return true; }
+  void Put(const FrameHeader& header, FrameNotes /*notes*/, Bytes /*content*/) override { last = header; }
+  uint64_t Durable(RunId /*run*/) const override { return last.end; }
+
+  FrameHeader last;
+};
+
+TEST_F(SenderTest, ACopyOnDisksBuildsOnlyOnItsOwnPassesAndIsNotRepeatedOverTheLink) {
+  sender->NotePlant("{}", 0, 0);
+  Run(1s);
+  InstantCarrier disks;
+  const auto begin = [&](CopyCarrier* carrier) {
+    auto pass = sender->NewCopyPass(kNoon, carrier);
+    plant.Commit();
+    plant.SwitchSegment();
+    CHECK(pass->Begin({.layout = plant.layout(), .timeline = 1, .start = plant.flushed()}));
+    CHECK(pass->Add({.path = "base/1/1", .file_bytes = 500'000, .bytes = Noise(500'000, 1)}, now));
+    CHECK(pass->Add({.path = "base/1/2", .file_bytes = 500'000, .bytes = Noise(500'000, 2)}, now));
+    Run(3s);
+    return pass;
+  };
+  begin(nullptr)->Abandon(now);
+  ASSERT_TRUE(sender->TurnToDisks(ledger().copies.passes.front()).value());
+  begin(&disks)->Abandon(now);
+  EXPECT_EQ(CopyBasis::Of(disks.last).parent, 0);
+  const RunId first = disks.last.place.segment.run;
+
+  Run(1s);
+  Restart();
+  sender->NotePlant("{}", 0, 0);
+  Run(1s);
+  EXPECT_FALSE(sender->CopyDue());
+  ASSERT_TRUE(sender->TurnToDisks(first).value());
+  auto pass = begin(&disks);
+  EXPECT_EQ(CopyBasis::Of(disks.last).parent, first);
+  while (!pass->Finish(plant.flushed(), now).value()) Run(1s);
+  pass.reset();
+  EXPECT_TRUE(sender->yard().spool.Held(first).empty());
+
+  Ledger later = ledger();
+  later.clock += 23h;
+  EXPECT_FALSE(later.copy_owed || CopySchedule().Due(later, plant.flushed(), /*repairable=*/false, kNoon));
+}
+
 TEST_F(SenderTest, ALaterPassBuildsOnlyOnPiecesWhoseCommitsWereShipped) {
   sender->NotePlant("{}", 0, 0);
   Run(1s);
@@ -130,7 +176,7 @@ TEST_F(SenderTest, ALaterPassBuildsOnlyOnPiecesWhoseCommitsWereShipped) {
   auto pass = begin();
   log_stalls = true;
   Run(3s);
-  ASSERT_TRUE(pass->AllHasLeft());
+  ASSERT_TRUE(pass->AllHasLeft(now));
   pass->Abandon(now);
   pass.reset();
   log_stalls = false;

@@ -108,10 +108,11 @@ Bytes EncodeRequest(const Request& request) {
       fetch->statement->shown.Write(out);
       out.U32(fetch->statement->receivers);
     }
-    if (fetch->forwarded || fetch->scouting || fetch->waiting_until != 0) {
+    if (fetch->forwarded || fetch->scouting || fetch->waiting_until != 0 || !fetch->builder.empty()) {
       out.U8(fetch->forwarded);
       out.U8(fetch->scouting);
       out.U64(fetch->waiting_until);
+      out.Text(fetch->builder);
     }
   } else if (const auto* offer = std::get_if<ImportRequest>(&request)) {
     out.U8(kImport);
@@ -161,13 +162,18 @@ Result<Request> ParseRequest(ByteView bytes) {
       fetch.forwarded = !in.rest().empty() && in.U8() != 0;
       fetch.scouting = !in.rest().empty() && in.U8() != 0;
       fetch.waiting_until = in.rest().empty() ? 0 : in.U64();
-      if (!fetch.statement || fetch.statement->mirror.size() <= kMaxNameSize) request = fetch;
+      if (!in.rest().empty()) fetch.builder = in.Text();
+      if (fetch.builder.size() <= kMaxNameSize &&
+          (!fetch.statement || fetch.statement->mirror.size() <= kMaxNameSize))
+        request = fetch;
       break;
     }
     case kImport: {
       ImportRequest offer{in.U64(), ReadRuns(in)};
-      const auto is_wal = [](const RunSummary& run) { return !run.facts.is_copy && !run.held.empty(); };
-      if (!offer.runs.empty() && std::ranges::all_of(offer.runs, is_wal)) request = std::move(offer);
+      const auto is_like_first = [&](const RunSummary& run) {
+        return run.facts.is_copy == offer.runs.front().facts.is_copy && !run.held.empty();
+      };
+      if (!offer.runs.empty() && std::ranges::all_of(offer.runs, is_like_first)) request = std::move(offer);
       break;
     }
     case kUpkeep:
@@ -271,6 +277,7 @@ Bytes Catalog::Encode() const {
   out.U8(has_fibre);
   std::map<RunId, uint64_t> pairs = evicted;
   if (borrowed_bytes > 0) pairs.insert({{kDiskKey, disk}, {kBorrowedKey, borrowed_bytes}});
+  for (const RunId run : importing) pairs[run] = 0;
   out.U32(pairs.size());
   for (const auto& [run, position] : pairs) {
     out.U64(run);
@@ -294,6 +301,9 @@ Result<Catalog> Catalog::Parse(ByteView bytes) {
   for (uint32_t left = in.U32(); left > 0 && in.ok(); --left) catalog.evicted.insert({in.U64(), in.U64()});
   if (const auto pair = catalog.evicted.extract(kDiskKey)) catalog.disk = pair.mapped();
   if (const auto pair = catalog.evicted.extract(kBorrowedKey)) catalog.borrowed_bytes = pair.mapped();
+  std::erase_if(catalog.evicted, [&](const auto& pair) {
+    return pair.first != 0 && pair.second == 0 && catalog.importing.insert(pair.first).second;
+  });
   catalog.runs = ReadRuns(in);
   if (!in.ok()) return Fail("a catalog is cut short");
   return catalog;

@@ -69,13 +69,15 @@ struct FetchRequest {
   // Unless zero, the asker has these frames itself and will take them up to here. The receiver only notes
   // that.
   Lsn waiting_until = 0;
+  std::string builder;  // The mirror that asks, if it builds a database from this copy.
 };
 
 // Answers a FetchRequest.
 using FrameReader = std::function<Result<std::vector<Frame>>(const FetchRequest&)>;
 
-// Offers a receiver the WAL of an export. The roles on the channel are then reversed: the receiver sends
-// FetchRequests, and ends the import with an empty message or an error.
+// Offers a receiver the WAL of an export, or the passes of a base copy, oldest first. The roles on the
+// channel are then reversed: the receiver sends FetchRequests, and ends the import with an empty message or
+// an error.
 struct ImportRequest {
   uint64_t bytes = 0;  // That its frames would take in a spool.
   std::vector<RunSummary> runs;
@@ -141,6 +143,7 @@ struct Catalog {
   Roll roll;
   uint64_t disk = 0;            // Its DiskId(), if it has borrowed.
   uint64_t borrowed_bytes = 0;  // What it holds beyond its own quota, and gives back as that disk fills.
+  std::set<RunId> importing;    // Copies whose rest is to come from removable disks.
 
   const RunSummary* Find(RunId run) const;
   uint64_t EvictedOf(RunId run) const { return evicted.contains(run) ? evicted.at(run) : 0; }

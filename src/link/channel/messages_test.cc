@@ -50,13 +50,13 @@ TEST(MessagesTest, AForwardedFetchIsMarkedAfterItsEnd) {
   EXPECT_TRUE(std::get<FetchRequest>(ParseRequest(marked).value()).forwarded);
 }
 
-TEST(MessagesTest, AnImportOffersWalAndNothingElse) {
+TEST(MessagesTest, AnImportOffersWalOrACopyButNotBoth) {
   const Intervals held(Interval(10, 20));
   const Bytes bytes = EncodeRequest(ImportRequest{7, {{.run = 1, .held = held}}});
   EXPECT_EQ(std::get<ImportRequest>(ParseRequest(bytes).value()).runs.at(0).held, held);
   EXPECT_FALSE(ParseRequest(EncodeRequest(ImportRequest{})));
   EXPECT_FALSE(ParseRequest(EncodeRequest(ImportRequest{7, {{.run = 1}}})));
-  EXPECT_FALSE(ParseRequest(EncodeRequest(ImportRequest{7, {{1, {.is_copy = true}, held}}})));
+  EXPECT_FALSE(ParseRequest(EncodeRequest(ImportRequest{7, {{1, {.is_copy = true}, held}, {2, {}, held}}})));
 }
 
 TEST(MessagesTest, OneDamagedFrameSpoilsTheBatch) {

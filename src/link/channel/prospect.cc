@@ -15,15 +15,16 @@ bool HasWalBeyond(Lsn reach, const RunSummary& copy, const Catalog& catalog) {
 
 Prospect ProspectOf(const RunSummary& copy, const Catalog& catalog, const Beacon* beacon) {
   bool complete = copy.CompleteCopy();
+  const bool by_link = !catalog.importing.contains(copy.run);
   for (const EarlierPass& pass : EarlierPasses(copy, catalog.runs)) {
     const uint64_t reach = pass.held ? ReachFrom(pass.held->held, 0) : 0;
     if (reach >= pass.bytes) continue;
     // The sender evicts the passes in their order.
-    if (catalog.EvictedOf(pass.run) > reach || (beacon && beacon->copy.first_held > 0))
+    if (by_link && (catalog.EvictedOf(pass.run) > reach || (beacon && beacon->copy.first_held > 0)))
       return Prospect::kHopeless;
     complete = false;
   }
-  if (!complete && beacon &&
+  if (!complete && by_link && beacon &&
       (beacon->copy.run != copy.run ||
        std::max(beacon->copy.first_held, catalog.EvictedOf(copy.run)) > ReachFrom(copy.held, 0))) {
     return Prospect::kHopeless;

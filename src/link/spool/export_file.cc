@@ -12,15 +12,16 @@ constexpr std::string_view kKind = "sealed export";
 constexpr size_t kMaxFrameBytes = size_t{kMaxReedSolomonSymbols} * kMaxSymbolSize;
 constexpr size_t kEntryHeaderBytes = 16;  // Its number, its size, and a checksum of both.
 constexpr size_t kMaxEntryBytes = kEntryHeaderBytes + kMaxFrameBytes + Aead::kTagSize;
-constexpr size_t kWindowBytes = 4 << 20;
+constexpr size_t kWindowBytes = 2 << 20;
 
-Bytes Heading(const std::string& historian, const Secret& key, const Secret& salt) {
+Bytes Heading(const std::string& historian, const Secret& key, const Secret& salt, ByteView label) {
   Bytes heading;
   ByteWriter out(heading);
   out.Text(kKind);
   out.Text(historian);
   out.U32(key.Tag());
   out.Raw(salt.bytes());
+  out.Raw(label);
   return heading;
 }
 
@@ -28,9 +29,10 @@ Secret KeyOfFile(const Secret& key, ByteView heading) { return key.Derive("pgdio
 
 }  // namespace
 
-ExportWriter::ExportWriter(const std::string& historian, const Secret& key, const Secret& salt)
-    : heading_(WrapRecord(Heading(historian, key, salt))),
-      aead_(KeyOfFile(key, Heading(historian, key, salt))) {}
+ExportWriter::ExportWriter(const std::string& historian, const Secret& key, const Secret& salt,
+                           ByteView label)
+    : heading_(WrapRecord(Heading(historian, key, salt, label))),
+      aead_(KeyOfFile(key, Heading(historian, key, salt, label))) {}
 
 Bytes ExportWriter::Seal(ByteView plain) {
   Bytes entry;
@@ -77,7 +79,7 @@ Result<ExportReader> ExportReader::Open(Disk& disk, const Path& path, const std:
   ByteReader in(heading);
   const std::string kind = in.Text();
   if (kind != kKind && kind != kUnsealedKind)
-    return Fail(path.string() + " is not a pgdiode export, or its start is damaged");
+    return Fail(Error{path.string() + " is not a pgdiode export, or its start is damaged", {}, kNoHeading});
   if (const std::string named = in.Text(); named != historian) {
     return Fail(fmt::format(R"({} is of historian {}, and the keys are those of "{}")", path.string(),
                             Quoted(named), historian),
@@ -92,6 +94,8 @@ Result<ExportReader> ExportReader::Open(Disk& disk, const Path& path, const std:
           "and mirrors' files again from the receivers'");
     }
     reader.entries_ = ExportEntries(reader.key_ = KeyOfFile(*key, heading));
+    in.Raw(Secret::kSize);
+    ByteWriter(reader.label_).Raw(in.rest());
   }
   reader.offset_ = WrapRecord(heading).size();
   return reader;

@@ -12,8 +12,9 @@ namespace pgdiode {
 // Gives an export's bytes, piece by piece.
 class ExportWriter {
  public:
-  // `salt` is never used twice with one key.
-  ExportWriter(const std::string& historian, const Secret& key, const Secret& salt = Secret::Random());
+  // `salt` is never used twice with one key. Anybody can read the `label`, but nobody can change it.
+  ExportWriter(const std::string& historian, const Secret& key, const Secret& salt = Secret::Random(),
+               ByteView label = {});
 
   const Bytes& heading() const { return heading_; }
   Bytes Add(const Frame& frame) { return Seal(frame.bytes()); }
@@ -46,11 +47,14 @@ class ExportEntries {
 
 class ExportReader {
  public:
+  static constexpr const char* kNoHeading = "no heading";  // An Error::code.
+
   // Fails if it is another historian's, or sealed under none of `keys`.
   static Result<ExportReader> Open(Disk& disk, const Path& path, const std::string& historian,
                                    const KeyRing& keys);
 
   const std::optional<Secret>& key() const { return key_; }  // For ExportEntries.
+  const Bytes& label() const { return label_; }              // It counts once a frame has been read.
   uint64_t size() const { return size_; }
   uint64_t offset() const { return offset_; }
 
@@ -76,6 +80,7 @@ class ExportReader {
   std::shared_ptr<File> file_;
   uint64_t size_;
   std::optional<Secret> key_;
+  Bytes label_;
   ExportEntries entries_{std::nullopt};
   uint64_t offset_ = 0;
   bool at_end_ = false;

@@ -14,10 +14,11 @@ namespace pgdiode {
 namespace {
 
 constexpr size_t kMaxMessage = 32 << 10;
-constexpr Duration kCommandPatience = 1s;  // From a giver's connecting until its command.
+constexpr int kMaxStreamMessage = 400 << 10;  // Linux lets any process have this much in a socket.
+constexpr Duration kCommandPatience = 1s;     // From a giver's connecting until its command.
 constexpr Duration kStartPatience = 2min;
 // A reply is kDone, or else kFailed, the message, a zero byte and the hint.
-constexpr char kDone = '+';
+constexpr char kDone = CommandStream::kDone;
 constexpr char kFailed = '-';
 
 Fd OpenDirectory(const Path& path) { return Fd(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)); }
@@ -70,6 +71,27 @@ Result<> OutcomeOf(const std::string& reply, const Path& data_dir) {
   return Fail(reply.substr(1, end - 1), reply.substr(std::min(end + 1, reply.size())));
 }
 
+std::string ReplyOf(const Result<>& outcome) {
+  return outcome ? std::string(1, kDone) : kFailed + outcome.error().message + '\0' + outcome.error().hint;
+}
+
+Result<Fd> AwaitNode(const Path& data_dir, Duration patience) {
+  const auto not_running =
+      Fail("no node is running in " + data_dir.string(), "start it, and run this on its machine");
+  const Path path = data_dir / ControlSocket::kDirectory;
+  const Fd directory = OpenDirectory(path);
+  if (!directory && errno == ENOENT) return not_running;
+  if (!directory || (eaccess(path.c_str(), W_OK) != 0 && errno == EACCES))
+    return FailErrno("cannot use " + path.string(), "run this as the node's user");
+  const Instant deadline = Now() + std::min(patience, kStartPatience);
+  Fd node;
+  while (!(node = Connect(path, directory))) {
+    if (Now() > deadline) return not_running;
+    Sleep(10ms, {});
+  }
+  return node;
+}
+
 }  // namespace
 
 ControlSocket::ControlSocket(const Path& data_dir) : directory_(data_dir / kDirectory) {
@@ -97,10 +119,7 @@ Result<> ControlSocket::Open() {
   return {};
 }
 
-void GivenCommand::Answer(const Result<>& outcome) const {
-  Send(giver,
-       outcome ? std::string(1, kDone) : kFailed + outcome.error().message + '\0' + outcome.error().hint);
-}
+void GivenCommand::Answer(const Result<>& outcome) const { Send(giver, ReplyOf(outcome)); }
 
 std::optional<GivenCommand> ControlSocket::Next() {
   if (!listener_ && !Open()) return std::nullopt;
@@ -132,20 +151,53 @@ std::optional<Result<>> SentCommand::Outcome() const {
   return OutcomeOf(Receive(node_, Now()), data_dir_);
 }
 
-Result<> SendCommand(const Path& data_dir, const std::string& command, Duration patience) {
-  const auto not_running =
-      Fail("no node is running in " + data_dir.string(), "start it, and run this on its machine");
-  const Path path = data_dir / ControlSocket::kDirectory;
-  const Fd directory = OpenDirectory(path);
-  if (!directory && errno == ENOENT) return not_running;
-  if (!directory || (eaccess(path.c_str(), W_OK) != 0 && errno == EACCES))
-    return FailErrno("cannot use " + path.string(), "run this as the node's user");
-  const Instant deadline = Now() + std::min(patience, kStartPatience);
-  Fd node;
-  while (!(node = Connect(path, directory))) {
-    if (Now() > deadline) return not_running;
-    Sleep(10ms, {});
+Result<CommandStream> CommandStream::Begin(const Path& data_dir, const std::string& command) {
+  Fd node = TRY(AwaitNode(data_dir, 10s));
+  if (!pgdiode::Send(node, command)) return FailErrno("cannot reach the node in " + data_dir.string());
+  return CommandStream(std::move(node), data_dir);
+}
+
+CommandStream::CommandStream(Fd socket, Path data_dir)
+    : socket_(std::move(socket)), data_dir_(std::move(data_dir)), received_(kMaxStreamMessage) {
+  setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &kMaxStreamMessage, sizeof kMaxStreamMessage);
+}
+
+Result<> CommandStream::Send(char kind, ByteView bytes, const std::stop_token& stop) const {
+  Bytes message{static_cast<uint8_t>(kind)};
+  ByteWriter(message).Raw(bytes);
+  pollfd room{.fd = socket_.get(), .events = POLLOUT};
+  while (send(socket_.get(), message.data(), message.size(), MSG_NOSIGNAL) < 0) {
+    if (errno != EAGAIN || stop.stop_requested()) return FailErrno("cannot reach the command's other end");
+    poll(&room, 1, 100);
   }
+  return {};
+}
+
+Result<std::optional<CommandStream::Message>> CommandStream::Receive(Instant deadline) {
+  pollfd ready{.fd = socket_.get(), .events = POLLIN};
+  ssize_t size = 0;
+  // A reset only says that the other end left a message unread, and its own are still to come.
+  while ((size = recv(socket_.get(), received_.data(), received_.size(), 0)) < 0 &&
+         (errno == EAGAIN || errno == ECONNRESET)) {
+    if (errno == EAGAIN && Now() >= deadline) return std::nullopt;
+    poll(&ready, 1, 100);
+  }
+  if (size <= 0)
+    return Fail(fmt::format("the node in {} has stopped", data_dir_.string()),
+                "run this again once it has started");
+  const ByteView bytes = ByteView(received_).first(size);
+  if (bytes[0] == kFailed) TRY(OutcomeOf(std::string(AsText(bytes)), data_dir_));
+  return Message{static_cast<char>(bytes[0]), bytes.subspan(1)};
+}
+
+void CommandStream::Answer(const Result<>& outcome) const {
+  pollfd room{.fd = socket_.get(), .events = POLLOUT};
+  poll(&room, 1, static_cast<int>(kCommandPatience / 1ms));
+  pgdiode::Send(socket_, ReplyOf(outcome));
+}
+
+Result<> SendCommand(const Path& data_dir, const std::string& command, Duration patience) {
+  const Fd node = TRY(AwaitNode(data_dir, patience));
   return OutcomeOf(Send(node, command) ? Receive(node, Now() + patience) : "", data_dir);
 }
 

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <stop_token>
 
 #include "base/clock.h"
 #include "base/disk.h"
@@ -59,6 +60,32 @@ class SentCommand {
 
   Fd node_;
   Path data_dir_;
+};
+
+// Either end of a command that goes on, with messages both ways until the node answers. One thread may send
+// while another receives.
+class CommandStream {
+ public:
+  static constexpr char kDone = '+';  // The kind of the node's last message, if the command has succeeded.
+
+  // It waits for a node that is about to start.
+  static Result<CommandStream> Begin(const Path& data_dir, const std::string& command);
+  explicit CommandStream(Fd socket, Path data_dir = {});
+
+  // Waits for the other end to have room.
+  Result<> Send(char kind, ByteView bytes, const std::stop_token& stop) const;
+  struct Message {
+    char kind = 0;
+    ByteView bytes;  // Until the next call.
+  };
+  // Nothing if the deadline comes first. Fails with the node's error, or if the other end has gone.
+  Result<std::optional<Message>> Receive(Instant deadline);
+  void Answer(const Result<>& outcome) const;
+
+ private:
+  Fd socket_;
+  Path data_dir_;
+  Bytes received_;
 };
 
 // Returns the outcome, once the node has acted. It also waits for a node that is about to start.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ops/node/config.h"
+#include "ops/node/control.h"
 #include "ops/status/status.h"
 
 namespace pgdiode {
@@ -13,6 +14,8 @@ class Node {
   virtual Json Status() = 0;
   // The operator is told the outcome. What must outlive a restart goes through StoreCommand().
   virtual Result<> Act(const std::string& /*command*/) { return {}; }
+  // For kExportCommand, which goes on as a CommandStream.
+  virtual void Export(GivenCommand command) { command.Answer(Fail("this node is not a sender")); }
   virtual void TakeUpKeys() {}  // They have just changed.
   // Set if it cannot go on, and no retry would help.
   virtual std::optional<Error> Fatal() { return std::nullopt; }
@@ -64,6 +67,7 @@ std::jthread WatchSiteTrouble();
 // Commands, for SendCommand(). A resend is followed by two decimal positions, and a copy by one if a patch
 // will do.
 inline constexpr const char* kCopyCommand = "copy";
+inline constexpr const char* kExportCommand = "export";  // Followed by the copy to go on with, or 0.
 inline constexpr const char* kResendCommand = "resend";
 inline constexpr const char* kReseedCommand = "reseed";
 inline constexpr const char* kCancelReseedCommand = "cancel-reseed";

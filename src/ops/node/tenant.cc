@@ -119,8 +119,14 @@ Result<> Tenant::RunClaimed(NodeSetup& setup, ControlSocket& control, const std:
   const auto take_up_keys = [&] { node->TakeUpKeys(); };
   std::optional<Error> fatal;
   while (!(fatal = node->Fatal()) && !stop.stop_requested()) {
-    while (std::optional<GivenCommand> command = control.Next())
-      Obey(std::move(*command), std::bind_front(&Node::Act, node.get()), config.logbook);
+    while (std::optional<GivenCommand> command = control.Next()) {
+      if (command->text.starts_with(kExportCommand)) {
+        NoteCommand(*config.logbook, "export --copy");
+        node->Export(std::move(*command));
+      } else {
+        Obey(std::move(*command), std::bind_front(&Node::Act, node.get()), config.logbook);
+      }
+    }
     const uint64_t question = asked_.count();
     if (question != answer_.Get().first) answer_.Set({question, setup.keys->Reload(take_up_keys)});
     setup.keys->Poll(Now(), take_up_keys);

@@ -8,6 +8,7 @@
 #include "link/channel/client.h"
 #include "link/channel/server.h"
 #include "link/clocks/this_boot.h"
+#include "receiver/copy_import.h"
 #include "receiver/hole_watch.h"
 #include "receiver/import.h"
 #include "receiver/node/fibres.h"
@@ -192,11 +193,23 @@ class ReceiverNode final : public Node {
       TRY(channel.Send(EncodeRequest(fetch)));
       return ParseFrames(TRY(channel.Receive()));
     };
-    Import import(*receiver_, request, read, std::bind_front(&ReceiverNode::NoteImport, this), Now());
-    while (!TRY(import.Step(Now()))) {
-      if (!Sleep(import.pause(), stop)) return Fail("the receiver is stopping");
+    const auto run = [&](auto& import) -> Result<> {
+      while (!TRY(import.Step(Now()))) {
+        if (!Sleep(import.pause(), stop)) return Fail("the receiver is stopping");
+      }
+      return {};
+    };
+    if (request.runs.front().facts.is_copy) {
+      const auto note = [&](const Frame& first) {
+        NoteLasting("import",
+                    fmt::format("base copy {} from disks, signed by plant key {}",
+                                FormatRun(first.header().place.segment.run), FormatKeyId(first.key())));
+      };
+      CopyImport import(*receiver_, request.runs, read, note);
+      return run(import);
     }
-    return {};
+    Import import(*receiver_, request, read, std::bind_front(&ReceiverNode::NoteImport, this), Now());
+    return run(import);
   }
 
   Result<> Answer(const Request& request, Channel& channel, Spool::Cursor& cursor,

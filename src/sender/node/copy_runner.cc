@@ -11,8 +11,10 @@ namespace {
 // Few databases compress further. A higher rate would only make BackupPace's gulps larger.
 constexpr double kMostCompression = 8;
 constexpr uint64_t kAllBufferedBytes = 24 << 20;
+constexpr uint64_t kBufferedForDisks = 8 << 20;
 constexpr Duration kLastWaves =
     3s;  // The queue and the waves of a failed pass take about this long to leave.
+constexpr Duration kLastCommits = 30s;  // What was written to a disk in a link's backlog is worth this wait.
 
 static_assert(BackupPiece::kBytes == CopyPiece::kBytes);
 
@@ -52,77 +54,148 @@ Result<> ShipCopy(CopyPass& copy, const std::string& conninfo, const BackupOptio
   return until([&] { return copy.Finish(end, Now(), read_ahead); });
 }
 
-}  // namespace
+class CopyRunner {
+ public:
+  CopyRunner(Sender& sender, std::string conninfo, const Guarded<ServerLife>& server,
+             const BackupOptions& options, const LinkBudget& link, CourierDesk& desk)
+      : sender_(sender),
+        conninfo_(std::move(conninfo)),
+        server_(server),
+        for_disks_(options),
+        for_link_(options),
+        desk_(desk) {
+    for_disks_.buffered_bytes = kBufferedForDisks;
+    for_link_.max_bytes_per_second = std::min(
+        options.max_bytes_per_second, static_cast<uint64_t>(kMostCompression * link.bytes_per_second));
+    // At their first start, all historians copy at once.
+    for_link_.buffered_bytes =
+        std::clamp(kAllBufferedBytes / link.historians, BackupPace::kSipBytes, options.buffered_bytes);
+    options_ = for_link_;
+  }
 
-void RunCopies(Sender& sender, const std::string& conninfo, const Guarded<ServerLife>& server,
-               BackupOptions options, const LinkBudget& link, const std::stop_token& stop) {
-  const uint64_t full_rate =
-      std::min(options.max_bytes_per_second, static_cast<uint64_t>(kMostCompression * link.bytes_per_second));
-  options.max_bytes_per_second = full_rate;
-  // At their first start, all historians copy at once.
-  options.buffered_bytes =
-      std::clamp(kAllBufferedBytes / link.historians, BackupPace::kSipBytes, options.buffered_bytes);
-  const auto requests = [&] {
-    return sender.yard().board.With([](const Board& board) { return board.copy_requests; });
-  };
-  // The copy has been sent, or is now the other sender's task.
-  const auto relieved = [&] {
-    return sender.yard().board.With(
-        [](const Board& board) { return board.spare || !board.ledger.copy_owed; });
-  };
-  CopyRetry retry;
-  const auto forget_failures = [&] {
-    sender.troubles().Set("base copy", "");
-    retry = {};
-    options.max_bytes_per_second = full_rate;
-  };
-  while (Sleep(Sender::kTick, stop)) {
-    if (relieved()) forget_failures();
-    // The process's historians share a link. A copy that is owed goes ahead without the turn.
-    static CopyTurns turns;
-    options.server = server.Get();  // First, so that the inventory is of no earlier one.
-    if (!sender.CopyDue(WallNow(), turns.Take(&sender, Now()))) {
-      turns.GiveBack(&sender, Now());
-      continue;
+  // Takes a pass if one is due, and after a failure waits until the next may begin.
+  void Step(const std::stop_token& stop) {
+    auto [courier, arrival] = desk_.Look();
+    if (std::exchange(courier_, courier) != courier) {
+      resumes_ = courier ? courier->resumes() : 0;
+      ForgetFailures();
     }
-    const uint64_t requests_before = requests();
+    if (Relieved()) ForgetFailures();
+    options_.server = server_.Get();  // First, so that the inventory is of no earlier one.
+    if (!Due()) return;
+    // A courier does not wait for a copy over the link.
+    std::stop_source either;
+    const std::stop_callback on_stop(stop, [&] { either.request_stop(); });
+    const std::stop_callback on_arrival(arrival, [&] { either.request_stop(); });
+    TakePass(stop, either.get_token());
+  }
+
+ private:
+  // The process's historians share a link. A copy that is owed goes ahead without the turn.
+  static CopyTurns& Turns() {
+    static CopyTurns turns;
+    return turns;
+  }
+
+  template <typename Use>
+  auto FromBoard(Use use) const {
+    return sender_.yard().board.With(use);
+  }
+  uint64_t Requests() const {
+    return FromBoard([](const Board& board) { return board.copy_requests; });
+  }
+  // The copy has been sent, or is now the other sender's task, or its courier has left.
+  bool Relieved() const {
+    if (courier_) return courier_->gone();
+    return FromBoard([](const Board& board) { return board.spare || !board.ledger.copy_owed; });
+  }
+
+  void ForgetFailures() {
+    sender_.troubles().Set("base copy", "");
+    retry_ = {};
+    options_ = courier_ ? for_disks_ : for_link_;
+  }
+
+  void Dismiss(const Result<>& outcome) { std::exchange(courier_, nullptr)->Dismiss(outcome); }
+
+  bool Due() {
+    const bool unfinished = !courier_ && FromBoard([](const Board& board) {
+      return board.ledger.copy_owed && board.ledger.copies.on_disks && !board.spare;
+    });
+    const Error waiting{"the base copy on disks is unfinished, and none crosses the link meanwhile",
+                        "run `pgdiode export --copy` again, or `pgdiode resend --copy` to use the link"};
+    sender_.troubles().Set("export", unfinished ? waiting.Text() : "");
+    if (courier_) {
+      const Result<bool> ready = sender_.TurnToDisks(resumes_);
+      if (!ready) Dismiss(Fail(ready.error()));
+      return ready.value_or(false);
+    }
+    if (sender_.CopyDue(WallNow(), Turns().Take(&sender_, Now()))) return true;
+    Turns().GiveBack(&sender_, Now());
+    return false;
+  }
+
+  void TakePass(const std::stop_token& stop, const std::stop_token& interrupted) {
+    const uint64_t requests_before = Requests();
     const Instant began = Now();
     CopyRetry::Attempt attempt;
-    auto pass = sender.NewCopyPass(WallNow());
-    auto interruptions = sender.yard().board.With(Interruptions);
-    const auto on_progress = [&] { turns.NoteProgress(&sender, Now()); };
-    Result<> sent = ShipCopy(*pass, conninfo, options, attempt, on_progress, stop);
+    auto pass = sender_.NewCopyPass(WallNow(), courier_.get());
+    auto interruptions = FromBoard(Interruptions);
+    const auto on_progress = [&] { Turns().NoteProgress(&sender_, Now()); };
+    Result<> sent = ShipCopy(*pass, conninfo_, options_, attempt, on_progress, interrupted);
     if (!sent) {
-      for (const Instant limit = Now() + kLastWaves;
-           !pass->AllHasLeft() && Now() < limit && Sleep(10ms, stop);) {
+      for (const Instant limit = Now() + (courier_ ? kLastCommits : kLastWaves);
+           !pass->AllHasLeft(Now()) && Now() < limit && Sleep(10ms, courier_ ? stop : interrupted);) {
       }
       pass->Abandon(Now());
     }
     pass.reset();
-    turns.GiveBack(&sender, Now());
+    Turns().GiveBack(&sender_, Now());
+    if (sent && courier_) Dismiss({});
     if (stop.stop_requested()) return;
-    if (sent || relieved()) {
-      forget_failures();
-      continue;
-    }
+    if (sent || Relieved() || interrupted.stop_requested()) return ForgetFailures();
+    if (const Ledger ledger = sender_.ledger(); attempt.estimated_bytes > 0 && !ledger.copies.passes.empty())
+      resumes_ = ledger.copies.passes.front();
+
     attempt.took = Now() - began;
     Error& error = sent.error();
     if (error.code == kBelowRateLimit)
-      options.max_bytes_per_second = CopyRetry::LowerRate(attempt, options.max_bytes_per_second);
-    const Duration pause = retry.PauseAfter(attempt, error);
+      options_.max_bytes_per_second = CopyRetry::LowerRate(attempt, options_.max_bytes_per_second);
+    const Duration pause = retry_.PauseAfter(attempt, error);
+    if (pause >= 1min && courier_) return Dismiss(Fail(error));  // Somebody is waiting, and can try again.
     if (pause >= 1min) {
       error.hint += fmt::format("{}the next try is after {}, or on `pgdiode resend --copy`",
                                 error.hint.empty() ? "" : "; ", FormatSeconds(Seconds(pause)));
     }
-    sender.NoteError("base copy", error);
+    sender_.NoteError("base copy", error);
     std::optional<Instant> quiet_since;
-    for (const Instant next = Now() + pause; Now() < next && requests() == requests_before && !relieved();) {
-      if (!Sleep(Sender::kTick, stop)) return;
-      const auto latest = sender.yard().board.With(Interruptions);
+    for (const Instant next = Now() + pause; Now() < next && Requests() == requests_before && !Relieved();) {
+      if (!Sleep(Sender::kTick, interrupted)) return;
+      const auto latest = FromBoard(Interruptions);
       if (std::exchange(interruptions, latest) != latest) quiet_since = Now();
-      if (quiet_since && Now() - *quiet_since >= retry.enough_quiet()) break;
+      if (quiet_since && Now() - *quiet_since >= retry_.enough_quiet()) break;
     }
   }
+
+  Sender& sender_;
+  const std::string conninfo_;
+  const Guarded<ServerLife>& server_;
+  BackupOptions for_disks_;
+  BackupOptions for_link_;
+  BackupOptions options_;  // One of those, with the rate that the next pass may have.
+  CourierDesk& desk_;
+  CopyRetry retry_;
+  std::shared_ptr<Courier> courier_;
+  RunId resumes_ = 0;  // The copy that its disks have the start of.
+};
+
+}  // namespace
+
+void RunCopies(Sender& sender, const std::string& conninfo, const Guarded<ServerLife>& server,
+               const BackupOptions& options, const LinkBudget& link, CourierDesk& desk,
+               const std::stop_token& stop) {
+  CopyRunner runner(sender, conninfo, server, options, link, desk);
+  while (Sleep(Sender::kTick, stop)) runner.Step(stop);
 }
 
 }  // namespace pgdiode

@@ -64,7 +64,8 @@ class SenderNode final : public Node {
     announcing_.emplace(Sender::kTick, [this] { Announce(); });
     threads_.Start("log", [this](const std::stop_token& stop) { ShipLog(stop); });
     threads_.Start("copy", [this](const std::stop_token& stop) {
-      RunCopies(*sender_, config_.primary.conninfo, server_, config_.backup, config_.settings.budget, stop);
+      RunCopies(*sender_, config_.primary.conninfo, server_, config_.backup, config_.settings.budget, desk_,
+                stop);
     });
     repairing_.emplace([this](const std::stop_token&) {
       return sender_->transmitter().Prepare(Now(), cpu_.is_short(Now()));
@@ -141,6 +142,8 @@ class SenderNode final : public Node {
     if (verb == kResendCommand) sender_->Resend(Interval(from, to));
     return {};
   }
+
+  void Export(GivenCommand command) override { desk_.Admit(*sender_, std::move(command)); }
 
   std::optional<Error> Fatal() override { return fatal_.Get(); }
 
@@ -275,6 +278,7 @@ class SenderNode final : public Node {
   Overload overload_;
   std::atomic<bool> overloaded_ = false;
   Guarded<std::optional<Error>> fatal_;
+  CourierDesk desk_;
   std::optional<Task> announcing_;
   std::optional<Task> repairing_;
   std::optional<Task> maintaining_;

@@ -4,7 +4,7 @@ import pytest
 from files_tools import PAGE, as_superuser, builds, file_of, flip, flip_unseen, settle
 from small_labs import FOR_READERS, bring_up
 from steps import ask, brief, filler, restart_cleanly, serving, within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 from lab.disk import BadDisk
@@ -35,7 +35,6 @@ def test_the_scrub_goes_on_past_a_file_that_it_cannot_open(new_lab, disks):
 
 
 @pytest.mark.long
-@open_bug("it wants proof of all WAL up to the sibling's tip, and not up to the page's LSN")
 def test_a_mirror_that_is_far_behind_takes_a_page_from_its_sibling(new_lab):
     lab = new_lab(FOR_READERS, mirrors=2)
     h, (mirror, sibling) = lab.historian, lab.historian.mirrors

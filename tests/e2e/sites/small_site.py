@@ -76,10 +76,10 @@ class SmallSite:
         self.plant.run(f"pgdiode keygen --historian {name} --out /media/usb/{name}")
         return f"pgdiode site add /media/usb/{name}/{name}.enrolment"
 
-    def prepare(self, **environment):
+    def prepare(self, rate_mbit=100, **environment):
         return self.plant.attempt(
-            "pgdiode prepare --historian north --database historian --to 10.0.0.255:6181 --rate-mbit 100"
-            " --quota-mb 256 --hub-role engineering --out /media/usb",
+            "pgdiode prepare --historian north --database historian --to 10.0.0.255:6181"
+            f" --rate-mbit {rate_mbit} --quota-mb 256 --hub-role engineering --out /media/usb",
             **environment,
         )
 

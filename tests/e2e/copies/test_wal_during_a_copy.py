@@ -1,15 +1,16 @@
-"""A base copy is lost if no spool can hold the WAL that is written while it crosses."""
+"""A base copy is of use even if no spool can hold the WAL that is written while it crosses."""
 
+import pytest
 from small_labs import FOR_COPIES
 from steps import brief, missed, noise, shows, within
 from story import commit, write
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 from lab.plant import PATIENCE
 
 
-@open_bug("a mirror fetches no WAL until it has the whole copy", race=True)
+@pytest.mark.long
 def test_a_first_copy_outlasts_its_wal_in_the_spools(new_lab):
     lab = new_lab(FOR_COPIES, spool_mb=32, config={"sender": {"copy.max_mb_per_s": 3}})
     h, mirror = lab.historian, lab.historian.mirrors[0]
