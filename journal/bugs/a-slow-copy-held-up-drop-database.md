@@ -14,4 +14,8 @@ And four answers took 7 s. After the first they now come every 600 ms, each with
 
 **Tests.** `test_slow_copy_in_a_log_file.py`, `test_slow_copy_holds_up_a_drop.py`, `test_rate_after_a_slow_copy.py`, `backup_watch_test.cc`.
 
-**Still open.** A model-run trial held `DROP DATABASE` up for 40 s, with a disk of 10 MB/s behind a link of 20 Mbit/s. The first test of that case had a relay above the rate limit, and passed without the fix. It is now slower, and expected to fail.
+**A slow disk behind a slower link.** A model-run trial held `DROP DATABASE` up for 40 s, with a disk of 10 MB/s behind a link of 20 Mbit/s. Each gulp began with the megabytes that the sockets held, which came at once
+and passed for a server that reaches its limit. That put the count of answers back to zero. After a pause, only two samples in a row at about the limit now count as a sleep: what the sockets held is far faster, and only one sample can be a mixture.
+
+A copy that is not held back now gives way at the first look, since it has already gone 1.6 s without a sleep. We weighed the same for one that is held back. But `DROP DATABASE` holds its lock through a checkpoint, so each would have
+cost a sound plant a pass, and on a thin link a daily one would have kept any copy from ending. Such a copy's next limit is half of the last, since the rate that it saw was the link's.

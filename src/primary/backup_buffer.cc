@@ -9,10 +9,13 @@ constexpr Duration kLookInterval = 2ms;
 
 }  // namespace
 
-// Returns whether a command may be waiting. Fails if only the backup's end would free it.
-Result<bool> BackupBuffer::Ask() {
+// Fails if a command may be waiting, and only the backup's end would free it.
+Result<> BackupBuffer::Ask() {
   const Result<bool> waits = command_may_wait_();
-  if (!watch_.Answer(waits.value_or(false), Now())) return waits.value_or(true);
+  if (!watch_.Answer(waits.value_or(false), Now())) {
+    pace_.Answer(waits.value_or(true), read_, watch_.in_doubt());
+    return {};
+  }
   return Fail(
       Error{"the base copy gave way to a command such as DROP DATABASE, since the primary's disk or network "
             "is slower than copy.max_mb_per_s",
@@ -21,7 +24,7 @@ Result<bool> BackupBuffer::Ask() {
 
 Result<> BackupBuffer::Put(Chunk chunk) {
   read_ += chunk.size();
-  watch_.NoteRead(chunk.size(), chunk.begins.has_value(), Now());
+  if (watch_.NoteRead(chunk.size(), chunk.begins.has_value(), Now())) pace_.EndGulp();
   shared_.With([&](Shared& shared) {
     shared.chunks.push_back(std::move(chunk));
     peak_bytes_ = std::max(peak_bytes_.load(), read_ - shared.taken);
@@ -30,15 +33,15 @@ Result<> BackupBuffer::Put(Chunk chunk) {
   while (true) {
     switch (pace_.Next(read_, shared_.With([](const Shared& shared) { return shared.taken; }), Now())) {
       case BackupPace::Step::kRead:
-        if (watch_.ShouldAsk(Now()) && TRY(Ask())) pace_.Answer(true, read_);
+        if (watch_.ShouldAsk(Now())) TRY(Ask());
         return {};
       case BackupPace::Step::kWait:
         if (!Sleep(kLookInterval, stop_)) return Fail(Error{"stopped during a base copy", "", kStopped});
         watch_.NotePause(Now());
-        if (watch_.ShouldAsk(Now())) pace_.Answer(TRY(Ask()), read_);
+        if (watch_.ShouldAsk(Now())) TRY(Ask());
         break;
       case BackupPace::Step::kAsk:
-        pace_.Answer(TRY(Ask()), read_);
+        TRY(Ask());
         break;
       case BackupPace::Step::kGiveUp:
         return Fail("the base copy had to wait for so long that it would have held up the server",

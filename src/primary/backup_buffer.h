@@ -47,7 +47,7 @@ class BackupBuffer {
     std::optional<Result<>> outcome;
   };
 
-  Result<bool> Ask();
+  Result<> Ask();
 
   const std::function<Result<bool>()> command_may_wait_;
   const std::stop_token stop_;

@@ -26,12 +26,16 @@ class BackupPace {
   enum class Step { kRead, kWait, kAsk, kGiveUp };
   // Of the bytes `read` so far, some have been `passed_on`. After kAsk, call Answer().
   Step Next(uint64_t read, uint64_t passed_on, Instant now);
-  void Answer(bool command_may_wait, uint64_t read);
+  // A `long_gulp` lasts until the next question.
+  void Answer(bool command_may_wait, uint64_t read, bool long_gulp = false);
+  // Once the server is known to have slept.
+  void EndGulp() { until_ = 0; }
 
  private:
   const uint64_t gulp_bytes_;
   const uint64_t buffered_bytes_;
-  uint64_t until_ = 0;      // The end of a gulp or a sip.
+  uint64_t until_ = 0;  // The end of a gulp or a sip.
+  bool long_gulp_ = false;
   uint64_t last_wait_ = 0;  // How much had been read then.
   std::optional<Instant> held_back_since_;
 };

@@ -23,6 +23,8 @@ bool IsAboutAFile(const Error& error) {
 }  // namespace
 
 uint64_t CopyRetry::LowerRate(const Attempt& attempt, uint64_t bytes_per_second) {
+  // Its rate was then not the server's, and the next pass must read all that it sent again.
+  if (attempt.held_back > attempt.took / 4) return 1 + bytes_per_second / 2;
   const uint64_t reached = attempt.bytes / (attempt.took / 1s + 1);
   // The try's time includes its checkpoint, so it can understate the rate. Zero would be no limit.
   return 1 + std::clamp(reached / 4 * 3, bytes_per_second / 16, bytes_per_second / 4 * 3);

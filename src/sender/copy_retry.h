@@ -14,6 +14,7 @@ class CopyRetry {
     Duration took{};
     uint64_t bytes = 0;  // That were read.
     uint64_t estimated_bytes = 0;
+    Duration held_back{};  // Of that time, by the link or a disk.
   };
   Duration PauseAfter(const Attempt& attempt, const Error& error);
   // A rate limit that the server should reach, given that `attempt` stayed below `bytes_per_second`.

@@ -39,7 +39,9 @@ Result<> ShipCopy(CopyPass& copy, const std::string& conninfo, const BackupOptio
   const auto add = [&](BackupPiece piece) -> Result<> {
     const TarEntry& entry = piece.entry;
     if (entry.kind == TarEntry::Kind::kDirectory) return copy.AddDirectory(entry.path), Result<>();
+    const Instant ready = Now();
     TRY(until([&] { return copy.HasRoom(Now()); }));
+    attempt.held_back += Now() - ready;
     attempt.bytes += piece.bytes.size();
     on_progress();
     return copy.Add({.path = entry.path,

@@ -7,7 +7,7 @@ from kits.plant_network import Network
 from psycopg.conninfo import make_conninfo
 from small_labs import FOR_COPIES
 from steps import missed, within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -41,7 +41,6 @@ def test_a_slow_copy_of_a_large_file_does_not_hold_up_drop_database(new_lab, aft
 
 @pytest.mark.long
 @pytest.mark.timed
-@open_bug("a copy that the link holds back does not give way", race=True)
 def test_nor_does_a_slow_copy_that_a_slower_link_holds_back(new_lab, after_labs):
     lab = new_lab(FOR_COPIES, mirrors=0, link_mbit=20)
     h = lab.historian
