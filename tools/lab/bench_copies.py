@@ -5,6 +5,7 @@ import contextlib
 import os
 import re
 import shutil
+import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -17,6 +18,7 @@ from lab.installation import Lab
 from lab.load import Load
 from lab.node import Mirror
 from lab.options import Options
+from lab.plant import recycle_wal
 from lab.waiting import LabError
 
 _PATIENCE = 3600
@@ -38,12 +40,17 @@ def plant(args: argparse.Namespace) -> Iterator[Lab]:
     )
     lab = Lab.create(Path(args.dir), options)
     try:
-        copies.add_history(lab.historian, args.megabytes)
+        if args.noise:
+            lab.historian.primary.sql("CREATE EXTENSION pgcrypto")
+            rows = f"generate_series(1, {args.megabytes * 1000})"
+            lab.historian.primary.sql(f"CREATE TABLE history AS SELECT gen_random_bytes(980) FROM {rows}")
+        else:
+            copies.add_history(lab.historian, args.megabytes)
         for number in range(args.builds):
             lab.historian.primary.sql(f"CREATE TABLE history_{number} AS TABLE history")
             lab.historian.primary.sql(f"VACUUM history_{number}")
         compare.install_amcheck(lab.historian)
-        lab.historian.primary.sql("CHECKPOINT")  # Or the sender would first ship the WAL of all that.
+        recycle_wal(lab.historian.primary)  # Or the sender would first ship the WAL of all that.
         yield lab
     finally:
         lab.down()
@@ -149,6 +156,48 @@ def builds(lab: Lab) -> None:
         verify(h)
 
 
+def timed(*command: str | Path) -> float:
+    began = time.monotonic()
+    subprocess.run(command, check=True, capture_output=True)
+    return time.monotonic() - began
+
+
+def on_disks(lab: Lab, disk: Path) -> None:
+    """Exports and imports a copy three times, each beside `dd` with as many bytes past the page cache."""
+    h = lab.historian
+    disk.mkdir(mode=0o700)
+    lab.site.hand_over(disk)
+    (receiver,), probe = h.receivers, disk / "probe"
+    for node in (h.proxy, receiver, h.sender):
+        node.start()
+    size = float(h.primary.value("SELECT sum(pg_database_size(oid)) FROM pg_database")) / 1e6
+    for _ in range(3):
+        began = time.monotonic()
+        h.sender.run("export", "--copy", "--out", disk)
+        exported = time.monotonic() - began
+        packed = sum(part.stat().st_size for part in disk.iterdir()) / 1e6
+        began = time.monotonic()
+        receiver.run("import", disk)  # The export has left nothing in the page cache.
+        imported = time.monotonic() - began
+        for part in disk.iterdir():
+            part.unlink()
+        blocks = ["bs=1MB", f"count={packed:.0f}"]
+        written = timed("dd", "if=/dev/zero", f"of={probe}", *blocks, "conv=fdatasync")
+        read = timed("dd", f"if={probe}", "of=/dev/null", "bs=4M", "iflag=direct")
+        probe.unlink()
+        print(
+            f"{size:.0f} MB pack to {packed:.0f}. Export {size / exported:.0f} MB/s of the plant and "
+            f"{packed / exported:.0f} of the disk, import {packed / imported:.0f}. "
+            f"dd writes {packed / written:.0f} and reads {packed / read:.0f}",
+            flush=True,
+        )
+        receiver.stop()
+        receiver.wipe()
+        receiver.start()
+        receiver.wait_for_state()
+    disk.rmdir()
+
+
 def gap(historian: Historian, megabytes: int, whole: int) -> None:
     mirror = historian.mirrors[0]
     copies.stop_shipping(historian)
@@ -185,8 +234,14 @@ def main() -> int:
         metavar="TABLES",
         help="add so many copies of the table, and measure only what it costs a mirror to build",
     )
+    parser.add_argument("--disk", type=Path, help="measure only a copy on disks, in this new directory")
+    parser.add_argument("--noise", action="store_true", help="fill the table with bytes that do not pack")
     args = parser.parse_args()
 
+    if args.disk:
+        with plant(args) as lab:
+            on_disks(lab, args.disk)
+        return 0
     if args.builds:
         with plant(args) as lab:
             builds(lab)
