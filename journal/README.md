@@ -4,6 +4,19 @@ Each file records one design decision: the problem, the options that were tried 
 A file describes the code as it was when it was written. [The manual](../README.md#manual) describes it as it is.
 [bugs/](bugs) has a short note on each bug that was found.
 
+## The ten that matter most
+
+1. [Waves](planning-the-waves.md): each frame leaves with its parity in waves that no one burst can all take, since nothing can be asked for again.
+2. [Blends](blends.md): the log is sent again at many ages, XORed together, so that an outage heals in less time than it lasted.
+3. [Never harm the plant](never-harm-the-plant.md): the sender gives up WAL before it lets the plant's disk fill or its commits wait.
+4. [Proof of one history](proof-of-one-history.md): two stretches of WAL are one history only if a commit proves it, so a restored plant is a fork.
+5. [Doubt about the primary](doubt-about-the-primary.md): it ends by proof or by an operator's word, and never by a timer.
+6. [One page map](one-page-map.md): the WAL says what each of a mirror's pages must be, and every read is checked against that.
+7. [Rights by report](rights-by-report.md): a revocation counts when the plant reports it, and does not wait for replay.
+8. [One definition for the hub](one-definition-for-the-hub.md): it answers as one PostgreSQL over the union would, which lets [one rule](pushdown-by-one-rule.md) say what runs on the mirrors.
+9. [The vault](the-vault.md): signed WAL and snapshots of changed pages give any past moment, with no work on the plant.
+10. [History by days](history-by-days.md): years of readings are cut by time from restored moments, and never by what the plant drops.
+
 ## The link and its codes
 
 - [Planning the waves](planning-the-waves.md)
@@ -18,6 +31,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Fair shares of one fibre](fair-shares.md)
 - [Symbols wait on disk](symbols-wait-on-disk.md)
 - [Measuring and forecasting a link that cannot answer](commissioning.md)
+- [Planning from the plant's own WAL](planning-from-the-plants-wal.md)
 - [Reading through a receiver](reading-through-a-receiver.md)
 
 ## The sender and the plant
@@ -104,6 +118,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Running a hub](running-a-hub.md)
 - [The hub's key](the-hubs-key.md)
 - [One definition for the hub](one-definition-for-the-hub.md)
+- [Pushdown by one rule](pushdown-by-one-rule.md)
 - [One moment for a statement, while the plant moves rows](one-moment-for-a-statement.md)
 - [What a plant may lack](what-a-plant-may-lack.md)
 - [Routed sessions](routed-sessions.md)
@@ -133,6 +148,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [A server of the past](a-server-of-the-past.md)
 - [A vault of every history](a-vault-of-every-history.md)
 - [Years of readings, in Parquet](history-in-parquet.md)
+- [History by days](history-by-days.md)
 
 ## Monitoring
 
