@@ -269,7 +269,7 @@ TEST_F(LinkTest, AFloodDelaysThoseThatHaveItAndNotTheBusiest) {
   for (int i = 0; i < 7; ++i) Add(0.004);
   Run(20s);
   const Duration usual = busiest.Slowest(1);
-  for (Site& site : sites | std::views::drop(1) | std::views::take(4)) site.symbols = 2 * busiest.symbols;
+  for (int index = 1; index <= 4; ++index) std::next(sites.begin(), index)->symbols = 2 * busiest.symbols;
   Run(3s);
   EXPECT_EQ(busiest.left.size(), busiest.written.size());
   EXPECT_LE(busiest.Slowest(1), usual + 40ms);
