@@ -1,4 +1,4 @@
-pgdiode_library(site USES commission fleet hub_node mirror_node sender_node tomlplusplus::tomlplusplus past_history TEST_USES fakes testing)
+pgdiode_library(site USES commission fleet hub_node mirror_node sender_node past_history TEST_USES fakes testing)
 
 set(script ${PROJECT_SOURCE_DIR}/examples/haproxy-cancel.lua)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${script})

@@ -11,8 +11,7 @@
 namespace pgdiode {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AppliedRecord, history, serial, numbers, addresses,
-                                                historians, barred, admissions, revocations, values,
-                                                former_values)
+                                                historians, barred, admissions, revocations)
 
 namespace {
 
@@ -23,28 +22,6 @@ std::string DigestOf(const std::string& text) {
   hash.Add(AsBytes(text));
   const Sha256::Value digest = hash.value();
   return fmt::format("{:02x}", fmt::join(std::span(digest).first(12), ""));
-}
-
-SiteValues DigestsOfValues(const std::string& site_file) {
-  SiteValues values = ValuesOf(site_file);
-  for (auto& value : values) value.second = DigestOf(value.second);
-  return values;
-}
-
-// Stands for that name's value, or for its absence.
-std::string StateOf(const std::string& name, const SiteValues& values) {
-  return DigestOf(name + "=" + (values.contains(name) ? values.at(name) : ""));
-}
-
-// What a file without a serial takes back to an earlier state. Only a serial tells an edit from an old copy.
-std::vector<std::string> TakenBack(const AppliedRecord& record, const std::string& site_file) {
-  if (SerialOf(site_file) != 0 || record.values.empty()) return {};
-  const SiteValues values = DigestsOfValues(site_file);
-  std::vector<std::string> names = Differences(record.values, values);
-  if (record.Knows(site_file)) return names;
-  std::erase_if(
-      names, [&](const std::string& name) { return !record.former_values.contains(StateOf(name, values)); });
-  return names;
 }
 
 std::vector<std::string> AddressesOf(const SiteHistorian& historian) {
@@ -86,11 +63,7 @@ bool HasGoneOn(const SiteHistory& theirs, const SiteHistory& ours) {
 AppliedRecord ReadRecord(const SiteOptions& options) {
   if (const Path path = options.state_dir / kFile; RealDisk().Exists(path)) {
     try {
-      auto record = nlohmann::json::parse(RealDisk().ReadFile(path).value_or("")).get<AppliedRecord>();
-      if (record.values.empty()) {  // Release 0.5.1 kept none.
-        if (const Result<SitePlan> plan = LastGoodPlan(options)) record.values = DigestsOfValues(plan->text);
-      }
-      return record;
+      return nlohmann::json::parse(RealDisk().ReadFile(path).value_or("")).get<AppliedRecord>();
     } catch (const nlohmann::json::exception&) {
       spdlog::warn("{} cannot be read, so this machine remembers only its last good file", path.string());
     }
@@ -160,14 +133,6 @@ Result<> AppliedRecord::Check(const SitePlan& plan, const std::optional<SendersP
     undone.push_back(fmt::format("undo the changes up to serial {}, since it has {}", serial,
                                  own == 0 ? "no serial" : fmt::format("serial {}", own)));
   }
-  if (const std::vector<std::string> names = TakenBack(*this, plan.text); undone.empty() && !names.empty()) {
-    return Fail(
-        fmt::format("{} has no serial, and would undo the change of {}", plan.path.string(),
-                    fmt::join(names, ", ")),
-        fmt::format("if it is an old copy, use the latest. If you mean this, add the line `# Serial {} of "
-                    "this site file`. A tool that writes the file should raise that number each time",
-                    serial + 1));
-  }
   if (undone.empty()) return {};
   return Fail(
       fmt::format("{} would {}", plan.path.string(), fmt::join(undone, "; ")),
@@ -181,8 +146,7 @@ std::string AppliedRecord::Numbered(const std::string& site_file, bool forced) c
   for (const std::string& text : {site_file, WithSerial(site_file, serial)}) {
     if (SerialOf(text) != 0 && !history.empty() && history.back() == DigestOf(text)) return text;
   }
-  if (!forced && (std::max<int64_t>(own, 1) < serial || !TakenBack(*this, site_file).empty()))
-    return site_file;
+  if (std::max<int64_t>(own, 1) < serial && !forced) return site_file;
   // A tool that writes the whole file each time never has the line, so its files all count as the first.
   return WithSerial(site_file, own == 0 ? 1 : std::max(own, serial) + 1);
 }
@@ -190,10 +154,6 @@ std::string AppliedRecord::Numbered(const std::string& site_file, bool forced) c
 void AppliedRecord::Note(const SitePlan& plan) {
   serial = SerialOf(plan.text);
   if (history.empty() || history.back() != DigestOf(plan.text)) history.push_back(DigestOf(plan.text));
-  const SiteValues before = std::exchange(values, DigestsOfValues(plan.text));
-  if (!before.empty()) {
-    for (const std::string& name : Differences(before, values)) former_values.insert(StateOf(name, before));
-  }
   historians.clear();
   for (const SiteHistorian& historian : plan.historians) {
     if (!historian.retired()) historians.insert(historian.name);
@@ -210,7 +170,6 @@ void AppliedRecord::Note(const SitePlan& plan) {
 
 void AppliedRecord::ForgetAdditions(const SitePlan& failed, const SitePlan& last_good) {
   serial = SerialOf(last_good.text);
-  values = DigestsOfValues(last_good.text);
   for (const auto& admission : failed.access.admissions) {
     if (!last_good.access.admissions.contains(admission.first)) admissions.erase(DigestOf(admission.first));
   }

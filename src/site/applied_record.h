@@ -5,7 +5,6 @@
 
 #include "ops/keys/key_file.h"
 #include "site/site_service.h"
-#include "site/site_values.h"
 
 namespace pgdiode {
 
@@ -46,9 +45,6 @@ struct AppliedRecord {
   std::set<std::string> barred;                  // The latest file's people who have no login.
   std::map<std::string, bool> admissions;        // By their digests. True if the latest file has it.
   std::map<std::string, std::vector<std::string>> revocations;  // By key, its positions, the latest last.
-  SiteValues values;                                            // The digests of the latest file's.
-  std::set<std::string>
-      former_values;         // A digest of each name with each value that it has had, or with none.
   int64_t last_good_ms = 0;  // When the last good file was written, since 1970. It is not stored. 0 for none.
 };
 

@@ -7,7 +7,6 @@
 namespace pgdiode {
 namespace {
 
-using ::testing::EndsWith;
 using ::testing::HasSubstr;
 
 constexpr const char* kSite = R"(machine.a.address = '127.0.0.1'
@@ -24,7 +23,7 @@ std::string Refusal(std::initializer_list<const char*> additions) {
   Result<> checked;
   for (const char* addition : additions) {
     EXPECT_TRUE(checked) << checked.error().message;
-    const SitePlan plan = SitePlan::Parse(WithSerial(std::string(kSite) + addition, 1), "site.toml").value();
+    const SitePlan plan = SitePlan::Parse(std::string(kSite) + addition, "site.toml").value();
     checked = record.Check(plan);
     record.Note(plan);
   }
@@ -83,35 +82,6 @@ TEST(AppliedRecordTest, AFileFromBeforeSerialsGetsOneThoughItIsUnchanged) {
     record.Note(plan);
   }
   EXPECT_FALSE(record.Check(old));
-}
-
-TEST(AppliedRecordTest, AFileWithoutASerialTakesNoSettingOrMappingBack) {
-  const auto refusal = [](std::initializer_list<std::string> additions) {
-    AppliedRecord record;
-    Result<> checked;
-    for (const std::string& addition : additions) {
-      EXPECT_TRUE(checked) << checked.error().message;
-      const SitePlan plan = SitePlan::Parse(record.Numbered(kSite + addition, false), "site.toml").value();
-      checked = record.Check(plan);
-      record.Note(plan);
-    }
-    return checked ? "" : checked.error().message;
-  };
-  const auto skew = [](int seconds) { return fmt::format("mirror.max_clock_skew_s = {}\n", seconds); };
-  const auto mapping = [](const char* role) {
-    return fmt::format("hub.mapping = [{{role = '{}'}}]\n", role);
-  };
-  const auto bob = [](const char* more) {
-    return fmt::format("hub.person = [{{name = 'bob', login = 'ldap'{}}}]\n", more);
-  };
-  const std::string edit = "mirror.postgres.reader_group = 'crew'\n";
-  EXPECT_EQ(refusal({"", skew(8), skew(9), skew(9) + edit, edit + skew(9)}), "");
-  EXPECT_THAT(refusal({skew(8), skew(9), skew(8) + edit}), EndsWith("the change of mirror.max_clock_skew_s"));
-  EXPECT_THAT(refusal({"", skew(9), edit}), EndsWith("the change of mirror.max_clock_skew_s"));
-  EXPECT_THAT(refusal({mapping("a"), mapping("b"), mapping("a") + edit}), HasSubstr("the mapping"));
-  EXPECT_THAT(refusal({bob(""), bob(", settings.jit = false"), bob("")}), EndsWith("bob's setting jit"));
-  EXPECT_EQ(refusal({"", bob(""), bob(", settings.jit = false"), ""}), "");
-  EXPECT_EQ(refusal({skew(8), skew(9), skew(8) + "# Serial 2 of this site file"}), "");
 }
 
 TEST(AppliedRecordTest, ASerialOutlastsAnEditorOnWindows) {

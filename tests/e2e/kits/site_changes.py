@@ -47,12 +47,12 @@ class OneMachine:
         self.write({})
         self.start()
 
-    def write(self, change, comment=""):
-        self.file.write_text(toml.dumps(self.settings | change) + comment)
+    def write(self, change):
+        self.file.write_text(toml.dumps(self.settings | change))
         self.lab.site.hand_over(self.file)
 
-    def apply(self, change, comment=""):
-        self.write(change, comment)
+    def apply(self, change):
+        self.write(change)
         where = ["--config", self.file, "--state-dir", self.service.home / "data", "--machine", "m1"]
         return pgdiode(self.lab, "site", "apply", *where, check=False)
 

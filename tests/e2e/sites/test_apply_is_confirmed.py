@@ -142,10 +142,8 @@ def test_a_file_that_the_hub_cannot_read_holds_up_no_removal(site, cleanup, lost
 def test_two_programs_trade_ports(site):
     mirror, receiver = MIRROR + "status_listen", RECEIVER + "status_listen"
     traded = {mirror: site.settings[receiver], receiver: site.settings[mirror]}
-    for change, role, serial in ((traded, "mirror", ""), ({}, "receiver", "# Serial 2 of this site file")):
-        if serial:
-            site.refuses(change, "has no serial, and would undo the change of historian.h1.mirror")
-        done = site.apply(change, serial)
+    for change, role in ((traded, "mirror"), ({}, "receiver")):
+        done = site.apply(change)
         promise(done.returncode == 0, done.stderr)
         assert site.receiver.status(timeout=60)["role"] == role
     row = commit(site.h)
