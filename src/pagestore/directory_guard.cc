@@ -42,18 +42,22 @@ Result<> DirectoryGuard::Clear(const std::set<PageAlarm>& alarms, const OnProgre
   if (!notes_.damage.empty()) return FailDamaged(notes_.damage);
   if (!map_.loaded()) TRY(Load(progress, stop));
   if (!notes_.damage.empty()) return FailDamaged(notes_.damage);
+  const bool doubts_waypoint = resumption_ || options_.waypoint_distance == 0 || !quarantine_.saved().empty();
+  waypoint_ = doubts_waypoint ? std::nullopt : Waypoint::Read(RealDisk(), options_.pgdata);
   Result<StartFacts> facts = GatherFacts(alarms);
-  if (const auto plan = facts ? PlanStart(*facts) : Fail(facts.error());
-      plan && plan->kind == StartPlan::kAtStandIn) {
+  if (const auto plan = facts ? PlanStart(*facts) : Fail(facts.error()); plan && plan->stand_in != 0) {
     Result<> prepared = PrepareStart(*facts, *plan, alarms, progress, stop);
-    if (prepared || prepared.error().code != kDamaged) return prepared;
+    waypoint_.reset();
+    if (prepared || prepared.error().code == kWalMissing || stop.stop_requested()) return prepared;
+    if (plan->kind == StartPlan::kAtStandIn && prepared.error().code != kDamaged) return prepared;
     spdlog::warn("the standby replays from the plant's checkpoint, because {}", prepared.error().message);
     facts = GatherFacts(alarms);
   }
-  TRY(RealDisk().Remove(options_.pgdata / kStandInPath));
+  waypoint_.reset();
   return Remember([&]() -> Result<> {
     if (!facts) return Fail(facts.error());
     facts->stand_in.reset();
+    facts->waypoint.reset();
     return PrepareStart(*facts, TRY(PlanStart(*facts)), alarms, progress, stop);
   }());
 }
@@ -69,6 +73,8 @@ Result<StartFacts> DirectoryGuard::GatherFacts(const std::set<PageAlarm>& alarms
   return StartFacts{
       .control = control,
       .stand_in = ReadStandIn(options_.pgdata, control),
+      .waypoint = waypoint_ ? std::optional(waypoint_->header) : std::nullopt,
+      .images_to = waypoint_ ? waypoint_->journals.logged_to() : 0,
       .segment_bytes = options_.layout.segment_bytes,
       .wal_given = wal_.Given(),
       .system_id = manifest().head().system_id,
@@ -96,6 +102,40 @@ Result<> DirectoryGuard::PublishAtStandIn(const FileStamps& files, const Control
   return publisher().Publish(manifest());
 }
 
+// Nothing that this writes can harm a start from the plant's checkpoint, since each page was once as it is
+// made.
+Result<> DirectoryGuard::RestoreWaypoint(const ControlFile& control, const StartPlan& plan) {
+  const Instant began = Now();
+  TRY(wal_.Sync());
+  TRY(waypoint_->journals.ContinueAt(plan.restore_to));
+  const EffectReader names(options_.version / 10000, control.catalog_version);
+  const size_t pages =
+      TRY(waypoint_->RestorePages(RealDisk(), options_.pgdata, names, plan.restore_to, publisher().shared()));
+  waypoints().Continue(plan.stand_in, plan.restore_to);
+  waypoints().resumes = waypoints().owes_sync = true;
+  spdlog::info("put {} pages back as they were at the waypoint {}, in {}", pages, FormatLsn(plan.stand_in),
+               FormatSeconds(Seconds(Now() - began)));
+  return {};
+}
+
+// The undo log is bounded, and the spool may be far ahead. So the WAL is traced in steps.
+Result<> DirectoryGuard::PublishAtWaypoint(const std::stop_token& stop) {
+  TRY(checker().CatchUpTo(manifest().tags_as_of(), stop));
+  manifest().ForgetUndo(manifest().tags_as_of());
+  TRY(checker().CatchUpTo(map_.reach_at_start(), stop));
+  if (manifest().undo_from() > manifest().tags_as_of())
+    return ReplayAgainFor({}, "too many pages have changed since its waypoint");
+  TRY(map_.PublishOnce());
+  if (!publisher().has_published()) return {};
+  const FileStamps listed = *std::exchange(resumption_->listed, std::nullopt);
+  const std::optional<std::string> cut = CheckLengths(manifest(), resumption_->settled, listed, *deferred_);
+  if (const Result<> read = manifest().blocks().Check(); !read)
+    return ReplayAgainFor({}, read.error().message);
+  if (cut) return ReplayAgainFor(*cut, *cut + " ends too soon");
+  publisher().shared().awaits_tags() = false;
+  return {};
+}
+
 Result<> DirectoryGuard::Load(const OnProgress& progress, const std::stop_token& stop) {
   if (!map_.exists() && !WasTakenIn(options_.pgdata)) {
     const auto report = [&](uint64_t bytes, uint64_t total) {
@@ -116,9 +156,11 @@ Result<FileStamps> DirectoryGuard::ListFiles() const {
 }
 
 Result<> DirectoryGuard::ForgetLastStart(const ControlFile& control, const StartPlan& plan) {
-  map_.BeginStart({options_.layout, options_.version, control.catalog_version}, control, plan.stand_in);
+  map_.BeginStart({options_.layout, options_.version, control.catalog_version}, control, plan.stand_in,
+                  plan.restore_to);
   scrubber_.DropJobs();
   deferred_.reset();
+  resumption_.reset();
   checks_reads_ = copies_blindly_ = copies_unverified_ = false;
   // As in a base copy. The server would overwrite what is there, at some later time.
   for (const std::string& name :
@@ -139,6 +181,10 @@ Result<> DirectoryGuard::PrepareStart(const StartFacts& facts, const StartPlan& 
                                       const std::stop_token& stop) {
   const ControlFile& control = facts.control;
   const bool at_stand_in = plan.kind == StartPlan::kAtStandIn;
+  const bool at_waypoint = plan.kind == StartPlan::kAtWaypoint;
+  // Any other start changes pages, and keeps no images for it.
+  if (!at_waypoint) TRY(Waypoint::Remove(RealDisk(), options_.pgdata));
+  if (!at_stand_in) TRY(RealDisk().Remove(options_.pgdata / kStandInPath));
   // Last of all, so that a crash while pages were getting theirs left a directory that any release can start.
   if (!control.has_checksums) TRY(DeclareChecksums(options_.pgdata));
   TRY(ForgetLastStart(control, plan));
@@ -183,9 +229,13 @@ Result<> DirectoryGuard::PrepareStart(const StartFacts& facts, const StartPlan& 
   next_review_ = {};
   refused_.clear();
   databases_ = {manifest().position(), manifest().DatabasesMade()};
-  if (at_stand_in) return {};
   // Anew, since pages may have been mended beyond a file's end.
-  return PublishAtRedo(chosen.now.empty() ? files : TRY(ListFiles()), control, plan);
+  if (!at_stand_in) TRY(PublishAtRedo(chosen.now.empty() ? files : TRY(ListFiles()), control, plan));
+  waypoints().distance = options_.waypoint_distance;
+  waypoints().earliest = open_from_;
+  if (!at_waypoint) return {};
+  resumption_ = {facts.settled, files};
+  return RestoreWaypoint(control, plan);
 }
 
 Result<> DirectoryGuard::CheckStopped(const FilesToCheck& chosen, const StartPlan& plan,
@@ -219,7 +269,7 @@ Result<> DirectoryGuard::PublishAtRedo(const FileStamps& files, const ControlFil
                                        const StartPlan& plan) {
   TRY(SharePageMap(files, control));
   publisher().shared().awaits_tags() = deferred_.has_value();
-  if (!plan.too_early) TRY(map_.PublishOnce());
+  if (!plan.too_early && plan.kind != StartPlan::kAtWaypoint) TRY(map_.PublishOnce());
   copies_blindly_ =
       !publisher().has_published() && CopiesBlindly(control, wal_.Given(), map_.reach_at_start());
   if (!within_copy_) return {};
@@ -255,7 +305,7 @@ void DirectoryGuard::OweUnverifiedCopies() {
 // the disk, since the WAL has their images, and such a read waits for the page's tag. Pages cannot be mended
 // under a running standby, so anything that is found calls for a start that checks first.
 Result<> DirectoryGuard::CheckDeferred(const std::stop_token& stop) {
-  TRY(map_.PublishOnce());
+  if (!resumption_) TRY(map_.PublishOnce());
   if (!publisher().has_published() || restart_for_) return {};
   publisher().shared().awaits_tags() = false;
   if (manifest().CopiesAgain()) {
@@ -429,7 +479,11 @@ void DirectoryGuard::Unlearn(const FileFinding& finding) {
 Result<Instant> DirectoryGuard::Work(Lsn replayed, const std::stop_token& stop) {
   return Remember([&]() -> Result<Instant> {
     if (!quarantine_.wrong_maps().empty()) publisher().shared().EvictMapsAgain();
-    manifest().ForgetUndo(replayed);
+    if (resumption_ && resumption_->listed && !restart_for_) TRY(PublishAtWaypoint(stop));
+    if (resumption_ && resumption_->listed) return Now() + kTraceInterval;
+    if (!deferred_ && replayed >= open_from_) resumption_.reset();
+    const bool logs_images = waypoints().state.load().phase == WaypointBoard::State::kLogging;
+    manifest().ForgetUndo(logs_images ? std::min<Lsn>(replayed, waypoints().durable_to) : replayed);
     TRY(checker().CatchUp(stop));
     if (deferred_) TRY(CheckDeferred(stop));
     if (deferred_) return Now() + kTraceInterval;
@@ -619,7 +673,7 @@ Result<> DirectoryGuard::Rest(const std::stop_token& stop) {
   Sleep(kStampTick, {});
   TRY(map_.Save());
   TRY(SaveNotes());
-  return map_.Rest();
+  return checker().seal_log().RemoveIfApplied();
 }
 
 Result<> DirectoryGuard::SaveNotes() {

@@ -5,6 +5,7 @@
 #include "pagestore/quarantine.h"
 #include "pagestore/scrubber.h"
 #include "pagestore/start_plan.h"
+#include "pagestore/waypoint.h"
 
 namespace pgdiode {
 
@@ -24,6 +25,7 @@ class DirectoryGuard {
     int version = 0;  // Of the standby's programs, as in server_version_num.
     Duration scrub_within;
     Peers* peers = nullptr;
+    Lsn waypoint_distance = 0;  // As in WaypointBoard.
   };
   struct Databases {
     Lsn as_of = 0;
@@ -61,6 +63,7 @@ class DirectoryGuard {
   Result<> Clear(const std::set<PageAlarm>& alarms, const OnProgress& progress, const std::stop_token& stop);
   // The descriptor of that start's PageLedger, until the next Clear().
   int page_map() const { return publisher().descriptor(); }
+  WaypointBoard& waypoints() const { return publisher().shared().waypoints(); }  // The same.
   // While it runs, with how far this start has replayed at least. Returns when to call again.
   Result<Instant> Work(Lsn replayed, const std::stop_token& stop);
   void NoteBacklog(bool backlog) { scrubber_.NoteBacklog(backlog); }
@@ -92,6 +95,8 @@ class DirectoryGuard {
   Result<> Load(const OnProgress& progress, const std::stop_token& stop);
   std::optional<FileFinding> LastDamage() const;
   Result<StartFacts> GatherFacts(const std::set<PageAlarm>& alarms);
+  Result<> RestoreWaypoint(const ControlFile& control, const StartPlan& plan);
+  Result<> PublishAtWaypoint(const std::stop_token& stop);
   Result<> PrepareStart(const StartFacts& facts, const StartPlan& plan, const std::set<PageAlarm>& alarms,
                         const OnProgress& progress, const std::stop_token& stop);
   Result<> ForgetLastStart(const ControlFile& control, const StartPlan& plan);
@@ -148,6 +153,14 @@ class DirectoryGuard {
   // Files that a start could not check yet. Their stamps are kept out of the notes, so that the next does.
   FileStamps owed_;
   std::optional<FileStamps> deferred_;  // Files that this start checks beside replay, and has yet to.
+  std::optional<Waypoint> waypoint_;    // From GatherFacts() until the start.
+  // A start at a waypoint, until replay has got as far as readers need. If it ends sooner, the next uses
+  // none.
+  struct Resumption {
+    Lsn settled = 0;                   // As in StartFacts.
+    std::optional<FileStamps> listed;  // The files before the start, until their lengths are checked.
+  };
+  std::optional<Resumption> resumption_;
   std::set<std::string> changed_maps_;  // Since the last restartpoint, on the disk or by the WAL.
   // Any record that the manifest has had may have excused a bit, so readers can rely on a verdict only once
   // replay has had them too.

@@ -116,6 +116,8 @@ class EffectReader {
   // Takes a whole record without page headers. Fails if it is malformed.
   Result<> Read(ByteView record, const Sink& sink);
 
+  std::string DatabasePath(uint32_t tablespace, uint32_t database) const;
+
  private:
   class Record;
   // Tablespace, database, number, fork and segment.
@@ -126,7 +128,6 @@ class EffectReader {
     FileMemo memo;
   };
 
-  std::string DatabasePath(uint32_t tablespace, uint32_t database) const;
   // The names of files that were written lately, which the next record is likely to write too.
   PagedFile& FileOf(const std::array<uint32_t, 3>& relation, uint32_t fork, uint32_t segment);
   PagedFile& LookUp(const std::array<uint32_t, 3>& relation, uint32_t fork, uint32_t segment);

@@ -5,6 +5,7 @@
 #include "pagestore/seals.h"
 #include "pagestore/stamps.h"
 #include "pagestore/stand_in.h"
+#include "pagestore/waypoint.h"
 #include "pgformat/native.h"
 
 // Everything that is read from a standby's directory or its log.
@@ -13,6 +14,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const ByteView bytes(data, size);
   std::ignore = ParseControlFile(bytes, AsText(bytes));
   ParseStandIn(bytes, {});
+  ParseWaypoint(bytes);
   PageAlarm{std::string(AsText(bytes))}.IsValid();
   FileName::Of(AsText(bytes));
   PreparedTransactions().Learn(bytes);

@@ -39,15 +39,21 @@ class Manifest {
   Lsn position() const { return head_.position; }
   Lsn settled() const { return settled_; }
 
-  // The stand-in checkpoint from which the standby starts, or 0. Call Rewind() after setting it. The records
-  // between the redo point and the stand-in then need not follow again.
+  // The stand-in checkpoint or waypoint from which the standby starts, or 0. Call Rewind() after setting it.
+  // The records between the redo point and the stand-in then need not follow again.
   Lsn stand_in() const { return stand_in_; }
-  void set_stand_in(Lsn position) { stand_in_ = position; }
+  // That start reads from the files only pages that no record has changed between there and here, or that the
+  // mirror has put back.
+  Lsn tags_as_of() const { return tags_as_of_; }
+  void set_stand_in(Lsn position, Lsn tags_as_of = 0) {
+    stand_in_ = position;
+    tags_as_of_ = std::max(position, tags_as_of);
+  }
 
   // Each file's TagUndo, and the prepared transactions, reach back to any position from this one on.
   Lsn undo_from() const { return undo_from_; }
   size_t undo_size() const { return undo_size_; }
-  // The standby will not stop before that position.
+  // No start will need the tags as of an earlier position.
   void ForgetUndo(Lsn replayed);
   Bytes EncodeUndo() const;
   // It does nothing if that is malformed, or was encoded at another position().
@@ -156,6 +162,7 @@ class Manifest {
   Head head_;
   Lsn settled_ = 0;
   Lsn stand_in_ = 0;
+  Lsn tags_as_of_ = 0;
   Lsn undo_from_ = 0;
   size_t undo_size_ = 0;
   std::set<std::string, std::less<>> undo_paths_;

@@ -8,7 +8,6 @@ namespace {
 constexpr int kRestPerSave = 50;
 // After a kill, a start from a stand-in traces the WAL since the last save: 5 s of it at 50 MB/s.
 constexpr Lsn kMostUnsavedWal = 256 << 20;
-constexpr size_t kMostUndoSavedWhileRunning = 100'000;  // 1.4 MB.
 // Releases up to 0.3.0 wrote this at each start of a standby. No later one writes, removes or copies it.
 constexpr const char* kLeftByEarlyReleases = "pgdiode/state.conf";
 
@@ -23,8 +22,9 @@ Result<> PageMap::Load() {
   return {};
 }
 
-void PageMap::BeginStart(const WalTracer::Server& server, const ControlFile& control, Lsn stand_in) {
-  manifest_->set_stand_in(stand_in);
+void PageMap::BeginStart(const WalTracer::Server& server, const ControlFile& control, Lsn stand_in,
+                         Lsn tags_as_of) {
+  manifest_->set_stand_in(stand_in, tags_as_of);
   checker_.emplace(pgdata_, *manifest_, server, control, wal_);
   publisher_.reset();
   // The standby reads the file, so a block that it could not use must not pass from the cache here.
@@ -61,17 +61,13 @@ Result<> PageMap::SaveIfDue() {
 
 Result<> PageMap::SaveIfLearned() { return learned_ && Now() >= next_save_ ? Save() : Result<>(); }
 
-Result<> PageMap::Rest() {
-  TRY(checker_->seal_log().RemoveIfApplied());
-  return manifest_->undo_size() > kMostUndoSavedWhileRunning ? SaveTagUndo(pgdata_, *manifest_) : Result<>();
-}
-
 Result<> PageMap::Save() {
   const Instant began = Now();
   TRY(wal_.Sync());
+  const Result<> undo = DraftTagUndo(pgdata_, *manifest_);
   TRY(file_.Save(*manifest_));
   checker_->seal_log().FreeApplied();
-  if (manifest_->undo_size() <= kMostUndoSavedWhileRunning) std::ignore = SaveTagUndo(pgdata_, *manifest_);
+  if (undo) std::ignore = KeepTagUndo(pgdata_);
   next_save_ = Now() + (Now() - began) * kRestPerSave;
   saved_position_ = manifest_->position();
   learned_ = false;

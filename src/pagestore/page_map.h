@@ -21,8 +21,8 @@ class PageMap {
   const Manifest& manifest() const { return *manifest_; }
 
   // Forgets the last start, and follows the WAL again from the redo point, or from `stand_in` unless that is
-  // 0.
-  void BeginStart(const WalTracer::Server& server, const ControlFile& control, Lsn stand_in);
+  // 0. `tags_as_of` is as in Manifest.
+  void BeginStart(const WalTracer::Server& server, const ControlFile& control, Lsn stand_in, Lsn tags_as_of);
   // From BeginStart() on.
   FileChecker& checker() { return *checker_; }
   // As in FileChecker, but nothing before BeginStart().
@@ -52,8 +52,6 @@ class PageMap {
   Result<> SaveIfDue();
   Result<> SaveIfLearned();
   Result<> Save();
-  // After the last Save() for a stopped standby. It saves the rest of what a start at a stand-in needs.
-  Result<> Rest();
 
  private:
   const Path pgdata_;

@@ -155,7 +155,7 @@ std::vector<PageLedger::TagRun> PageMapPublisher::FindRuns(const Manifest& manif
                                             [&](uint32_t page) { pages.push_back(page); });
   const Lsn stand_in = manifest.stand_in();
   const std::map<uint32_t, PageTag> earlier =
-      file->undo.TagsAt(stand_in != 0 ? stand_in : manifest.position());
+      file->undo.TagsAt(stand_in != 0 ? manifest.tags_as_of() : manifest.position());
   for (const auto& [page, tag] : earlier) pages.push_back(page);
   std::ranges::sort(pages);
 

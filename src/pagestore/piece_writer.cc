@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "pagestore/control_file.h"
+#include "pagestore/waypoint.h"
 #include "primary/backup_archive.h"
 
 namespace pgdiode {
@@ -65,6 +66,8 @@ Result<> PieceWriter::MakeDirectory(const Path& relative) {
 // Even a file with nothing to write is synced: the pages that were checked may be in the kernel's cache
 // alone.
 Result<> PieceWriter::Put(const CopyPiece& piece) {
+  if (may_have_waypoint_) TRY(Waypoint::Remove(RealDisk(), pgdata_));
+  may_have_waypoint_ = false;
   const Path path = pgdata_ / piece.path;
   if (!unsynced_files_.contains(piece.path)) {
     if (unsynced_files_.size() >= kMaxOpenFiles) TRY(Sync());

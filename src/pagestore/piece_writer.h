@@ -31,6 +31,7 @@ class PieceWriter {
   const Path pgdata_;
   std::map<std::string, Fd> unsynced_files_;
   std::set<Path> unsynced_directories_;
+  bool may_have_waypoint_ = true;
 };
 
 }  // namespace pgdiode

@@ -13,6 +13,7 @@
 
 #include "pagestore/page_seal.h"
 #include "pagestore/page_tag.h"
+#include "pagestore/waypoint_board.h"
 #include "pagestore/write_marks.h"
 
 namespace pgdiode {
@@ -278,6 +279,7 @@ class PageLedger {
   std::atomic<bool>& withholds_all() { return withholds_all_; }
   // The position of the stand-in checkpoint for which the mirror has prepared this start, or 0.
   uint64_t stand_in() const { return stand_in_; }
+  WaypointBoard& waypoints() { return waypoints_; }
   // The standby has started on files that are yet to be checked. Until their tags are published, a read of a
   // table's or an index's page waits, unless this start has written that page.
   std::atomic<bool>& awaits_tags() { return awaits_tags_; }
@@ -471,6 +473,7 @@ class PageLedger {
   std::atomic<uint64_t> maps_judged_to_;
   std::atomic<uint64_t> cache_epoch_;
   std::atomic<uint64_t> seals_logged_, seals_synced_;
+  WaypointBoard waypoints_;
 };
 
 }  // namespace pgdiode

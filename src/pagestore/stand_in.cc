@@ -8,6 +8,7 @@ namespace pgdiode {
 namespace {
 
 constexpr const char* kUndoPath = "pg_wal/pgdiode.undo";
+constexpr const char* kNextUndoPath = "pg_wal/pgdiode.next-undo";
 
 }  // namespace
 
@@ -41,13 +42,19 @@ bool HasLengthAt(const Manifest& manifest, Lsn position, const std::string& path
   return true;
 }
 
-Result<> SaveTagUndo(const Path& pgdata, const Manifest& manifest) {
-  return SaveState(RealDisk(), pgdata / kUndoPath, manifest.EncodeUndo());
+Result<> DraftTagUndo(const Path& pgdata, const Manifest& manifest) {
+  return SaveState(RealDisk(), pgdata / kNextUndoPath, manifest.EncodeUndo());
+}
+
+Result<> KeepTagUndo(const Path& pgdata) {
+  return RealDisk().Rename(pgdata / kNextUndoPath, pgdata / kUndoPath);
 }
 
 void LoadTagUndo(const Path& pgdata, Manifest& manifest) {
-  if (const auto saved = LoadState(RealDisk(), pgdata / kUndoPath); saved && *saved)
-    manifest.RestoreUndo(**saved);
+  for (const char* path : {kNextUndoPath, kUndoPath}) {
+    if (const auto saved = LoadState(RealDisk(), pgdata / path); saved && *saved)
+      manifest.RestoreUndo(**saved);
+  }
 }
 
 }  // namespace pgdiode

@@ -16,7 +16,9 @@ std::optional<StandInHeader> ReadStandIn(const Path& pgdata, const ControlFile& 
 bool HasLengthAt(const Manifest& manifest, Lsn position, const std::string& path, const FileStamp& stamp);
 
 // Manifest::EncodeUndo(), in a file beside the stand-in. Losing it only makes the next start slower.
-Result<> SaveTagUndo(const Path& pgdata, const Manifest& manifest);
+// It fits only one save of the page map. So draft it before that save, and keep it afterwards.
+Result<> DraftTagUndo(const Path& pgdata, const Manifest& manifest);
+Result<> KeepTagUndo(const Path& pgdata);
 void LoadTagUndo(const Path& pgdata, Manifest& manifest);
 
 }  // namespace pgdiode

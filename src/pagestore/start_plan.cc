@@ -19,6 +19,21 @@ bool MayUseStandIn(const StartFacts& facts) {
          facts.stand_in->last_record >= facts.control.redo + facts.segment_bytes;
 }
 
+// No page that a later record has changed is on the disk, and the undo log reaches back to there. It is never
+// less than at an earlier start from that waypoint, whose own writes a power cut may have torn.
+Lsn RestoreTo(const StartFacts& facts) {
+  return std::min(facts.images_to, std::max({facts.control.reach, facts.traced_to, facts.wal_given}));
+}
+
+// Replay waits for tags that need the WAL up to `reach`, of which the last record's padding may be missing.
+bool MayUseWaypoint(const StartFacts& facts) {
+  const ControlFile& control = facts.control;
+  return facts.waypoint && !control.within_copy && facts.waypoint->least_redo <= control.redo &&
+         facts.waypoint->last_record >= control.redo + facts.segment_bytes &&
+         facts.waypoint->logged_to <= control.reach && facts.undo_from <= facts.images_to &&
+         facts.wal_given + sizeof(Lsn) > std::max(control.reach, facts.traced_to);
+}
+
 // Without tracing first, the manifest must already know the prepared transactions at the redo point, and
 // whether commit times were switched on after it.
 bool MayDeferCheck(const StartFacts& facts) {
@@ -32,6 +47,7 @@ StartPlan::Kind ChooseKind(const StartFacts& facts) {
   if (NeedsTrial(facts)) return StartPlan::kTrial;
   if (facts.doubts_files || facts.last_damage_at) return StartPlan::kCheckFirst;
   if (MayUseStandIn(facts)) return StartPlan::kAtStandIn;
+  if (MayUseWaypoint(facts)) return StartPlan::kAtWaypoint;
   return MayDeferCheck(facts) ? StartPlan::kCheckBesideReplay : StartPlan::kCheckFirst;
 }
 
@@ -52,6 +68,10 @@ Result<StartPlan> PlanStart(const StartFacts& facts) {
   plan.checks_last_damage = facts.last_damage_at && plan.kind != StartPlan::kTrial;
   if (plan.kind == StartPlan::kAtStandIn) {
     plan.trace_to = plan.stand_in = facts.stand_in->position;
+  } else if (plan.kind == StartPlan::kAtWaypoint) {
+    plan.stand_in = facts.waypoint->position;
+    plan.restore_to = RestoreTo(facts);
+    if (facts.traced_to < plan.stand_in) plan.trace_to = plan.stand_in;  // For the prepared transactions.
   } else if (plan.redo_moved && plan.kind != StartPlan::kCheckBesideReplay) {
     plan.trace_to = std::numeric_limits<Lsn>::max();
   }
@@ -75,7 +95,8 @@ FilesToCheck ChooseFilesToCheck(const StartPlan& plan, const FileStamps& files, 
     // An older restartpoint has judged the map. The first review does that again.
     if (plan.redo_moved && path.ends_with("_vm")) chosen.void_stamps.push_back(path);
   }
-  if (plan.kind == StartPlan::kCheckBesideReplay && (plan.redo_moved || !chosen.now.empty()))
+  if (plan.kind == StartPlan::kAtWaypoint ||
+      (plan.kind == StartPlan::kCheckBesideReplay && (plan.redo_moved || !chosen.now.empty())))
     chosen.beside_replay = std::exchange(chosen.now, {});
   return chosen;
 }
@@ -83,7 +104,7 @@ FilesToCheck ChooseFilesToCheck(const StartPlan& plan, const FileStamps& files, 
 Opening PlanOpening(const StartPlan& plan, Lsn open_from, Lsn traced_to, bool checked_files,
                     bool owes_checks) {
   // Unsettled pages were not looked at, and may be wrong or too new until replay has written them.
-  const bool relies_on_replay = plan.kind == StartPlan::kAtStandIn || plan.redo_moved || checked_files;
+  const bool relies_on_replay = plan.stand_in != 0 || plan.redo_moved || checked_files;
   Opening opening{relies_on_replay ? std::max(open_from, traced_to) : open_from};
   if (owes_checks) {
     opening.restart_first = {

@@ -9,15 +9,18 @@
 #include "pagestore/manifest.h"
 #include "pagestore/stamps.h"
 #include "pagestore/stand_in_header.h"
+#include "pagestore/waypoint_board.h"
 
 namespace pgdiode {
 
 // All that the choice depends on.
 struct StartFacts {
   ControlFile control;
-  std::optional<StandInHeader> stand_in;  // If the standby left a sound one with that pg_control.
-  Lsn segment_bytes = 0;                  // Of the WAL.
-  Lsn wal_given = 0;                      // As in WitnessWal.
+  std::optional<StandInHeader> stand_in;   // If the standby left a sound one with that pg_control.
+  std::optional<WaypointHeader> waypoint;  // If it left a sound one.
+  Lsn images_to = 0;                       // How far that one's journals reach.
+  Lsn segment_bytes = 0;                   // Of the WAL.
+  Lsn wal_given = 0;                       // As in WitnessWal.
 
   uint64_t system_id = 0;  // These three are the manifest's.
   Lsn traced_to = 0;
@@ -32,14 +35,17 @@ struct StartFacts {
 
 struct StartPlan {
   enum Kind {
-    kCheckFirst,         // Changed files are checked, and then replay begins at the redo point.
-    kAtStandIn,          // Replay resumes at the stand-in, and each page is verified as it is read.
+    kCheckFirst,  // Changed files are checked, and then replay begins at the redo point.
+    kAtStandIn,   // Replay resumes at the stand-in, and each page is verified as it is read.
+    kAtWaypoint,  // Pages are put back, replay resumes there at once, and readers wait for a short check.
     kCheckBesideReplay,  // Replay begins at the redo point at once, and readers wait for the check.
     kTrial,  // Replay only runs up to the present, so that the next start can look for the last damage.
   };
 
   Kind kind = kCheckFirst;
-  Lsn stand_in = 0;  // Only with kAtStandIn.
+  Lsn stand_in = 0;  // Where replay resumes, with kAtStandIn or kAtWaypoint.
+  // With kAtWaypoint, the images of the records up to here are restored, and the tags are as of here.
+  Lsn restore_to = 0;
   // How far the manifest must follow the WAL before the files are listed. Nothing if it need not move.
   std::optional<Lsn> trace_to;
   // There was a restartpoint that the mirror did not see, and the files may never have had it.

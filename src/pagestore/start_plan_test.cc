@@ -42,6 +42,35 @@ TEST(StartPlanTest, AStandInIsUsedIfItsTagsAreKnownAndItSavesASegment) {
             StartPlan::kCheckBesideReplay);
 }
 
+StartFacts AfterAWaypoint() {
+  StartFacts facts = Crashed();
+  facts.waypoint = {.last_record = 1590, .position = 1600, .logged_to = 1700};
+  facts.images_to = 1800;
+  return facts;
+}
+
+TEST(StartPlanTest, AWaypointIsUsedOnlyIfNothingSpeaksAgainstIt) {
+  const auto is_used = [](auto change) { return KindOf(AfterAWaypoint(), change) == StartPlan::kAtWaypoint; };
+  EXPECT_TRUE(is_used([](auto& f) { f.undo_from = f.traced_to = 1800; }));
+  EXPECT_FALSE(is_used([](auto& f) { f.undo_from = f.traced_to = 1801; }));
+  EXPECT_TRUE(is_used([](auto& f) { f.control.reach = 1700; }));
+  EXPECT_FALSE(is_used([](auto& f) { f.control.reach = 1699; }));
+  EXPECT_FALSE(is_used([](auto& f) { f.waypoint->least_redo = 1001; }));
+  EXPECT_FALSE(is_used([](auto& f) { f.control.redo = 1500; }));
+  EXPECT_FALSE(is_used([](auto& f) { f.wal_given = 1850; }));
+  EXPECT_FALSE(is_used([](auto& f) { f.control.within_copy = true; }));
+  EXPECT_FALSE(is_used([](auto& f) { f.doubts_files = true; }));
+  EXPECT_FALSE(is_used([](auto& f) { f.stand_in = Stopped().stand_in; }));
+}
+
+TEST(StartPlanTest, PagesAreRestoredAsFarAsBothTheJournalsAndTheWalReach) {
+  StartFacts facts = AfterAWaypoint();
+  facts.control.reach = 1700;
+  EXPECT_EQ(PlanStart(facts).value().restore_to, 1800);
+  facts.wal_given = 1750;
+  EXPECT_EQ(PlanStart(facts).value().restore_to, 1750);
+}
+
 TEST(StartPlanTest, TheCheckIsDeferredOnlyForEightSegmentsOfWal) {
   EXPECT_EQ(KindOf(Crashed(), [](auto& f) { f.wal_given = 1800; }), StartPlan::kCheckBesideReplay);
   EXPECT_EQ(KindOf(Crashed(), [](auto& f) { f.wal_given = 1799; }), StartPlan::kCheckFirst);
@@ -92,6 +121,11 @@ class SeededStartTest : public testing::Test {
       facts.stand_in.emplace().position = control.reach;
       facts.stand_in->last_record = control.reach - 8;
     }
+    if (OneIn(2)) {
+      const Lsn position = Near(facts.settled);
+      facts.waypoint = {.last_record = position - 8, .position = position, .logged_to = Near(position)};
+      facts.images_to = Near(facts.waypoint->logged_to);  // As Waypoint::Read() allows.
+    }
     facts.doubts_files = OneIn(5);
     if (OneIn(4)) facts.last_damage_at = Near(facts.settled);
     facts.was_on_trial = OneIn(4);
@@ -111,17 +145,23 @@ TEST_F(SeededStartTest, NoShortcutIsTakenThatTheFactsDoNotAllow) {
     ++seen[plan.kind];
     const bool resumes = plan.kind == StartPlan::kAtStandIn;
     const bool defers = plan.kind == StartPlan::kCheckBesideReplay;
-    ASSERT_FALSE((resumes || defers) && (facts.doubts_files || facts.last_damage_at || control.within_copy));
-    ASSERT_EQ(plan.stand_in, resumes ? control.reach : 0);
+    const bool restores = plan.kind == StartPlan::kAtWaypoint;
+    ASSERT_FALSE((resumes || defers || restores) &&
+                 (facts.doubts_files || facts.last_damage_at || control.within_copy));
+    ASSERT_EQ(plan.stand_in, resumes ? control.reach : restores ? facts.waypoint->position : 0);
+    // The tags must be known as of a position up to which each changed page is restored or given whole.
+    ASSERT_TRUE(!restores || (plan.restore_to >= std::max(facts.undo_from, facts.waypoint->logged_to) &&
+                              plan.restore_to <= facts.images_to && plan.stand_in > control.redo));
+    ASSERT_TRUE(!restores || plan.trace_to.value_or(facts.traced_to) >= plan.stand_in);
     // The tags as of the stand-in must be known, and the trace must stop there.
     ASSERT_TRUE(!resumes || (plan.stand_in >= facts.undo_from && plan.trace_to == plan.stand_in));
     // pg_twophase and the setting of commit times are written before replay begins.
     ASSERT_TRUE(!defers || facts.traced_to >= (control.keeps_commit_times ? control.reach : control.redo));
     // Only the WAL says which files a restartpoint should have written.
-    ASSERT_TRUE(control.redo == facts.settled || plan.trace_to || defers);
+    ASSERT_TRUE(control.redo == facts.settled || plan.trace_to || defers || restores);
     ASSERT_FALSE(plan.checks_last_damage && control.within_copy);
   }
-  EXPECT_EQ(seen.size(), 4);
+  EXPECT_EQ(seen.size(), 5);
 }
 
 TEST_F(SeededStartTest, NoReaderComesBeforeEachChangedFileAndTheLastDamageAreChecked) {

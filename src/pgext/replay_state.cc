@@ -11,9 +11,6 @@
 namespace pgdiode {
 namespace {
 
-// pg_subtrans is searched at about 20 million transactions a second.
-constexpr uint32 kMostSearchedXids = 20'000'000;
-
 struct Assignment {
   TransactionId subtransaction;
   TransactionId top;
@@ -51,12 +48,14 @@ TransactionId XidBefore(TransactionId xid) {
 
 }  // namespace
 
-bool AppendReplayState(StringInfo out) {
+bool AppendReplayState(StringInfo out, uint32 most_xids) {
   ReplayState state{.counters = CurrentCounters(), .oldest_clog_xid = TransactionCounters().oldestClogXid};
   const TransactionId next = XidFromFullTransactionId(state.counters.nextXid);
   RecordKnownAssignedTransactionIds(XidBefore(next));  // So that pg_subtrans has all its pages.
   static SnapshotData snapshot;
   GetSnapshotData(&snapshot);
+  // That has set them, and replay would then conflict with itself.
+  MyProc->xmin = TransactionXmin = InvalidTransactionId;
   state.counters.oldestActiveXid = snapshot.xmin;
   state.latest_completed_xid = XidBefore(snapshot.xmax);
   const std::span listed(snapshot.subxip, snapshot.subxcnt);
@@ -67,7 +66,7 @@ bool AppendReplayState(StringInfo out) {
   const auto top_of = [&](TransactionId xid) {
     return snapshot.suboverflowed ? SubTransGetParent(xid) : InvalidTransactionId;
   };
-  if (next - (snapshot.suboverflowed ? snapshot.xmin : snapshot.xmax) > kMostSearchedXids) return false;
+  if (next - (snapshot.suboverflowed ? snapshot.xmin : snapshot.xmax) > most_xids) return false;
 
   const int place = out->len;
   Append(out, state);

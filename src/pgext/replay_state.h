@@ -17,8 +17,8 @@ struct ReplayState {
 };
 
 // For the startup process, between two records. Appends a ReplayState and its lists, or returns false if
-// they would be too large.
-bool AppendReplayState(StringInfo out);
+// it would have to search more transactions than that. pg_subtrans is searched at about 20 million a second.
+bool AppendReplayState(StringInfo out, uint32 most_xids);
 
 // Call after StartupXLOG() has taken its checkpoint's counters, and before it starts the SLRUs.
 void RestoreCounters(const ReplayState& state);

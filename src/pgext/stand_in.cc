@@ -10,6 +10,7 @@
 #include "pgext/commit_times.h"
 #include "pgext/replay_state.h"
 #include "pgext/shared/shim.h"
+#include "pgext/waypoints.h"
 
 namespace pgdiode {
 namespace {
@@ -28,7 +29,13 @@ static_assert(offsetof(StandInFile, state) + sizeof(ReplayState) == sizeof(Stand
 XLogReaderState* replay_reader = nullptr;  // Once this start has no more to skip.
 XLogRecPtr last_unskippable = 0;           // The start of the last record whose effect no stand-in holds.
 bool replay_failed = false;
-StandInFile* loaded = nullptr;  // Until replay has got there.
+// The stand-in or waypoint at which replay resumes. It has a `state` until replay has got there.
+struct {
+  const char* name;
+  XLogRecPtr last_record, position;
+  TimestampTz last_commit;
+  ReplayState* state;
+} resumption;
 
 ControlFileData& ReadPgControl() {
   bool sound = false;
@@ -37,20 +44,22 @@ ControlFileData& ReadPgControl() {
   return *control;
 }
 
-uint32 ChecksumOf(const StandInFile& file, size_t size) {
+template <typename File>
+uint32 ChecksumOf(const File& file, size_t size) {
   return InlineCrc32c(std::string_view(reinterpret_cast<const char*>(&file), size).substr(sizeof(uint32)));
 }
 
 // Null if there is none.
-StandInFile* ReadStandInFile(size_t& size) {
-  const int file = open(kStandInPath, O_RDONLY | O_CLOEXEC);
+template <typename File>
+File* ReadWholeFile(const char* path, size_t& size) {
+  const int file = open(path, O_RDONLY | O_CLOEXEC);
   if (file < 0) return nullptr;
   struct stat facts {};
   size = fstat(file, &facts) == 0 ? facts.st_size : 0;
   void* const bytes = MemoryContextAlloc(TopMemoryContext, size);
-  const bool whole = size >= sizeof(StandInFile) && read(file, bytes, size) == facts.st_size;
+  const bool whole = size >= sizeof(File) && read(file, bytes, size) == facts.st_size;
   close(file);
-  return whole ? static_cast<StandInFile*>(bytes) : nullptr;
+  return whole ? static_cast<File*>(bytes) : nullptr;
 }
 
 // The file is not synced. If it is lost or torn, the next start only replays more.
@@ -69,7 +78,8 @@ XLogRecPtr StartOfRecordBefore(XLogRecPtr position) {
 }
 
 void DraftStandIn(int /*code*/, Datum /*argument*/) {
-  if (replay_failed || !reachedConsistency || standbyState != STANDBY_SNAPSHOT_READY) return;
+  constexpr uint32 kMostSearchedXids = 20'000'000;
+  if (!ReplayCanBeResumed()) return;
   const XLogRecPtr position = GetXLogReplayRecPtr(nullptr);
   const StandInFile draft{.header = {.last_record = StartOfRecordBefore(position), .position = position},
                           .least_redo = last_unskippable,
@@ -77,24 +87,20 @@ void DraftStandIn(int /*code*/, Datum /*argument*/) {
   StringInfoData bytes;
   initStringInfo(&bytes);
   appendBinaryStringInfo(&bytes, reinterpret_cast<const char*>(&draft), offsetof(StandInFile, state));
-  if (AppendReplayState(&bytes)) WriteStandInFile(O_CREAT | O_TRUNC, bytes.data, bytes.len);
+  if (AppendReplayState(&bytes, kMostSearchedXids))
+    WriteStandInFile(O_CREAT | O_TRUNC, bytes.data, bytes.len);
 }
 
-// The parts of CheckPointGuts() that write what replay has changed. The mirror writes pg_twophase, and each
-// start makes pg_subtrans anew.
 void FlushReplayedChanges() {
-  CheckPointRelationMap();
-  CheckPointReplicationOrigin();
-  CheckPointCLOG();
-  CheckPointCommitTs();
-  CheckPointMultiXact();
+  SyncWhatIsOwed();
+  WriteReplayedLogs();
   CheckPointBuffers(CHECKPOINT_IS_SHUTDOWN | kCheckpointFast);
   ProcessSyncRequests();
 }
 
 void CompleteStandIn(int code, Datum /*argument*/) {
   size_t size = 0;
-  StandInFile* const file = code == 0 ? ReadStandInFile(size) : nullptr;
+  StandInFile* const file = code == 0 ? ReadWholeFile<StandInFile>(kStandInPath, size) : nullptr;
   if (file == nullptr || file->header.version != 0) return;
   if (const ControlFileData& control = ReadPgControl();
       control.state != DB_SHUTDOWNED_IN_RECOVERY || control.checkPointCopy.redo < file->least_redo)
@@ -134,13 +140,23 @@ void ReadNextAt(XLogReaderState& reader, XLogRecPtr record) {
 void LoadStandIn() {
   size_t size = 0;
   const XLogRecPtr approved = LedgerOfMirror() != nullptr ? LedgerOfMirror()->stand_in() : 0;
-  if (approved != 0) loaded = ReadStandInFile(size);
+  StandInFile* const loaded = approved != 0 ? ReadWholeFile<StandInFile>(kStandInPath, size) : nullptr;
   unlink(kStandInPath);
   if (approved == 0) return;
   if (loaded == nullptr || loaded->header.crc != ChecksumOf(*loaded, size) ||
       loaded->header.position != approved || loaded->header.control_crc != ReadPgControl().crc)
     ereport(FATAL, errmsg_internal("the stand-in checkpoint has changed since the mirror checked it"));
-  RestoreCounters(loaded->state);
+  resumption = {"stand-in checkpoint", loaded->header.last_record, approved, loaded->last_commit,
+                &loaded->state};
+}
+
+void LoadWaypoint(XLogRecPtr approved) {
+  size_t size = 0;
+  auto* const loaded = ReadWholeFile<WaypointFile>(kWaypointPath, size);
+  if (loaded == nullptr || loaded->header.crc != ChecksumOf(*loaded, size) ||
+      loaded->header.position != approved)
+    ereport(FATAL, errmsg_internal("the waypoint has changed since the mirror checked it"));
+  resumption = {"waypoint", loaded->header.last_record, approved, loaded->last_commit, &loaded->state};
 }
 
 }  // namespace
@@ -190,6 +206,23 @@ void NoteServerRecord(XLogReaderState* reader) {
     }
   }
   last_unskippable = reader->ReadRecPtr;
+  GiveUpWaypoint();
+}
+
+XLogRecPtr LastUnskippableRecord() { return last_unskippable; }
+
+bool ReplayCanBeResumed() {
+  return !replay_failed && reachedConsistency && standbyState == STANDBY_SNAPSHOT_READY;
+}
+
+// The mirror writes pg_twophase, and each start makes pg_subtrans anew. CheckPointTwoPhase() would leave
+// files of transactions that are later than a waypoint, which PostgreSQL 17.10 fails to remove.
+void WriteReplayedLogs() {
+  CheckPointRelationMap();
+  CheckPointReplicationOrigin();
+  CheckPointCLOG();
+  CheckPointCommitTs();
+  CheckPointMultiXact();
 }
 
 // The startup process has the same exit code after an error as after a request to stop.
@@ -200,28 +233,30 @@ void SettleCountersAtStart(const char* directory) {
   if (MyBackendType != B_STARTUP || BoardOfMirror() == nullptr ||
       std::string_view(directory) != "pg_replslot" || std::exchange(looked, true))
     return;
-  LoadStandIn();
+  const WaypointBoard* const waypoints = WaypointsOfMirror();
+  waypoints != nullptr && waypoints->resumes ? LoadWaypoint(waypoints->needed_from) : LoadStandIn();
+  if (resumption.state != nullptr) RestoreCounters(*resumption.state);
+  KeepWaypoint();
   ForgetUnkeptCommitTimes(ReadPgControl());
 }
 
 // The first record sends the reader to the last one that was replayed. Passing over that one has PostgreSQL
 // itself publish the position, find the files consistent, and check the next record's link to it.
 bool SkipsRecord(XLogReaderState* reader) {
-  if (loaded != nullptr && reader->ReadRecPtr < loaded->header.last_record) {
-    ReadNextAt(*reader, loaded->header.last_record);
+  if (resumption.state != nullptr && reader->ReadRecPtr < resumption.last_record) {
+    ReadNextAt(*reader, resumption.last_record);
     return true;
   }
   if (BoardOfMirror() != nullptr && std::exchange(replay_reader, reader) == nullptr)
     before_shmem_exit(DraftStandIn, 0);
-  if (loaded == nullptr) return false;
-  if (reader->EndRecPtr != loaded->header.position)
-    ereport(FATAL, errmsg_internal("no record ends at the stand-in checkpoint"));
-  RestoreTransactions(loaded->state);
-  BoardOfMirror()->commit_before_stand_in = loaded->last_commit;
-  pfree(std::exchange(loaded, nullptr));
+  if (resumption.state == nullptr) return false;
+  if (reader->EndRecPtr != resumption.position)
+    ereport(FATAL, errmsg_internal("no record ends at the %s", resumption.name));
+  RestoreTransactions(*std::exchange(resumption.state, nullptr));
+  BoardOfMirror()->commit_before_stand_in = resumption.last_commit;
   ereport(
       LOG,
-      errmsg_internal("replay resumes at the stand-in checkpoint %X/%X",
+      errmsg_internal("replay resumes at the %s %X/%X", resumption.name,
                       static_cast<uint32>(reader->EndRecPtr >> 32), static_cast<uint32>(reader->EndRecPtr)),
       errhidecontext(true));
   return true;

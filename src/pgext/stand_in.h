@@ -16,6 +16,13 @@ bool TendStandIn();
 
 // Call before each record of RM_XLOG_ID or RM_DBASE_ID is replayed.
 void NoteServerRecord(XLogReaderState* reader);
+// The start of the last of those whose effect no stand-in holds, or 0.
+XLogRecPtr LastUnskippableRecord();
+// Whether the startup process has a state that a later start could take over.
+bool ReplayCanBeResumed();
+// The parts of CheckPointGuts() that write what replay has changed, but for the buffers. They sync only a
+// part.
+void WriteReplayedLogs();
 // Call with each message that is logged.
 void NoteReplayFailure(const ErrorData& message);
 

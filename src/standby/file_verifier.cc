@@ -20,7 +20,8 @@ constexpr size_t kMaxAlarms = 100;  // Readers can raise as many as they like.
 
 FileVerifier::FileVerifier(const DirectoryGuard::Options& options, WalFeed& feed,
                            std::function<void()> on_damage, const std::optional<PastInstance>& past)
-    : scrub_within_(options.scrub_within),
+    : pgdata_(options.pgdata),
+      scrub_within_(options.scrub_within),
       lay_out_past_(past ? past->lay_out_files : nullptr),
       tap_(feed, options.pgdata),
       feed_(past ? feed : tap_),
@@ -67,8 +68,9 @@ int FileVerifier::page_map() {
   return guard_.With([](const auto& guard) { return guard->page_map(); });
 }
 
-void FileVerifier::Guard() {
+void FileVerifier::Guard(std::optional<uint64_t> disk_reserve_bytes) {
   if (lay_out_past_) return;
+  guard_.With([&](const auto& guard) { images_.emplace(pgdata_, guard->waypoints(), disk_reserve_bytes); });
   shared_.With([](Shared& shared) { shared.cleared = true; });
   thread_ = StartThread("standby-files", [this](const std::stop_token& stop) { Run(stop); });
 }
@@ -77,6 +79,7 @@ void FileVerifier::Release() {
   if (lay_out_past_) return;
   shared_.With([](Shared& shared) { shared.cleared = shared.consistent = false; });
   thread_ = {};
+  images_.reset();
   Signal done;
   const std::jthread resting = StartThread("standby-files", [&](const std::stop_token& stop) {
     const Result<> rested = guard_.With([&](const auto& guard) { return guard->Rest(stop); });

@@ -5,6 +5,7 @@
 #include "standby/feed/wal_tap.h"
 #include "standby/process/replay_delay.h"
 #include "standby/standby.h"
+#include "standby/storage/image_keeper.h"
 
 namespace pgdiode {
 
@@ -22,8 +23,8 @@ class FileVerifier {
   // For the supervisor's thread. The standby may start only if Clear() succeeds. Guard() follows its start,
   // and Release() its end.
   Result<> Clear(const std::stop_token& stop);
-  int page_map();  // As in DirectoryGuard.
-  void Guard();
+  int page_map();                                               // As in DirectoryGuard.
+  void Guard(std::optional<uint64_t> disk_reserve_bytes = {});  // As in StandbyConfig.
   void Release();
 
   // The rest are for any thread.
@@ -76,6 +77,7 @@ class FileVerifier {
   auto IfChecked(Use use);
   void NoteDamage(const std::string& what);
 
+  const Path pgdata_;
   const Duration scrub_within_;
   const std::function<Result<int>()> lay_out_past_;
   int overlay_ = -1;  // What that last returned.
@@ -84,6 +86,7 @@ class FileVerifier {
   const std::function<void()> on_damage_;
   Guarded<std::unique_ptr<DirectoryGuard>> guard_;  // Held while the disk works.
   mutable Guarded<Shared> shared_;
+  std::optional<ImageKeeper> images_;  // From Guard() until Release().
   std::jthread thread_;
 };
 

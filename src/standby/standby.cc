@@ -27,6 +27,14 @@ namespace {
 
 constexpr Duration kFirstStateWithin = 1s;
 
+Lsn WaypointDistance(const StandbyConfig& config, int version) {
+  // Waypoints cut the time after a crash from minutes to seconds. They are off for a newer PostgreSQL, since
+  // one change to its redo functions could make them wrong. Raise this once scripts/soak-restarts has passed
+  // with it. See journal/waypoints.md.
+  constexpr int kNewestSoakedMajor = 18;
+  return version / 10000 <= kNewestSoakedMajor ? config.waypoint_mb << 20 : 0;
+}
+
 // The shell of the Supervisor and the AdmissionPolicy: it starts, opens and stops postmasters as they decide.
 class SupervisedStandby final : public Standby {
  public:
@@ -37,8 +45,9 @@ class SupervisedStandby final : public Standby {
         own_feed_(feed),
         shared_(Shared(inventory, directory_.ReadNote(kSuperuserNote))),
         verifier_(
-            {directory_.path(), config_.layout, version, config_.scrub_within, config_.peers}, feed,
-            [this] { EndServer(); }, directory_.past()),
+            {directory_.path(), config_.layout, version, config_.scrub_within, config_.peers,
+             WaypointDistance(config_, version)},
+            feed, [this] { EndServer(); }, directory_.past()),
         thread_(StartThread("standby", [this](const std::stop_token& stop) { Run(stop); })) {}
 
   StandbyStatus Status() const override {
@@ -182,7 +191,7 @@ class SupervisedStandby final : public Standby {
         directory_.bulletin(), storage->descriptors(), config_.log_backlog));
     shared_.With([&](Shared& now) { now.server = server; });
     starts_ = admission_.With(std::mem_fn(&AdmissionPolicy::NoteStart));
-    verifier_.Guard();
+    verifier_.Guard(config_.disk_reserve_bytes);
     RunningServer running({config_, directory_, *server, feed_, *storage, file_copies_, wake_}, limits_, libc,
                           preload, stop);
     const Result<int> signal = Follow(*server, running, *storage, stop);

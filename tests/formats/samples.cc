@@ -167,7 +167,8 @@ Result<> OfCleanStop(const Path& pgdata) {
     manifest.Advance(end);
   }
   TRY(file.Save(manifest));
-  TRY(SaveTagUndo(pgdata, manifest));
+  TRY(DraftTagUndo(pgdata, manifest));
+  TRY(KeepTagUndo(pgdata));
   const ByteSource flat = TRY(ExportFlat(manifest, RealDisk(), pgdata));
   return RealDisk().ReplaceFile(pgdata.parent_path() / "manifest.reply", AsText(TRY(flat())));
 }

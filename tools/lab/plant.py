@@ -59,6 +59,11 @@ class _Relative(Primary):
         self.dsn = make_conninfo(primary.dsn, port=port)
         self.sender_dsn = make_conninfo(primary.sender_dsn, port=port)
 
+    def catch_up(self) -> None:
+        lsn = self._historian.primary.lsn()
+        query = "SELECT pg_last_wal_replay_lsn() >= %s::pg_lsn"
+        wait_for(lambda: bool(self.value(query, lsn)), f"{self.name} to replay {lsn}", PATIENCE)
+
 
 class Spare(_Relative):
     """A streaming standby that can take the primary's place. The sender knows of it from its next start."""
@@ -81,11 +86,6 @@ class Spare(_Relative):
         with contextlib.suppress(LabError):
             wait_for(lambda: int(self.value(slots)) >= aware, f"the senders' slots on {self.name}", 15)
 
-    def catch_up(self) -> None:
-        lsn = self._historian.primary.lsn()
-        query = "SELECT pg_last_wal_replay_lsn() >= %s::pg_lsn"
-        wait_for(lambda: bool(self.value(query, lsn)), f"{self.name} to replay {lsn}", PATIENCE)
-
     def become_synchronous(self) -> None:
         primary = self._historian.primary
         reload(primary, synchronous_standby_names="walreceiver")
@@ -99,6 +99,23 @@ class Spare(_Relative):
         # Not pg_promote(), whose own snapshot would hold up the replay that it waits for.
         self.site.run([self.bin_dir / "pg_ctl", "promote", "-D", self.home / "data", f"--timeout={PATIENCE}"])
         self._historian.primary = self
+
+
+class StockStandby(_Relative):
+    """A streaming standby that is never promoted, and that no sender knows of."""
+
+    def __init__(self, lab: Lab) -> None:
+        super().__init__(lab, "h1-stock", _ALONE)
+        self.clone(lab.historian.primary)
+        start(self)
+
+    def follow(self, spare: Spare) -> None:
+        """Call once the spare has been made, and before it is promoted."""
+        self.catch_up()
+        spare.sql("SELECT pg_create_physical_replication_slot('h1_stock', true)")
+        with (self.data_dir / "postgresql.auto.conf").open("a") as file:
+            print(f"primary_conninfo = '{spare.sender_dsn}'", file=file)
+        self.sql("SELECT pg_reload_conf()")
 
 
 def start(server: Postgres) -> None:

@@ -13,14 +13,13 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
-import psutil
-
-from lab import arguments, compare, plant
+from lab import arguments, compare, plant, stock_files
 from lab.daemon import end
 from lab.installation import Lab
 from lab.node import Mirror
 from lab.options import Options
-from lab.soak_workload import Reader, Writer
+from lab.power import VolatileDisk
+from lab.soak_workload import Indexer, Reader, Writer
 from lab.waiting import wait_for
 
 # A stand-in is used once it saves a segment of replay.
@@ -31,6 +30,7 @@ PRIMARY_SETTINGS = {
     "checkpoint_timeout": "30s",
     "wal_keep_size": "128MB",
 }
+MIRROR_CONFIG = {"mirror": {"postgres.waypoint_mb": 1}, "audit-mirror": {"postgres.waypoint_mb": 4}}
 
 _MIRROR_EVENTS = ["stops"] * 3 + ["kills"] * 3 + ["power cuts"] * 2 + ["crashes of PostgreSQL"]
 _PLANT_EVENTS = ["checkpoints", "silences"] * 3 + [
@@ -42,8 +42,18 @@ _PLANT_EVENTS = ["checkpoints", "silences"] * 3 + [
 # The first connection of a sender that begins again may soon end.
 _STREAMING = """SELECT pid FROM pg_stat_replication JOIN pg_replication_slots ON active_pid = pid
     WHERE slot_name = 'pgdiode' AND state = 'streaming' AND backend_start < now() - interval '0.5 s'"""
-_SECTOR_BYTES = 4096
+_RELATIONS = """SELECT pg_relation_filepath(oid) FROM pg_class
+    WHERE relname LIKE 'soak%' AND relkind IN ('r', 'i') AND relpersistence = 'p'"""
+_AT_WAYPOINT = "replay resumes at the waypoint"
 _PATIENCE = 180
+
+
+@dataclass(frozen=True)
+class Plan:
+    events: int  # For each mirror.
+    plant_seconds: float  # Between the plant's own events.
+    extra_cuts: int = 0  # Power cuts that are added to each round of nine events.
+    more_cuts: int = 0  # At most so many follow, until one has torn a page and a start has used a waypoint.
 
 
 @dataclass
@@ -53,63 +63,20 @@ class Outcome:
     alarms: list[str] = field(default_factory=list)  # Lines of the logs that doubt the files.
 
 
-class _VolatileDisk:
-    """Loses writes of a standby, as a power cut would."""
-
-    def __init__(self, mirror: Mirror) -> None:
-        self._mirror = mirror
-        self._redo = b""
-        self._files: dict[Path, tuple[int, bytes]] = {}
-
-    def remember(self) -> None:
-        """Call while the standby is stopped."""
-        self._redo = self._read_redo()
-        folders = ("base/*", "pg_xact", "pg_multixact/*", "pg_commit_ts")
-        paths = [
-            path for name in folders for path in self._mirror.data_dir.glob(f"db-*/pgdata/{name}/[0-9]*")
-        ]
-        self._files = {path: (path.stat().st_ino, path.read_bytes()) for path in paths}
-
-    def cut_power(self, chance: random.Random) -> int:
-        """Puts back half of the sectors that have changed, unless the standby has synced them since."""
-        if self._read_redo() != self._redo or self._has_stand_in():
-            return 0
-        lost = 0
-        for path, (inode, before) in self._files.items():
-            if not path.exists() or path.stat().st_ino != inode or (now := path.read_bytes()) == before:
-                continue
-            with path.open("r+b") as file:
-                for at in range(0, min(len(before), len(now)), _SECTOR_BYTES):
-                    sector = before[at : at + _SECTOR_BYTES]
-                    if sector != now[at : at + _SECTOR_BYTES] and chance.random() < 0.5:
-                        file.seek(at)
-                        file.write(sector)
-                        lost += 1
-        return lost
-
-    def _has_stand_in(self) -> bool:
-        """The standby of a killed mirror syncs its files, and only then gives its stand-in a version."""
-        files = self._mirror.data_dir.glob("db-*/pgdata/pg_wal/pgdiode.stand-in")
-        return any(any(file.read_bytes()[4:8]) for file in files)
-
-    def _read_redo(self) -> bytes:
-        return max(self._mirror.data_dir.glob("db-*/pgdata/global/pg_control")).read_bytes()[40:48]
-
-
-def _strike_mirror(mirror: Mirror, events: int, seed: int, more_cuts: int) -> Counter[str]:
+def _strike_mirror(mirror: Mirror, disk: VolatileDisk, plan: Plan, seed: int) -> Counter[str]:
     chance, tearing = random.Random(f"{seed} {mirror.name}"), random.Random(seed)
     counts: Counter[str] = Counter()
-    disk = _VolatileDisk(mirror)
+    kinds = _MIRROR_EVENTS + ["power cuts"] * plan.extra_cuts
     order: list[str] = []
-    while len(order) < events:
-        order += chance.sample(_MIRROR_EVENTS, len(_MIRROR_EVENTS))
+    while len(order) < plan.events:
+        order += chance.sample(kinds, len(kinds))
 
-    def until_a_sector_is_lost() -> Iterator[str]:
-        for _ in range(more_cuts):
-            if not counts["lost sectors"]:
-                yield from ("stops", "power cuts")
+    def until_a_waypoint_is_used() -> Iterator[str]:
+        for _ in range(plan.more_cuts):
+            if not (counts["torn pages"] and _AT_WAYPOINT in mirror.log()):
+                yield "power cuts"
 
-    for event in itertools.chain(order[:events], until_a_sector_is_lost()):
+    for event in itertools.chain(order[: plan.events], until_a_waypoint_is_used()):
         # One in six strikes a mirror that is still starting.
         if event == "crashes of PostgreSQL" or chance.random() < 5 / 6:
             mirror.wait_until(lambda _: mirror.answers(), "answer", _PATIENCE)
@@ -120,27 +87,17 @@ def _strike_mirror(mirror: Mirror, events: int, seed: int, more_cuts: int) -> Co
             continue
         if event == "stops":
             mirror.stop()
-            disk.remember()
         elif event == "kills":
             mirror.kill_alone()
         else:
-            mirror.pause()
-            end(mirror.processes() + _orphans(mirror))
-            mirror.reboot()
-            counts["lost sectors"] += disk.cut_power(tearing)
+            counts += disk.cut_power(tearing)
         mirror.start()
     return counts
 
 
-def _orphans(mirror: Mirror) -> list[psutil.Process]:
-    """The standby of a mirror that was killed may still be stopping."""
-    home = str(mirror.data_dir.resolve())
-    return [
-        process for process in psutil.process_iter(["cwd"]) if (process.info["cwd"] or "").startswith(home)
-    ]
-
-
-def _strike_plant(lab: Lab, spares: list[plant.Spare], seconds: float, done: threading.Event) -> Counter[str]:
+def _strike_plant(
+    lab: Lab, spares: list[plant.Spare], stock: plant.StockStandby, seconds: float, done: threading.Event
+) -> Counter[str]:
     historian, chance = lab.historian, random.Random(lab.options.seed)
     counts: Counter[str] = Counter()
     while True:
@@ -159,6 +116,7 @@ def _strike_plant(lab: Lab, spares: list[plant.Spare], seconds: float, done: thr
             else:
                 spares.reverse()
                 spares[0].follow()
+                stock.follow(spares[0])
                 plant.fail_over(historian, spares[0], crash=event == "failovers")
             wait_for(lambda: historian.primary.sql(_STREAMING), "the sender to stream", _PATIENCE)
 
@@ -171,31 +129,57 @@ def _wrong_commit_times(lab: Lab, reader: Reader) -> list[str]:
     return [row[0] for row in lab.historian.primary.sql(query, xids, times)]
 
 
-def soak(
-    lab: Lab, events_per_mirror: int, seconds_between_plant_events: float, more_cuts: int = 0
-) -> Outcome:
-    """The lab must be up, with INITDB_ARGS and PRIMARY_SETTINGS. `more_cuts` end at a lost sector."""
+def _compare_files(lab: Lab, stock: plant.StockStandby, outcome: Outcome) -> None:
+    """Stops the mirrors and the stock standby, each at a restartpoint after the plant's last change."""
+    historian, primary = lab.historian, lab.historian.primary
+    plant.reload(primary, autovacuum="off")
+    vacuums = "SELECT FROM pg_stat_activity WHERE backend_type LIKE 'autovacuum%'"
+    wait_for(lambda: not primary.sql(vacuums), "autovacuum to end", _PATIENCE)
+    paths = [path for (path,) in primary.sql(_RELATIONS)]
+    next_xid = int(primary.value("SELECT pg_snapshot_xmin(pg_current_snapshot())::text"))
+    primary.sql("CHECKPOINT")
+    historian.sync(_PATIENCE)
+    stock.catch_up()
+    stock.stop()
+    for mirror in historian.mirrors:
+        mirror.stop()
+        pgdata = max(mirror.data_dir.glob("db-*/pgdata"))
+        outcome.wrong += stock_files.differences(
+            stock.data_dir, pgdata, paths, next_xid, lab.options.checksums, outcome.counts
+        )
+
+
+def soak(lab: Lab, plan: Plan) -> Outcome:
+    """The lab must be up, with INITDB_ARGS, PRIMARY_SETTINGS and MIRROR_CONFIG."""
     historian, seed, outcome = lab.historian, lab.options.seed, Outcome()
     spares = [plant.Spare(lab, number) for number in (1, 2)]
     historian.sender.stop()
     historian.sender.start()
     compare.install_amcheck(historian)
-    writers = [Writer(historian, number, seed) for number in range(5)]
-    historian.sync()
-    commit_times = historian.primary.value("SHOW track_commit_timestamp") == "on"
-    readers = [Reader(mirror, writers, commit_times) for mirror in historian.mirrors]
     done = threading.Event()
     with contextlib.ExitStack() as stack:
-        for spare in spares:
-            stack.callback(spare.kill)
-        with ThreadPoolExecutor(len(writers) + 2 * len(readers) + 1) as pool:
+        stock = plant.StockStandby(lab)
+        for server in (*spares, stock):
+            stack.callback(server.kill)
+        writers = [Writer(historian, number, seed) for number in range(5)]
+        indexer = Indexer(historian, seed)
+        historian.sync()
+        commit_times = historian.primary.value("SHOW track_commit_timestamp") == "on"
+        readers = [Reader(mirror, writers, commit_times) for mirror in historian.mirrors]
+        disks = []
+        for mirror in historian.mirrors:
+            mirror.stop()
+            disks.append(stack.enter_context(VolatileDisk.of(mirror)))
+            mirror.start()
+        with ThreadPoolExecutor(len(writers) + 2 * len(readers) + 2) as pool:
             clients = [pool.submit(w.run, done) for w in writers] + [
                 pool.submit(r.run, done) for r in readers
             ]
-            upheavals = pool.submit(_strike_plant, lab, spares, seconds_between_plant_events, done)
+            clients.append(pool.submit(indexer.run, done))
+            upheavals = pool.submit(_strike_plant, lab, spares, stock, plan.plant_seconds, done)
             try:
                 for counts in pool.map(
-                    lambda m: _strike_mirror(m, events_per_mirror, seed, more_cuts), historian.mirrors
+                    lambda mirror, disk: _strike_mirror(mirror, disk, plan, seed), historian.mirrors, disks
                 ):
                     outcome.counts += counts
                 wait_for(
@@ -213,12 +197,14 @@ def soak(
             outcome.wrong += reader.wrong + compare.corruption(mirror)
             outcome.wrong += _wrong_commit_times(lab, reader) if commit_times else []
             outcome.counts["answers"] += reader.answers
+        _compare_files(lab, stock, outcome)
     for writer in writers:
         outcome.counts += writer.counts
     logs = "".join(mirror.log() for mirror in historian.mirrors)
     outcome.counts["distinct stand-ins"] = len(
         set(re.findall("resumes at the stand-in checkpoint (.*)", logs))
     )
+    outcome.counts["starts at a waypoint"] = logs.count(_AT_WAYPOINT)
     outcome.counts["checks beside replay"] = logs.count("changed, beside replay")
     outcome.counts["rebuilds"] = logs.count("its database cannot be trusted")
     outcome.alarms = re.findall(
@@ -233,6 +219,7 @@ def main() -> int:
     parser.add_argument("--pg-bin", nargs="+", default=[Options.pg_bin], help="it runs on each in turn")
     parser.add_argument("--events", type=int, default=30, help="for each mirror, on each PostgreSQL")
     parser.add_argument("--plant-seconds", type=float, default=10, help="between the plant's own events")
+    parser.add_argument("--extra-cuts", type=int, default=0, help="power cuts to add to each nine events")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--no-checksums", action="store_true")
     args = parser.parse_args()
@@ -249,10 +236,11 @@ def main() -> int:
             pg_bin=pg_bin,
             checksums=not args.no_checksums,
             initdb_args=INITDB_ARGS,
+            config=MIRROR_CONFIG,
             primary_settings={**PRIMARY_SETTINGS, "track_commit_timestamp": seed % 2},
         )
         with Lab.up(args.dir, options) as lab:
-            outcome = soak(lab, args.events, args.plant_seconds)
+            outcome = soak(lab, Plan(args.events, args.plant_seconds, args.extra_cuts))
         print(f"{pg_bin}, seed {seed}: {dict(sorted(outcome.counts.items()))}", flush=True)
         if outcome.wrong or outcome.alarms:
             print(*outcome.wrong[:20], *outcome.alarms[:20], f"The logs are in {args.dir}", sep="\n")

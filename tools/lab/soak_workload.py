@@ -93,6 +93,48 @@ class Writer:
         session.execute(f"{'COMMIT' if commits else 'ROLLBACK'} {which}")
 
 
+class Indexer:
+    """Keeps every kind of index busy, in a table that outgrows a mirror's buffers, and cuts a table short."""
+
+    _FILL = """INSERT INTO soak_kinds (n, words, at, name)
+        SELECT random() * 1e5, ARRAY[random() * 999, random() * 9999]::int[], random(), md5(random()::text)
+        FROM generate_series(1, 200)"""
+    _CHORES = (
+        "UPDATE soak_kinds SET n = n + 1 WHERE id IN (SELECT id FROM soak_kinds TABLESAMPLE SYSTEM (0.5))",
+        "DELETE FROM soak_kinds WHERE id < (SELECT max(id) - 60000 FROM soak_kinds)",
+        "VACUUM soak_kinds",
+        "INSERT INTO soak_cut SELECT i, repeat('x', 500) FROM generate_series(1, 1000) i",
+        "DELETE FROM soak_cut WHERE id > 100",
+        "VACUUM soak_cut",
+    )
+
+    def __init__(self, historian: Historian, seed: int) -> None:
+        self._historian = historian
+        self._random = random.Random(f"{seed} kinds")
+        historian.primary.sql(
+            """CREATE EXTENSION bloom; CREATE TABLE soak_cut (id int, pad text);
+            CREATE TABLE soak_kinds (id serial PRIMARY KEY, n int, words int[], at float8, name text)
+                WITH (fillfactor = 80)"""
+        )
+        for index in (
+            "btree (n)",
+            "hash (n)",
+            "gin (words)",
+            "gist (point(at, n))",
+            "spgist (name)",
+            "brin (id)",
+            "bloom (n)",
+        ):
+            historian.primary.sql(f"CREATE INDEX ON soak_kinds USING {index}")
+
+    def run(self, done: threading.Event) -> None:
+        while not done.wait(0.1):
+            with contextlib.suppress(psycopg.OperationalError), self._historian.primary.connect() as session:
+                while not done.wait(0.1):
+                    session.execute(self._FILL)
+                    session.execute(self._random.choice(self._CHORES))
+
+
 class Reader:
     def __init__(self, mirror: Mirror, writers: list[Writer], commit_times: bool) -> None:
         self.answers = 0

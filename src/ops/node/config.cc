@@ -182,6 +182,7 @@ Result<MirrorConfig> LoadMirrorConfig(const Path& path) {
   standby.role = values.Text("role") == "live" ? StandbyConfig::kLive : StandbyConfig::kAudit;
   standby.reader_group = values.Text("postgres.reader_group");
   standby.shared_buffers_mb = values.Whole("postgres.shared_buffers_mb");
+  standby.waypoint_mb = values.Whole("postgres.waypoint_mb");
   standby.reader_memory_mb = values.Whole("postgres.reader_memory_mb");
   standby.scrub_within = FromSeconds(3600 * values.Number("postgres.scrub_hours"));
   standby.max_connections = static_cast<int>(values.Whole("postgres.max_connections"));

@@ -130,6 +130,9 @@ const SettingList& MirrorSettingList() {
        "only part of the machine"},
       {"postgres.scrub_hours", Number{0.001, 720}, Seconds(usual.scrub_within) / 3600,
        "[The scrub](failures.md#halted-damage) finds damage within this time. Less means more reading"},
+      {"postgres.waypoint_mb", Whole{0, 1e5}, static_cast<double>(usual.waypoint_mb),
+       "The WAL between two [waypoints](internals/waypoints.md), from which replay resumes after a crash. "
+       "Less means more writing, and 0 means none"},
       {"postgres.max_connections", Whole{1, 10'000}, static_cast<double>(usual.max_connections),
        "For readers"},
       {"postgres.settings", setting::Table{}, Unset{},

@@ -169,6 +169,16 @@ Record* DataOf(XLogReaderState* reader) {
   return reinterpret_cast<Record*>(XLogRecGetData(reader));
 }
 
+#if PG_VERSION_NUM >= 150000
+inline int LastBlockId(const XLogReaderState& reader) { return reader.record->max_block_id; }
+inline const DecodedBkpBlock& BlockOf(const XLogReaderState& reader, int id) {
+  return reader.record->blocks[id];
+}
+#else
+inline int LastBlockId(const XLogReaderState& reader) { return reader.max_block_id; }
+inline const DecodedBkpBlock& BlockOf(const XLogReaderState& reader, int id) { return reader.blocks[id]; }
+#endif
+
 // The mirror's own sessions come by a Unix-domain socket, and readers by TCP.
 inline bool IsReader() { return MyProcPort != nullptr && MyProcPort->laddr.addr.ss_family != AF_UNIX; }
 inline bool IsOwnSession() { return MyProcPort != nullptr && !IsReader(); }

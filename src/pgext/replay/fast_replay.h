@@ -12,6 +12,7 @@ namespace pgdiode::replay {
 const char* FindObstacle();
 
 // Has `redo` replay the reader's current record, after any leaf inserts that were taken from before it.
-void RedoFast(XLogReaderState* reader, RedoFunction redo);
+// `before_each` is called before each of those, and before that record.
+void RedoFast(XLogReaderState* reader, RedoFunction redo, RedoFunction before_each);
 
 }  // namespace pgdiode::replay

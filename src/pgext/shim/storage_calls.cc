@@ -135,7 +135,8 @@ int OpenInStorage(const char* path, int flags, unsigned mode) {
       strspn(path + kWal.size(), "0123456789ABCDEF") == kNameLength) {
     return OpenSegment(path, flags, mode);
   }
-  if ((flags & O_ACCMODE) != O_RDONLY && (name.ends_with("global/pg_control") || name == kStandInPath))
+  if ((flags & O_ACCMODE) != O_RDONLY &&
+      (name.ends_with("global/pg_control") || name == kStandInPath || name == kWaypointDraftPath))
     Ask(/*only_to_sync=*/true);
   return OpenVerified(path, flags, mode);
 }

@@ -16,6 +16,7 @@
 #include "pgext/shim/page_reads.h"
 #include "pgext/shim/snapshot_reads.h"
 #include "pgext/shim/temporary_files.h"
+#include "pgext/shim/write_barrier.h"
 
 namespace pgdiode {
 namespace {
@@ -246,6 +247,11 @@ ssize_t WriteAndMark(WriteCall write, int fd, const iovec* parts, int count, off
   if (!file || count <= 0 || offset < 0) return write(fd, parts, count, offset);
   off_t end = offset;
   for (const iovec& part : std::span(parts, count)) end += static_cast<off_t>(part.iov_len);
+  const auto has_image = [](off_t /*at*/, const char* bytes) {
+    return AwaitImageBeforeWrite(shared->waypoints(), page_layout::LsnOf(bytes));
+  };
+  if (!PageLedger::IsSlru(file) && !ForEachPage(std::span(parts, count), offset, end - offset, has_image))
+    return -1;
   for (off_t at = offset - offset % kPageSize; at < end; at += kPageSize) {
     if (shared->BeginWrite(file, PageAt(at))) continue;
     errno = ENOMEM;

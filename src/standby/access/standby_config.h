@@ -40,6 +40,7 @@ struct StandbyConfig {
   Path log_backlog;  // Where they wait while the log is full. Empty: logins then fail.
   std::map<std::string, std::string> settings;  // Each has passed CheckOperatorSetting().
   uint64_t shared_buffers_mb = 1024;
+  uint64_t waypoint_mb = 256;     // The least WAL between two waypoints. 0: none is made.
   uint64_t reader_memory_mb = 0;  // 0: an eighth of the machine's.
   int max_connections = 500;      // For readers.
   WalLayout layout;

@@ -6,6 +6,7 @@
 
 #include "pagestore/control_file.h"
 #include "pagestore/stand_in_header.h"
+#include "pagestore/waypoint_board.h"
 #include "pgformat/native.h"
 #include "pgformat/record_scanner.h"
 #include "standby/process/pgdata.h"
@@ -84,7 +85,8 @@ Result<> Storage::ProvideCheckpoint(const std::stop_token& stop) {
   const Lsn checkpoint = ParseLsn(ReadLabelField(pgdata_, "CHECKPOINT LOCATION"))
                              .value_or(ReadControlField(pgdata_, ControlField::kCheckpoint));
   const Lsn redo = TRY(ReadControlFile(pgdata_)).redo;
-  const bool has_stand_in = RealDisk().Exists(pgdata_ / kStandInPath);
+  const bool has_stand_in =
+      RealDisk().Exists(pgdata_ / kStandInPath) || RealDisk().Exists(pgdata_ / kWaypointPath);
   if (!has_stand_in && layout_.SegmentStart(checkpoint) <= redo) return {};
   const Lsn after_checkpoint = TRY(ProvideRecord(checkpoint, stop));
   // Replay skips to a stand-in at its first record, and must not have begun to stream by then.

@@ -1,0 +1,66 @@
+# Waypoints
+
+[The design](../docs/internals/waypoints.md) is in the manual.
+
+## The problem
+
+After a crash or a power cut at 50 MB/s, a mirror was closed for 128 to 160 s, because it replayed the 13.7 GB since the plant's checkpoint. A site's power cut closed all mirrors at once.
+[Stand-in checkpoints](stand-in-checkpoints.md) had cured only clean stops. A crash can tear pages, and the WAL has a page's image only at its first change after the plant's checkpoint.
+
+## Options
+
+These are computed for 50 MB/s of WAL, a disk of 250 MiB/s and 3,000 IOPS, replay at 150 MB/s and periods of 5.4 s. An index leaf packed to 1.42 kB with zstd 1.
+
+| Option | 20,000 hot leaves | 1 million | Verdict |
+|---|---|---|---|
+| Parallel redo | 10 s needs 1.4 GB/s, or 8 with checkpoints 30 minutes apart. Just reading the spool takes 7 or 45 s | The same | It grows with the plant's interval |
+| Skip records whose page is newer on the disk | The same reading, and 7 s for the leaves | Up to 333 s for the leaves | The same |
+| Open before replay ends | | | Readers would go back in time |
+| A checkpoint in place, with double writes | 3,700 IOPS, 30 MB/s and the copies | 79,000 IOPS or more | Beyond the disk |
+| The same, with torn pages rebuilt from the WAL or a sibling | 3,700 IOPS | The same | It rests on a 16-bit checksum, and siblings lose power too |
+| Redo on demand, from an index of the WAL | 13 MB/s for the index, and 4 GB of queues for each 5 minutes | The same, and 1,500 reads a second | The only way to 10 s at a million, but it needs our own redo |
+| **Waypoints** | 5.3 MB/s, 0.07 core | Closed 41 s at 25 MB/s of images | Chosen |
+
+## The prototype
+
+It ran in the extension alone, with no mirror, page map or readers, on PostgreSQL 15.20 with 4 cores, 1 GB of buffers and that capped disk. Each figure is one run.
+
+| | No waypoints | Waypoints | Also bridging |
+|---|---|---|---|
+| The disk's writes, MB/s | 43 | 56 | 62, 56 |
+| Of which images | | 4.3 | 4.5, 4.3 |
+| Requests a second | 1,123 | 1,426 | 635, 707 |
+| p99 lag with no link, ms | 84 | 105 | 120, 126 |
+| Cores | 0.40 | 0.43 | 0.56, 0.52 |
+| Replayed again, MB | 2,753, only 55 s in | 495, 785 | 445, 675 |
+| Current after a crash, s | 15.2 | 9.3, 8.6 | 5.7, 7.4 |
+
+*Bridging* writes up to 8 hot pages between two cold ones. It halved the requests, so it was kept.
+
+## What changed on the way into the mirror
+
+| Question | The prototype, or the first plan | Chosen, and why |
+|---|---|---|
+| Who packs the images | A worker in the standby | The mirror. The extension links with nothing but the C library, and may run in another system. The journal is then also tested on the disk that forgets |
+| Who restores them | Replay, into its buffers | The mirror, into the files. With buffers alone, the disk would keep stale or torn pages that the page map takes for settled: those that a vacuum marks without an image. A scrub would raise an alarm, and a sibling's copy would carry them |
+| Tags as of the waypoint | Save the map and its undo log with each waypoint | Tags as of the journal's end. The undo log of one period has 2 million changes, or 28 MB. But replay reads no old page that the journal covers, so 8 MB of WAL are enough. Putting off the map's commit until the next waypoint was the other way, and would not have served a stop |
+| A full ring | Replay waits | The waypoint is void. The ring grew from 64 to 256 MB, since all hot leaves come within a fraction of a second. It begins again at its start whenever it is empty, so it takes only the memory of its longest backlog |
+| A hot page in a bridge | Written at once | Only if that needs no sync. Otherwise replay could wait for the page's lock through a sync of `pg_control` and one of the journal |
+| Pages of visibility maps | Left out if hot | Always written. The mirror would otherwise find a bit that a skipped record has cleared |
+| Which pages need no image | 8 MB of entries, one for each page | A bitmap for each 256 pages, which stays in the processor's cache |
+| PostgreSQL's sync of all files after a crash | Before replay | Before the first waypoint or restartpoint. It would have waited for the restored pages |
+
+The price of never waiting is that a load with far more hot pages than the ring holds, such as a million leaves, gets no waypoint. A ring that spills unpacked pages to the disk would be the next thing to try.
+
+## What the soak found
+
+- A start whose first draft came before its first image made no journal for that stretch, so the next start saw a gap and ignored all later images. That happened once in about 300 power cuts.
+  The page map refused the page, and the mirror replayed from the plant's checkpoint, so no answer was wrong.
+- The first model of the disk lost writes that had been synced. PostgreSQL overwrites its environment, and the library had kept a pointer into it.
+
+## Wrong guesses
+
+- That waypoints would cost requests. With bridging they save some, and cost bytes.
+- That images would pack 3 to 1. They pack 5.8 to 1, and noisier keys will do worse.
+- That the page map would need a durable copy for each waypoint.
+- That `minRecoveryPoint` could be the journal's barrier. It can name the record in progress, before that record's image exists.

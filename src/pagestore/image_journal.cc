@@ -1,0 +1,192 @@
+#include "pagestore/image_journal.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <set>
+
+#include "pgformat/native.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr std::string_view kPrefix = "pgdiode.images.";
+constexpr int kPackingLevel = 1;
+// The page map's undo log reaches back to the last sync.
+constexpr Lsn kMostUnsyncedWal = 8 << 20;
+// A start would take longer over these than over the plant's own images.
+constexpr uint64_t kMostJournalBytes = uint64_t{2} << 30;
+constexpr size_t kMostPackedBytes = ZSTD_COMPRESSBOUND(WaypointBoard::kBatchImages * sizeof(PriorImage));
+
+// In the machine's byte order. One frame of zstd follows, with an array of PriorImage.
+struct BatchHead {
+  uint32_t crc;  // CRC-32C of the batch's later bytes.
+  uint32_t packed_bytes;
+  Lsn journal;      // These two tell a batch that is out of place.
+  uint64_t offset;  // In the file.
+  Lsn logged_to;    // With this batch, the journal has the images of all records up to here.
+};
+
+Path JournalPath(const Path& pgdata, Lsn begin) {
+  return pgdata / "pg_wal" / fmt::format("{}{:016X}", kPrefix, begin);
+}
+
+// In order.
+Result<std::vector<Lsn>> ListJournals(Disk& disk, const Path& pgdata) {
+  std::vector<Lsn> begins;
+  if (!disk.Exists(pgdata / "pg_wal")) return begins;
+  for (const std::string& name : TRY(disk.List(pgdata / "pg_wal"))) {
+    if (name.starts_with(kPrefix))
+      std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), begins.emplace_back(), 16);
+  }
+  return begins;
+}
+
+// Nothing unless a sound batch is at that offset.
+std::optional<BatchHead> ReadBatch(File& file, Lsn journal, uint64_t offset, Bytes& batch) {
+  batch.resize(sizeof(BatchHead));
+  if (!file.Read(offset, batch)) return std::nullopt;
+  const auto head = LoadNative<BatchHead>(batch, 0);
+  if (head.journal != journal || head.offset != offset || head.packed_bytes > kMostPackedBytes)
+    return std::nullopt;
+  batch.resize(sizeof head + head.packed_bytes);
+  if (!file.Read(offset, batch) || head.crc != Crc32c(ByteView(batch).subspan(sizeof head.crc)))
+    return std::nullopt;
+  return head;
+}
+
+}  // namespace
+
+Result<> RemoveImageJournals(Disk& disk, const Path& pgdata, Lsn from, Lsn until) {
+  for (const Lsn begin : TRY(ListJournals(disk, pgdata))) {
+    if (begin >= from && begin < until) TRY(disk.Remove(JournalPath(pgdata, begin)));
+  }
+  return {};
+}
+
+Result<> ImageJournalWriter::Drain(bool sync) {
+  using State = WaypointBoard::State;
+  // In this order, so that nothing of a later epoch is dropped.
+  const uint64_t head = board_.head;
+  const Lsn journal = board_.journal;
+  const State state = board_.state;
+  Result<> written = state.phase == State::kLogging ? Write(sync) : Result<>();
+  if (!written) board_.Break(board_.state);
+  if (!written || state.phase != State::kLogging) {
+    board_.tail = std::max<uint64_t>(board_.tail, head);
+    file_.reset();
+  }
+  const Lsn needed_from = state.phase == State::kOff ? journal + 1 : board_.needed_from.load();
+  if (needed_from > kept_from_ && RemoveImageJournals(disk_, pgdata_, 0, needed_from))
+    kept_from_ = needed_from;
+  return written;
+}
+
+Result<> ImageJournalWriter::Write(bool sync) {
+  // In this order. All images of the records before a journal are in the ring once it is named.
+  const Lsn logged = board_.logged_to;
+  const Lsn journal = board_.journal;
+  const uint64_t head = board_.head;
+  const Lsn until = std::max(logged, journal);
+  sync |= until >= board_.durable_to + kMostUnsyncedWal;
+  // Even if it gets no image, since it leads from the earlier journals to the next.
+  if (journal_ == 0 && board_.continued_at != 0) TRY(SwitchTo(board_.continued_at));
+  for (uint64_t tail = board_.tail; tail < head; board_.tail = tail) {
+    if (!sync && head - tail < WaypointBoard::kBatchImages) break;
+    const size_t slot = board_.SlotOf(tail);
+    const std::span waiting =
+        std::span(board_.ring)
+            .subspan(slot,
+                     std::min<uint64_t>({head - tail, WaypointBoard::kBatchImages, board_.capacity - slot}));
+    const auto end = std::ranges::find_if(waiting, [&](const PriorImage& image) {
+      return image.journal != waiting.front().journal || image.record > until;
+    });
+    if (end == waiting.begin()) break;
+    TRY(SwitchTo(waiting.front().journal));
+    TRY(Append({waiting.begin(), end}));
+    tail += end - waiting.begin();
+  }
+  if (!sync) return {};
+  TRY(SwitchTo(journal));
+  logged_to_ = until;
+  TRY(Append({}));
+  TRY(file_->Sync());
+  board_.durable_to = until;
+  board_.synced = board_.tail.load();
+  return {};
+}
+
+Result<> ImageJournalWriter::SwitchTo(Lsn journal) {
+  if (file_ && journal == journal_) return {};
+  logged_to_ = journal;
+  if (file_) {
+    TRY(Append({}));
+    TRY(file_->Sync());
+  }
+  journal_ = journal, size_ = 0;
+  file_ = TRY(disk_.Open(JournalPath(pgdata_, journal), Disk::Mode::kWrite));
+  return disk_.SyncDirectory(pgdata_ / "pg_wal");
+}
+
+Result<> ImageJournalWriter::Append(std::span<const PriorImage> images) {
+  if (size_ > kMostJournalBytes) return Fail("the images of changed pages take over 2 GB");
+  if (room_() < kMostPackedBytes) return Fail("the disk is nearly full");
+  batch_.resize(sizeof(BatchHead) + kMostPackedBytes);
+  const size_t packed = ZSTD_compressCCtx(packer_.get(), &batch_[sizeof(BatchHead)], kMostPackedBytes,
+                                          images.data(), images.size_bytes(), kPackingLevel);
+  if (ZSTD_isError(packed)) return Fail(fmt::format("cannot pack pages: {}", ZSTD_getErrorName(packed)));
+  const MutableBytes batch = MutableBytes(batch_).first(sizeof(BatchHead) + packed);
+  StoreNative(batch, 0, BatchHead{0, static_cast<uint32_t>(packed), journal_, size_, logged_to_});
+  StoreNative(batch, 0, Crc32c(batch.subspan(sizeof(BatchHead::crc))));
+  TRY(file_->Write(size_, batch));
+  size_ += batch.size();
+  board_.packed_bytes += batch.size();
+  return {};
+}
+
+ImageJournals ImageJournals::Scan(Disk& disk, const Path& pgdata, Lsn waypoint) {
+  ImageJournals found(disk, pgdata, waypoint);
+  Bytes batch;
+  for (const Lsn begin : ListJournals(disk, pgdata).value_or(std::vector<Lsn>())) {
+    if (begin < waypoint || begin > found.logged_to_) continue;
+    const Result<std::shared_ptr<File>> file = disk.Open(JournalPath(pgdata, begin), Disk::Mode::kRead);
+    if (!file) continue;
+    Journal& journal = found.journals_.emplace_back(Journal{begin, *file});
+    while (const std::optional<BatchHead> head = ReadBatch(**file, begin, journal.sound_bytes, batch)) {
+      journal.sound_bytes += batch.size();
+      found.logged_to_ = std::max(found.logged_to_, head->logged_to);
+    }
+  }
+  return found;
+}
+
+Result<> ImageJournals::ForEachImage(Lsn until, const std::function<Result<>(PriorImage&)>& use) const {
+  std::vector<PriorImage> images(WaypointBoard::kBatchImages);
+  std::set<PriorImage::Place> seen;
+  Bytes batch;
+  for (const Journal& journal : journals_) {
+    for (uint64_t offset = 0; offset < journal.sound_bytes; offset += batch.size()) {
+      const std::optional<BatchHead> head = ReadBatch(*journal.file, journal.begin, offset, batch);
+      const size_t size = head ? ZSTD_decompress(images.data(), std::span(images).size_bytes(),
+                                                 batch.data() + sizeof *head, head->packed_bytes)
+                               : 0;
+      if (!head || ZSTD_isError(size))
+        return Fail(JournalPath(pgdata_, journal.begin).string() + " cannot be read");
+      for (PriorImage& image : std::span(images).first(size / sizeof(PriorImage))) {
+        // A later journal has pages as of its own beginning.
+        if (image.record <= until && page_layout::LsnOf(image.page.data()) <= waypoint_ &&
+            seen.insert(image.place).second)
+          TRY(use(image));
+      }
+    }
+  }
+  return {};
+}
+
+Result<> ImageJournals::ContinueAt(Lsn position) const {
+  TRY(RemoveImageJournals(*disk_, pgdata_, position));
+  for (const Journal& journal : journals_) TRY(journal.file->Sync());
+  return disk_->SyncDirectory(pgdata_ / "pg_wal");
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,112 @@
+#include "pagestore/waypoint.h"
+
+#include "pagestore/comparison.h"
+#include "pgformat/format.h"
+#include "pgformat/native.h"
+
+namespace pgdiode {
+namespace {
+
+// Replay writes an unsettled page again, or else fails before any reader comes in.
+bool IsLongEnough(const Manifest& manifest, const std::string& path, const Expectation& file,
+                  uint64_t bytes) {
+  const size_t end = std::min<size_t>(file.tags.size(), manifest.UnsettledFrom(path).value_or(UINT32_MAX));
+  for (size_t index = bytes / kPageBytes; index < end; ++index) {
+    if (manifest.IsSettled(file, index) && !file.marked.contains(index) && !file.steps.contains(index) &&
+        (file.tags[index] & ~kNotAllVisible) != kZeroTag)
+      return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+std::optional<WaypointHeader> ParseWaypoint(ByteView bytes) {
+  if (bytes.size() < sizeof(WaypointHeader)) return std::nullopt;
+  const auto header = LoadNative<WaypointHeader>(bytes, 0);
+  if (header.crc != Crc32c(bytes.subspan(sizeof header.crc)) || header.version != WaypointHeader::kVersion)
+    return std::nullopt;
+  return header;
+}
+
+std::optional<Waypoint> Waypoint::Read(Disk& disk, const Path& pgdata) {
+  const auto header = ParseWaypoint(AsBytes(disk.ReadFile(pgdata / kWaypointPath).value_or("")));
+  if (!header) return std::nullopt;
+  ImageJournals journals = ImageJournals::Scan(disk, pgdata, header->position);
+  // Rot must not pass for a tail that was never synced.
+  if (journals.logged_to() < header->logged_to) return std::nullopt;
+  return Waypoint{*header, std::move(journals)};
+}
+
+Result<> Waypoint::Remove(Disk& disk, const Path& pgdata) {
+  if (!disk.Exists(pgdata / "pg_wal")) return {};
+  TRY(disk.Remove(pgdata / kWaypointPath));
+  // Even if it was not there, since whoever removed it may not have lived to sync that.
+  TRY(disk.SyncDirectory(pgdata / "pg_wal"));
+  return RemoveImageJournals(disk, pgdata);
+}
+
+Result<size_t> Waypoint::RestorePages(Disk& disk, const Path& pgdata, const EffectReader& names, Lsn until,
+                                      PageLedger& ledger) const {
+  constexpr size_t kMostOpenFiles = 100;
+  constexpr std::array<std::string_view, 4> kForks = {"", "_fsm", "_vm", "_init"};
+  struct Target {
+    std::shared_ptr<File> file;
+    uint64_t pages = 0;
+    PageLedger::File in_ledger;
+  };
+  std::map<PriorImage::Place, Target> targets;  // By the segment's first block.
+  size_t restored = 0;
+  TRY(journals.ForEachImage(until, [&](PriorImage& image) -> Result<> {
+    PriorImage::Place first = image.place;
+    const uint32_t index = first.block % kPagesPerSegment;
+    first.block -= index;
+    if (first.fork >= kForks.size()) return Fail("a page's image is of an unknown fork");
+    if (targets.size() > kMostOpenFiles) targets.clear();
+    const auto [found, added] = targets.try_emplace(first);
+    Target& target = found->second;
+    if (added) {
+      const std::string path =
+          SegmentOfFork(fmt::format("{}/{}{}", names.DatabasePath(first.tablespace, first.database),
+                                    first.number, kForks[first.fork]),
+                        first.block / kPagesPerSegment);
+      if (!disk.Exists(pgdata / path)) return {};
+      target.file = TRY(disk.Open(pgdata / path, Disk::Mode::kWrite));
+      target.pages = TRY(target.file->Size()) / kPageBytes;
+      target.in_ledger = ledger.Find(path);
+    }
+    // Replay has cut it off since, and will do that again before it is consistent.
+    if (index >= target.pages) return {};
+    const MutableBytes page(reinterpret_cast<uint8_t*>(image.page.data()), kPageBytes);
+    if (StateOfPage(page, image.place.block) != PageState::kZero) SetChecksum(page, image.place.block);
+    if (!ledger.BeginWrite(target.in_ledger, index)) return Fail("there is no room for a page's mark");
+    TRY(target.file->Write(uint64_t{index} * kPageBytes, page));
+    ledger.EndWrite(target.in_ledger, index, image.page.data());
+    ++restored;
+    return {};
+  }));
+  return restored;
+}
+
+std::optional<std::string> CheckLengths(const Manifest& manifest, Lsn since, const FileStamps& listed,
+                                        FileStamps& to_check) {
+  std::erase_if(to_check, [&](const auto& file) {
+    return FileName::Of(file.first).kind == FileName::kPages && manifest.UnsettledFrom(file.first) == 0U;
+  });
+  for (const std::string& path : manifest.Paths()) {
+    const Expectation& file = *manifest.Find(path);
+    if (file.written_at <= since) continue;
+    const auto found = listed.find(path);
+    const FileStamp stamp = found != listed.end() ? found->second : kAbsentFile;
+    const FileName name = FileName::Of(path);
+    if (name.kind != FileName::kPages || (stamp == kAbsentFile && !manifest.IsBusy(path))) {
+      to_check[path] = stamp;
+      continue;
+    }
+    if (!IsUnlogged(manifest, name) && !IsLongEnough(manifest, path, file, stamp.bytes)) return path;
+    to_check.erase(path);
+  }
+  return std::nullopt;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,36 @@
+// The mirror's side of a start at a waypoint. See docs/internals/waypoints.md.
+#pragma once
+
+#include "pagestore/image_journal.h"
+#include "pagestore/manifest.h"
+#include "pagestore/shared_page_map.h"
+#include "pagestore/stamps.h"
+
+namespace pgdiode {
+
+// Nothing unless the bytes are a whole waypoint.
+std::optional<WaypointHeader> ParseWaypoint(ByteView bytes);
+
+struct Waypoint {
+  WaypointHeader header;
+  ImageJournals journals;
+
+  // Nothing if there is none, or if it or the journals that it needs are damaged.
+  static std::optional<Waypoint> Read(Disk& disk, const Path& pgdata);
+  // Afterwards no power cut brings it back. Call before anything but a start from it changes a page.
+  static Result<> Remove(Disk& disk, const Path& pgdata);
+
+  // Puts each page that the records up to `until` change back as it was at the waypoint, unless the first of
+  // them gives it whole. Such a page then counts as written in `ledger`. Nothing is synced. Returns how many.
+  Result<size_t> RestorePages(Disk& disk, const Path& pgdata, const EffectReader& names, Lsn until,
+                              PageLedger& ledger) const;
+};
+
+// A table's or an index's pages are verified as they are read. So if the WAL after `since` has changed its
+// file, the length is all that a start must check. This does that for the files as they were `listed` before
+// the start, and takes them out of `to_check`. It adds the other files that this WAL has changed. Returns the
+// path of a file that is too short. The manifest must have been rewound to the waypoint.
+std::optional<std::string> CheckLengths(const Manifest& manifest, Lsn since, const FileStamps& listed,
+                                        FileStamps& to_check);
+
+}  // namespace pgdiode

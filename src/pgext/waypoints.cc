@@ -1,0 +1,273 @@
+#include "pgext/waypoints.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <span>
+#include <string_view>
+#include <tuple>
+#include <utility>
+
+#include "pgext/prior_images.h"
+#include "pgext/shared/shim.h"
+#include "pgext/stand_in.h"
+
+namespace pgdiode {
+namespace {
+
+using Epoch = WaypointBoard::State;
+
+// With 256 MB between waypoints, they are at least 4 s apart, and a draft waits for 2 s. By then a hot page
+// has its image, and needs no write.
+constexpr uint64 kDistancePerMicrosecond = 64;
+// About 25 ms of replay's time.
+constexpr uint32 kMostXidsForWaypoint = 500'000;
+constexpr size_t kMostBridgedPages = 8;
+constexpr TimestampTz kBetweenBridgeSyncs = 20'000;
+
+// The postmaster maps it as it loads the extension, so all of the server's processes share it.
+struct WaypointDraft {
+  // Replay fills in the rest and then sets it. The checkpointer clears it once it is done with them.
+  std::atomic<bool> pending;
+  std::atomic<pid_t> checkpointer;
+  TimestampTz due_at;
+  Epoch epoch;
+  size_t size;
+  union {
+    WaypointFile file;
+    std::array<char, 16 << 20> bytes;
+  };
+};
+WaypointDraft* const waypoint_draft =
+    static_cast<WaypointDraft*>(mmap(nullptr, sizeof(WaypointDraft), PROT_READ | PROT_WRITE,
+                                     MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+
+// The startup process's, of its last try.
+struct {
+  XLogRecPtr position = 0;
+  TimestampTz time = 0;
+  uint64 packed_bytes = 0;
+  int failures = 0;  // In a row.
+} last_draft;
+
+bool IsDraftDue() { return waypoint_draft->pending && GetCurrentTimestamp() >= waypoint_draft->due_at; }
+
+void WakeCheckpointer() {
+  static TimestampTz woken = 0;
+  const TimestampTz now = GetCurrentTimestamp();
+  if (waypoint_draft->checkpointer == 0 || now - woken < 50'000) return;
+  woken = now;
+  kill(waypoint_draft->checkpointer, SIGUSR1);
+}
+
+void Draft(WaypointBoard& board, XLogReaderState* reader, Epoch epoch, TimestampTz due_at) {
+  const WaypointFile file{.header = {.version = WaypointHeader::kVersion,
+                                     .last_record = reader->ReadRecPtr,
+                                     .position = reader->EndRecPtr,
+                                     .least_redo = LastUnskippableRecord()},
+                          .last_commit = DataOf<xl_xact_commit>(reader)->xact_time};
+  StringInfoData bytes;
+  initStringInfo(&bytes);
+  appendBinaryStringInfo(&bytes, reinterpret_cast<const char*>(&file), offsetof(WaypointFile, state));
+  const bool fits = AppendReplayState(&bytes, kMostXidsForWaypoint) &&
+                    static_cast<size_t>(bytes.len) <= waypoint_draft->bytes.size();
+  if (fits) memcpy(waypoint_draft->bytes.data(), bytes.data, waypoint_draft->size = bytes.len);
+  pfree(bytes.data);
+  if (!fits) return;
+  LogImagesSince(board, file.header.position, file.header.position);
+  if (epoch.phase == Epoch::kOff) {
+    board.needed_from = file.header.position;
+    board.state = epoch = {epoch.epoch + 1, Epoch::kLogging};
+  }
+  waypoint_draft->epoch = epoch;
+  waypoint_draft->due_at = due_at;
+  waypoint_draft->pending = true;
+}
+
+struct DirtyBuffer {
+  BufferTag tag;
+  Buffer buffer;
+
+  auto place() const {
+    const auto [tablespace, database, number] = FileOf(tag);
+    return PriorImage::Place{tablespace, database, number, static_cast<uint32>(tag.forkNum), tag.blockNum};
+  }
+  XLogRecPtr lsn() const { return page_layout::LsnOf(PageOf(buffer)); }
+};
+
+// In the files' order. One that gets another page meanwhile has been written or dropped.
+std::span<DirtyBuffer> ListDirtyBuffers() {
+  static auto* const dirty =
+      static_cast<DirtyBuffer*>(MemoryContextAllocHuge(TopMemoryContext, NBuffers * sizeof(DirtyBuffer)));
+  size_t count = 0;
+  for (Buffer buffer = 1; buffer <= NBuffers; ++buffer) {
+    if (StateOf(HeaderOf(buffer)) & BM_DIRTY) dirty[count++] = {HeaderOf(buffer)->tag, buffer};
+  }
+  std::ranges::sort(dirty, dirty + count, {}, &DirtyBuffer::place);
+  return {dirty, count};
+}
+
+// Whether a few neighbouring hot pages lead from the first of these to one that must be written. Writing them
+// too makes one request of two. It looks without locks, since a wrong guess costs only bytes.
+bool LeadsToColdPage(std::span<const DirtyBuffer> pages, XLogRecPtr waypoint) {
+  PriorImage::Place next = pages.front().place();
+  for (const DirtyBuffer& page : pages.subspan(1, std::min(pages.size() - 1, kMostBridgedPages + 1))) {
+    if (++next.block, page.place() != next) return false;
+    if (page.lsn() <= waypoint) return true;
+  }
+  return false;
+}
+
+// Afterwards no page up to the returned LSN waits for a sync as it is written.
+XLogRecPtr SyncUpToNow(WaypointBoard& board) {
+  const XLogRecPtr now = std::max(board.logged_to, board.journal);
+  XLogFlush(now);  // In recovery, it advances minRecoveryPoint.
+  SyncImages(board);
+  return now;
+}
+
+// A page that has changed since the waypoint has its image, or a record that gives it whole. Returns false if
+// it has given up.
+bool WriteColdPages(WaypointBoard& board, XLogRecPtr waypoint) {
+  const std::span<const DirtyBuffer> dirty = ListDirtyBuffers();
+  XLogRecPtr synced_to = SyncUpToNow(board);
+  TimestampTz synced_at = GetCurrentTimestamp();
+  bool wrote = false;
+  for (size_t at = 0; at < dirty.size(); ++at) {
+    if (board.state.load() != waypoint_draft->epoch) return false;
+    if (at % 1000 == 0) AbsorbSyncRequests();
+    const DirtyBuffer& page = dirty[at];
+    const bool bridges = std::exchange(wrote, false) && LeadsToColdPage(dirty.subspan(at - 1), waypoint);
+    // Replay must not wait for the page's lock meanwhile.
+    if (bridges && page.lsn() > synced_to && GetCurrentTimestamp() - synced_at > kBetweenBridgeSyncs) {
+      synced_to = SyncUpToNow(board);
+      synced_at = GetCurrentTimestamp();
+    }
+    if (!ReadRecentBuffer(FileOf(page.tag), page.tag.forkNum, page.tag.blockNum, page.buffer)) continue;
+    LockBuffer(page.buffer, BUFFER_LOCK_SHARE);
+    // The mirror holds a map on the disk against all records before the waypoint, whatever its LSN.
+    wrote = page.lsn() <= (bridges ? synced_to : waypoint) || page.tag.forkNum == VISIBILITYMAP_FORKNUM;
+    if (wrote) FlushOneBuffer(page.buffer);
+    UnlockReleaseBuffer(page.buffer);
+  }
+  return true;
+}
+
+// VoidWaypoint() breaks the epoch, and then removes the new file before the old. So either this sees the
+// break, or its rename fails or is undone.
+bool Commit(WaypointBoard& board) {
+  WaypointHeader& header = waypoint_draft->file.header;
+  const std::string_view bytes(waypoint_draft->bytes.data(), waypoint_draft->size);
+  header.crc = InlineCrc32c(bytes.substr(sizeof header.crc));
+  const int file = open(kWaypointDraftPath, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  const bool written =
+      file >= 0 && write(file, bytes.data(), bytes.size()) == std::ssize(bytes) && fsync(file) == 0;
+  if (file >= 0) close(file);
+  if (!written || board.state.load() != waypoint_draft->epoch ||
+      rename(kWaypointDraftPath, kWaypointPath) != 0 || !SyncWalDirectory())
+    return false;
+  board.needed_from = header.position;
+  return true;
+}
+
+bool Complete(WaypointBoard& board) {
+  if (!WriteColdPages(board, waypoint_draft->file.header.position)) return false;
+  WriteReplayedLogs();
+  // A page that was left out is right only once replay has passed the record that changed it.
+  waypoint_draft->file.header.logged_to = SyncUpToNow(board);
+  SyncWhatIsOwed();
+  ProcessSyncRequests();
+  return Commit(board);
+}
+
+}  // namespace
+
+WaypointBoard* WaypointsOfMirror() {
+  return LedgerOfMirror() != nullptr && waypoint_draft != MAP_FAILED ? &LedgerOfMirror()->waypoints()
+                                                                     : nullptr;
+}
+
+void KeepWaypoint() {
+  WaypointBoard* const board = WaypointsOfMirror();
+  if (board == nullptr || board->needed_from == 0) return;
+  last_draft.position = board->needed_from;
+  LogImagesSince(*board, board->needed_from, board->journal);
+}
+
+void DraftWaypointIfDue(XLogReaderState* reader) {
+  WaypointBoard* const board = WaypointsOfMirror();
+  if (board == nullptr || board->distance == 0) return;
+  const Epoch epoch = board->state;
+  const auto interval = static_cast<TimestampTz>(board->distance / kDistancePerMicrosecond);
+  if (epoch.phase == Epoch::kBroken || IsDraftDue()) return WakeCheckpointer();
+
+  // More hot pages mean fewer waypoints, and not more writing.
+  constexpr int kMostDoublings = 3;
+  const int failures = epoch.phase == Epoch::kOff ? last_draft.failures : 0;
+  const uint64 distance = std::max(board->distance << std::min(std::max(failures - 1, 0), kMostDoublings),
+                                   2 * (board->packed_bytes - last_draft.packed_bytes));
+  const XLogRecPtr end = reader->EndRecPtr;
+  const uint8 kind = KindOf(reader) & XLOG_XACT_OPMASK;
+  if (waypoint_draft->pending || end < last_draft.position + distance ||
+      end <= std::max<uint64>(board->journal, board->earliest) ||
+      (kind != XLOG_XACT_COMMIT && kind != XLOG_XACT_COMMIT_PREPARED) || !ReplayCanBeResumed())
+    return;
+  const XLogRecPtr redo = GetRedoRecPtr();
+  const TimestampTz now = GetCurrentTimestamp();
+  if (end < redo + board->distance || redo < LastUnskippableRecord() || now - last_draft.time < interval)
+    return;
+  last_draft = {end, now, board->packed_bytes, failures + 1};
+  Draft(*board, reader, epoch, now + interval / 2);
+}
+
+void GiveUpWaypoint() {
+  WaypointBoard* const board = WaypointsOfMirror();
+  if (board != nullptr && !VoidWaypoint(*board))
+    ereport(FATAL, errcode_for_file_access(), errmsg_internal("could not remove \"%s\": %m", kWaypointPath));
+}
+
+bool TendWaypoint() {
+  static bool completing = false;
+  WaypointBoard* const board = WaypointsOfMirror();
+  if (MyBackendType != B_CHECKPOINTER || board == nullptr ||
+      (*my_wait_event_info != WAIT_EVENT_CHECKPOINTER_MAIN &&
+       *my_wait_event_info != WAIT_EVENT_CHECKPOINT_WRITE_DELAY))
+    return false;
+  waypoint_draft->checkpointer = MyProcPid;
+  const bool works = IsDraftDue();
+  if (works) {
+    // If it is set, an error has ended the last call.
+    if (std::exchange(completing, true) || !Complete(*board)) board->Break(waypoint_draft->epoch);
+    completing = false;
+    waypoint_draft->pending = false;
+  }
+  if (board->state.load().phase == Epoch::kBroken) std::ignore = VoidWaypoint(*board);
+  return works;
+}
+
+void PostponeSyncAtStart(const char* directory) {
+  static bool postponed = false;
+  const std::string_view name = directory;
+  // Each restartpoint lists this one before it writes a buffer.
+  if (MyBackendType == B_CHECKPOINTER && name == "pg_logical/mappings") SyncWhatIsOwed();
+  if (MyBackendType != B_STARTUP || WaypointsOfMirror() == nullptr) return;
+  // StartupXLOG() lists the first just before it calls SyncDataDirectory(), and the second before it writes.
+  static bool past = false;
+  if (name == "pg_wal" && !past && WaypointsOfMirror()->owes_sync)
+    postponed |= std::exchange(enableFsync, false);
+  if (name == "pg_replslot" && !std::exchange(past, true)) enableFsync |= postponed;
+}
+
+void SyncWhatIsOwed() {
+  WaypointBoard* const board = WaypointsOfMirror();
+  if (board == nullptr || !board->owes_sync) return;
+  const int here = open(".", O_RDONLY | O_CLOEXEC);
+  if (here < 0 || syncfs(here) != 0)
+    ereport(PANIC, errcode_for_file_access(), errmsg_internal("could not sync the data directory: %m"));
+  close(here);
+  board->owes_sync = false;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,49 @@
+"""Steps that leave a waypoint on a mirror, and start from it."""
+
+import random
+import struct
+from collections import namedtuple
+
+from files_tools import pgdata
+from steps import filler, lsn_number
+
+from lab import wait_for
+
+OFTEN = {"postgres.waypoint_mb": 1}
+RESUMED = "replay resumes at the waypoint"
+Waypoint = namedtuple("Waypoint", "position logged_to")
+
+
+def waypoint_of(mirror):
+    """None if it has none."""
+    try:
+        header = (pgdata(mirror) / "pg_wal/pgdiode.waypoint").read_bytes()
+    except FileNotFoundError:
+        return None
+    return Waypoint(*struct.unpack_from("16xQ8xQ", header))
+
+
+def pass_waypoint(h, mirror):
+    """Returns once it has one that is later than all changes so far, and that saves a segment of replay."""
+    segment = int(h.primary.value("SELECT setting FROM pg_settings WHERE name = 'wal_segment_size'"))
+    redo = lsn_number(h.primary.value("SELECT redo_lsn::text FROM pg_control_checkpoint()"))
+    least = max(lsn_number(h.primary.lsn()), redo + 2 * segment)
+
+    def passed():
+        filler(h, 1)
+        return (waypoint := waypoint_of(mirror)) and waypoint.position > least
+
+    wait_for(passed, "a waypoint", 120)
+
+
+def cut_power(disk, mirror, seed=1):
+    """Returns whether the next start has used a waypoint."""
+    disk.cut_power(random.Random(seed))
+    return start_and_resume(mirror)
+
+
+def start_and_resume(mirror):
+    before = mirror.log().count(RESUMED)
+    mirror.start()
+    mirror.wait_for_state("live", timeout=120)
+    return mirror.log().count(RESUMED) > before

@@ -1,0 +1,214 @@
+"""After a crash a mirror resumes at its last waypoint, unless it has any doubt about that."""
+
+import contextlib
+import os
+import struct
+
+import psycopg
+import pytest
+from files_tools import DAMAGE, PAGE, builds, file_of, flip, kill, overwrite, pgdata, repairs, settle
+from kits.waypoints import OFTEN, RESUMED, cut_power, pass_waypoint, start_and_resume, waypoint_of
+from plant_tools import PATIENCE, assert_mirrored, wait_for_answer
+from steps import filler, lsn_number
+
+from lab import compare, soak_restarts, wait_for
+from lab.disk import BadDisk
+from lab.power import VolatileDisk
+
+FROM_CHECKPOINT = "from the plant's checkpoint"
+STATE = """SELECT (SELECT array_agg(n ORDER BY n) FROM t), pg_snapshot_xmin(pg_current_snapshot())::text,
+    (SELECT max(pg_xact_commit_timestamp(xmin)) FROM t)"""
+
+
+@pytest.fixture
+def start(start_lab):
+    return lambda **options: start_lab(
+        initdb_args=soak_restarts.INITDB_ARGS,
+        primary_settings={**soak_restarts.PRIMARY_SETTINGS, "checkpoint_timeout": "1h", "autovacuum": "off"},
+        config={"mirror": OFTEN},
+        **options,
+    ).historian
+
+
+@contextlib.contextmanager
+def volatile(mirror):
+    mirror.stop()
+    with VolatileDisk.of(mirror) as disk:
+        start_and_resume(mirror)
+        yield disk
+
+
+def min_recovery_point(h, mirror):
+    report = mirror.site.run([h.primary.bin_dir / "pg_controldata", pgdata(mirror).resolve()]).stdout
+    return lsn_number(report.partition("Minimum recovery ending location:")[2].split()[0])
+
+
+@pytest.mark.every_version
+def test_open_transactions_and_their_locks_outlast_power_cuts(start):
+    h = start()
+    primary, mirror = h.primary, h.mirrors[0]
+    with volatile(mirror) as disk, primary.connect() as long:
+        primary.sql("CREATE TABLE t AS SELECT 0 n; CREATE TABLE locked (); CREATE TABLE prepared ()")
+        primary.sql("BEGIN; SELECT FROM t FOR SHARE; SAVEPOINT multixact; UPDATE t SET n = 1; COMMIT")
+        primary.sql("BEGIN; SAVEPOINT s; LOCK prepared; INSERT INTO t VALUES (2); PREPARE TRANSACTION 'p'")
+        long.execute("BEGIN; LOCK locked")
+        for n in range(3, 103):
+            long.execute(f"SAVEPOINT s; INSERT INTO t VALUES ({n})")
+        pass_waypoint(h, mirror)
+        for seed in (1, 2):
+            primary.sql("INSERT INTO t VALUES (-1)")
+            h.sync()
+            assert cut_power(disk, mirror, seed)
+            assert mirror.sql(STATE) == primary.sql(STATE)
+            for table in ("locked", "prepared"):
+                with pytest.raises(psycopg.errors.LockNotAvailable):
+                    mirror.sql(f"BEGIN; LOCK {table} IN ACCESS SHARE MODE NOWAIT")
+        long.execute("COMMIT")
+        primary.sql("COMMIT PREPARED 'p'")
+        assert_mirrored(h)
+    assert FROM_CHECKPOINT not in mirror.log() and builds(mirror) == 1
+
+
+def test_a_hot_page_is_not_written_and_no_reader_gets_it_as_the_disk_has_it(start):
+    """The checkpointer is held up until a page, and a page of its map, have changed again after the draft."""
+    h = start()
+    primary, mirror = h.primary, h.mirrors[0]
+    primary.sql("CREATE TABLE t AS SELECT 0 n")
+    primary.vacuum("t")
+    settle(h)
+    pass_waypoint(h, mirror)
+    table = file_of(h, mirror, "t")
+    old, checkpointer = table.read_bytes(), mirror.process_titled("checkpointer")
+    with primary.connect() as unfinished:
+        for _ in range(20):  # A draft from before the insert would have the page written.
+            before = waypoint_of(mirror)
+            checkpointer.suspend()
+            primary.sql("INSERT INTO t VALUES (1)")
+            inserted = lsn_number(primary.lsn())
+            filler(h, 3)
+            unfinished.execute("BEGIN; INSERT INTO t VALUES (2)")
+            changed = lsn_number(unfinished.execute("SELECT pg_switch_wal()::text").fetchone()[0])
+            mirror.wait_for_lsn(f"0/{changed:X}")
+            checkpointer.resume()
+            wait_for(lambda: waypoint_of(mirror) != before, "the next waypoint", PATIENCE)
+            if waypoint_of(mirror).position > inserted:
+                break
+            unfinished.execute("ROLLBACK")
+        kill(mirror)
+        assert min_recovery_point(h, mirror) >= waypoint_of(mirror).logged_to
+        assert struct.unpack_from("II", table.read_bytes())[1] < inserted
+        overwrite(table, 0, old)
+        assert start_and_resume(mirror)
+        assert mirror.sql("SELECT count(*) FROM t") == primary.sql("SELECT count(*) FROM t")
+    assert FROM_CHECKPOINT not in mirror.log()
+
+
+def test_any_doubt_has_it_replay_from_the_plants_checkpoint(start):
+    h = start()
+    primary, mirror = h.primary, h.mirrors[0]
+    primary.sql("CREATE TABLE t AS SELECT 0 n")
+    settle(h)
+    table, wal = file_of(h, mirror, "t"), pgdata(mirror) / "pg_wal"
+    old = table.read_bytes()
+    harms = [
+        lambda: flip(wal / "pgdiode.waypoint", 60),
+        lambda: [os.truncate(journal, 10) for journal in wal.glob("pgdiode.images.*")],
+        lambda: os.truncate(table, 0),
+        lambda: overwrite(table, 0, old),  # The disk has lost a write that it had called durable.
+    ]
+    for rows, harm in enumerate(harms, 2):
+        primary.sql("INSERT INTO t VALUES (1)")
+        pass_waypoint(h, mirror)
+        kill(mirror)
+        harm()
+        mirror.start()
+
+        def count():
+            with contextlib.suppress(psycopg.Error):
+                return [mirror.value("SELECT count(*) FROM t")]
+
+        assert wait_for(count, "an answer", PATIENCE) == [rows]
+    assert builds(mirror) == 1 and DAMAGE not in mirror.log()
+
+
+def test_no_waypoint_is_replayed_across_a_record_of_a_database_or_a_tablespace(start):
+    h = start()
+    primary, mirror = h.primary, h.mirrors[0]
+    primary.sql("CREATE DATABASE other")
+    for command in ("CREATE TABLESPACE near LOCATION ''", "DROP DATABASE other"):
+        settle(h)
+        pass_waypoint(h, mirror)
+        with primary.connect() as session:
+            session.execute("SET allow_in_place_tablespaces = on")
+            before = lsn_number(primary.lsn())
+            session.execute(command)
+        h.sync()
+        assert (waypoint := waypoint_of(mirror)) is None or waypoint.position > before
+
+    # The next start keeps no images for it.
+    settle(h)
+    pass_waypoint(h, mirror)
+    kill(mirror)
+    mirror.configure({"postgres.waypoint_mb": 0})
+    assert not start_and_resume(mirror)
+    assert not [*pgdata(mirror).glob("pg_wal/pgdiode.[wi]*")]
+
+
+def test_replay_goes_on_while_the_images_cannot_be_saved(start):
+    h = start(buffers_mb=128)
+    primary, mirror = h.primary, h.mirrors[0]
+    primary.sql(
+        "CREATE TABLE t WITH (fillfactor = 10) AS SELECT 0 n, repeat('x', 900) FROM generate_series(1, 5000)"
+    )
+    mirror.stop()
+    journals = pgdata(mirror).resolve() / "pg_wal"
+    disk = BadDisk(mirror, journals)
+    start_and_resume(mirror)
+    for turn, fault in enumerate(("stall", "full"), 1):
+        pass_waypoint(h, mirror)
+        with disk.suffering(fault, then=lambda: filler(h, 10)):
+            primary.sql("UPDATE t SET n = n + 1")  # It needs more images than the ring holds.
+            wait_for_answer(mirror, "SELECT sum(n) FROM t", 5000 * turn)
+            wait_for(lambda: waypoint_of(mirror) is None, "the waypoint to go", PATIENCE)
+    pass_waypoint(h, mirror)
+    kill(mirror)
+    assert start_and_resume(mirror)
+    assert_mirrored(h)
+
+
+def test_a_mirror_that_has_resumed_gives_and_takes_pages_and_copies(start):
+    h = start(mirrors=2, checksums=False)
+    primary, (resumed, other) = h.primary, h.mirrors
+    compare.install_amcheck(h)
+    for table in ("t", "cold"):
+        primary.sql(
+            f"CREATE TABLE {table} (n int PRIMARY KEY); INSERT INTO {table} SELECT generate_series(1, 9000)"
+        )
+    settle(h)
+    with volatile(resumed) as disk:
+        pass_waypoint(h, resumed)
+        primary.vacuum("t")  # No record has an image of these pages.
+        h.sync()
+        assert cut_power(disk, resumed)
+
+        other.stop()
+        other.wipe()
+        h.receivers[0].stop()  # It has the plant's copy.
+        other.start()
+        other.wait_until(
+            lambda _: (other.data_dir / "db-1/inherited").exists(), "have the sibling's database"
+        )
+        assert not [*pgdata(other).glob("pg_wal/pgdiode.[wi]*")]
+        h.receivers[0].start()
+        other.wait_for_state("live", timeout=PATIENCE)
+
+        pass_waypoint(h, resumed)
+        kill(resumed)
+        flip(file_of(h, resumed, "cold"), PAGE - 8)
+        resumed.start()
+        wait_for(lambda: repairs(resumed), "a repair", PATIENCE)
+        wait_for_answer(resumed, "SELECT count(*) FROM cold", 9000)
+        assert RESUMED not in resumed.log().rpartition("replaced")[2]
+        assert_mirrored(h)
+        assert [compare.corruption(mirror) for mirror in h.mirrors] == [[], []]
+    assert builds(resumed) == 1 and DAMAGE not in other.log()
