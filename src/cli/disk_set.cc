@@ -5,9 +5,10 @@
 namespace pgdiode {
 namespace {
 
-constexpr uint64_t kBatchBytes = 4 << 20;
+constexpr uint64_t kBatchBytes = 2 << 20;     // The allocator maps larger blocks afresh each time.
 constexpr uint64_t kBatchContent = 32 << 20;  // A frame of zeros is tiny, but is still work for a mirror.
-constexpr off_t kReadAhead = 64 << 20;
+constexpr uint64_t kReadAhead = 32 << 20;
+constexpr off_t kAdviceBytes = 128 << 10;
 constexpr const char* kCopyAgain =
     "if you have copied it, copy it again. Otherwise export the base copy anew";
 
@@ -18,12 +19,6 @@ bool IsNamedAsPart(const Path& path) {
   const std::string text = name.string();
   const size_t copy = text.find(DiskLabel::kAfterHistorian);
   return name.extension() == DiskLabel::kExtension && text.find("-disk", copy) != std::string::npos;
-}
-
-// So that the disk works while its last frames are being opened and stored.
-void ReadAhead(const Path& path, uint64_t offset) {
-  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file) posix_fadvise(file.get(), static_cast<off_t>(offset), kReadAhead, POSIX_FADV_WILLNEED);
 }
 
 }  // namespace
@@ -130,9 +125,21 @@ Result<> DiskSet::Seek(Part& part, uint64_t position) {
   }
   const uint64_t offset = std::prev(part.offsets.upper_bound(position))->second;
   if (reader_->offset() != offset) reader_->Seek(offset);
-  ReadAhead(part.path, offset);
-  if (offset + kReadAhead > reader_->size() && &part != &parts_.back()) ReadAhead(std::next(&part)->path, 0);
+  ReadAhead(part, offset + kReadAhead);
+  if (offset + kReadAhead > reader_->size() && &part != &parts_.back())
+    ReadAhead(*std::next(&part), offset + kReadAhead - reader_->size());
   return {};
+}
+
+// So that the disk works while its last frames are being opened and stored.
+void DiskSet::ReadAhead(Part& part, uint64_t until) {
+  const uint64_t from = std::exchange(part.read_ahead_to, until);
+  if (from >= until) return;
+  const Fd file(open(part.path.c_str(), O_RDONLY | O_CLOEXEC));
+  // The kernel takes only so much advice at once.
+  for (uint64_t at = std::max(from, until - std::min(until, kReadAhead)); file && at < until;
+       at += kAdviceBytes)
+    posix_fadvise(file.get(), static_cast<off_t>(at), kAdviceBytes, POSIX_FADV_WILLNEED);
 }
 
 Result<> DiskSet::FindEnd(Part& part, RunSummary& pass) {

@@ -31,6 +31,7 @@ class DiskSet {
     FrameHeader first;
     uint64_t end = 0;                      // In its run.
     std::map<uint64_t, uint64_t> offsets;  // Of some of its frames, by position.
+    uint64_t read_ahead_to = 0;
 
     RunId run() const { return first.place.segment.run; }
   };
@@ -43,6 +44,7 @@ class DiskSet {
   Result<> FindEnd(Part& part, RunSummary& pass);
   Result<> Chain();
   Result<> Seek(Part& part, uint64_t position);
+  static void ReadAhead(Part& part, uint64_t until);
   Error Damaged(const Part& part) const;
   Error Missing(RunId run, uint64_t position) const;
 

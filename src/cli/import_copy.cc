@@ -1,3 +1,4 @@
+#include "base/work_pool.h"
 #include "cli/disk_set.h"
 #include "cli/media.h"
 #include "cli/progress.h"
@@ -29,11 +30,17 @@ class CopyServer {
         TRY(FromReceiver(channel->Send(EncodeFrames({}))));
         continue;
       }
-      if (batch_.run != fetch->run || batch_.from != fetch->from) batch_ = TRY(Read(*fetch));
-      TRY(FromReceiver(channel->Send(batch_.encoded)));
-      progress.Show(Before(fetch->run, batch_.end));
-      // A failure shows once the receiver asks for that.
-      if (batch_.end < fetch->until) batch_ = Read({fetch->run, batch_.end}).value_or(Batch{});
+      Batch batch = next_.valid() ? next_.get() : Batch{};
+      if (batch.run != fetch->run || batch.from != fetch->from) batch = TRY(Read(*fetch));
+      if (batch.end < fetch->until) {
+        // A failure shows once the receiver asks for that.
+        const auto read = std::make_shared<std::packaged_task<Batch()>>(
+            [this, next = FetchRequest{fetch->run, batch.end}] { return Read(next).value_or(Batch{}); });
+        next_ = read->get_future();
+        reader_.Add([read] { (*read)(); });
+      }
+      TRY(FromReceiver(channel->Send(batch.encoded)));
+      progress.Show(Before(fetch->run, batch.end));
     }
     return {};
   }
@@ -69,7 +76,8 @@ class CopyServer {
 
   const ReceiverConfig& config_;
   DiskSet& disks_;
-  Batch batch_;
+  std::future<Batch> next_;
+  WorkPool reader_{"read-disk", 1};
 };
 
 }  // namespace

@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kStepInterval = 100ms;
 constexpr Duration kTimeToBegin = 15s;      // A mirror leaves a source that has stalled after 10 s.
 constexpr Duration kMirrorPatience = 2min;  // With one that reads nothing, as while it restarts.
+constexpr int kBatchesPerSync = 128;        // The live log's syncs must not wait behind gigabytes.
 constexpr const char* kNoRoom = "the receiver's spool.quota_mb has no room to keep the base copy";
 
 }  // namespace
@@ -74,17 +75,35 @@ bool CopyImport::Offers(RunId run, uint64_t position) const {
   return pass != offer_.end() && Holds(pass->held, position);
 }
 
-// Returns whether to go on storing. Once the quota has evicted any of it, the spool cannot hold it whole.
-Result<bool> CopyImport::StoreNext(const FetchRequest& request, Instant now) {
-  if (!Offers(request.run, request.from)) return false;
-  const std::vector<Frame> frames = TRY(source_.Read(request));
+// Once the quota has evicted any of it, the spool cannot hold it whole. A disk that refuses the frames does
+// not keep mirrors from reading them.
+bool CopyImport::Store(const std::vector<Frame>& frames, Instant now) {
   uint64_t bytes = 0;
   for (const Frame& frame : frames) bytes += frame.header().place.bytes();
   const auto evicted = [&](const Pass& pass) { return receiver_.retention().FloorOf(pass.run).position > 0; };
-  // A disk that refuses the frames does not keep mirrors from reading them.
-  return TRY(receiver_.MakeRoomForImport(bytes, now, /*of_copy=*/true)) &&
-         std::ranges::none_of(passes_, evicted) && receiver_.Store(frames, Receiver::Origin::kCopyImport) &&
-         Holds(receiver_.spool().Held(request.run), request.from);
+  return receiver_.MakeRoomForImport(bytes, now, /*of_copy=*/true).value_or(false) &&
+         std::ranges::none_of(passes_, evicted) && receiver_.Store(frames, Receiver::Origin::kCopyImport);
+}
+
+// Returns whether to go on storing. Another thread stores each batch while the next one arrives.
+Result<bool> CopyImport::StoreNext(FetchRequest request, Instant now) {
+  const FetchRequest first = request;
+  std::future<bool> storing;
+  const auto stored = [&] { return !storing.valid() || storing.get(); };
+  for (int batch = 0;
+       batch < kBatchesPerSync && request.from < request.until && Offers(request.run, request.from);
+       ++batch) {
+    Result<std::vector<Frame>> frames = source_.Read(request);
+    const bool goes_on = stored();
+    if (!frames) return Fail(frames.error());
+    if (!goes_on || frames->empty()) return false;
+    request.from = frames->back().header().end;
+    const auto store = std::make_shared<std::packaged_task<bool()>>(
+        [this, now, own = std::move(*frames)] { return Store(own, now); });
+    storing = store->get_future();
+    storer_.Add([store] { (*store)(); });
+  }
+  return stored() && receiver_.SyncSpool() && Holds(receiver_.spool().Held(first.run), first.from);
 }
 
 Result<bool> CopyImport::ReportMissing(const FetchRequest& request) {

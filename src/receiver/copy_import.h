@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/work_pool.h"
 #include "receiver/receiver.h"
 
 namespace pgdiode {
@@ -30,7 +31,8 @@ class CopyImport {
   Result<> Begin(Instant now);
   std::optional<FetchRequest> FirstLacking() const;
   bool Offers(RunId run, uint64_t position) const;
-  Result<bool> StoreNext(const FetchRequest& request, Instant now);
+  Result<bool> StoreNext(FetchRequest request, Instant now);
+  bool Store(const std::vector<Frame>& frames, Instant now);
   Result<bool> AwaitMirrors(Instant now);
   Result<bool> ReportMissing(const FetchRequest& request);
 
@@ -48,6 +50,7 @@ class CopyImport {
   };
   std::map<std::string, Seen> seen_;  // By mirror.
   Upstreams::Source source_;
+  WorkPool storer_{"import", 1};
 };
 
 }  // namespace pgdiode

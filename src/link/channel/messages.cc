@@ -323,7 +323,10 @@ Result<std::vector<RunId>> ParseRunIds(ByteView bytes) {
 }
 
 Bytes EncodeFrames(const std::vector<Frame>& frames) {
+  size_t size = 0;
+  for (const Frame& frame : frames) size += frame.bytes().size();
   Bytes bytes;
+  bytes.reserve(size);
   for (const Frame& frame : frames) ByteWriter(bytes).Raw(frame.bytes());
   return bytes;
 }
