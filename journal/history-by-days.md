@@ -25,7 +25,7 @@ A substation keeps weeks or months of readings, and a mirror drops what its plan
 | How late rows are noticed | The count and the sum of times of each closed day, and a new reading only if they change | A count alone misses a row that comes while retention removes another |
 | A busy historian | A day of over 100 million rows is cut into hours, and there is still one restore a day | A configured length would have to be the same on two machines, and right for ever |
 | Other types | Kept as their text | The prototype refused them, which would have stopped a table's history at its first `jsonb` column |
-| A table that is absent at a midnight | The step goes on, and a closing is disputed | Waiting would never end, since that moment never changes. Wrong columns do make it wait, since the operator can mend the settings and lose nothing |
+| A table that is absent at a midnight | The step goes on, and a closing is disputed | Waiting would never end, since that moment never changes. Wrong columns do make it wait, since the operator can mend the settings and lose nothing, until the vault has a later moment at which they fit |
 | A table that is locked at a midnight | A moment five minutes later, then four times as far | Jobs that drop partitions run at midnight, and a restored moment never releases a lock |
 | Files that no list names | They stay | Sweeping them would destroy years of rows after a list had been cut short |
 | How long the vault waits for a keeper that is stuck | As long again as `past.keep_days`, or a week | Without a bound the vault fills, and then stores nothing at all |
@@ -45,3 +45,8 @@ The sort and the encoding follow each other, so the second core was idle. [Perfo
 - That the session which a mirror uses for its own checks would do. It turns TimescaleDB off, so a hypertable would have been read without its compressed rows. The packing now refuses a plant whose TimescaleDB has not loaded. Nothing here has been run against TimescaleDB.
 - That the planner could choose. Once the table had statistics, it read by the index on the key and the time, to save the sort. Each row then unpacked a group of the vault's pages, and it wrote about 2,000 readings a second.
 - That a few fixed shifts would get past a lock. A lock that outlasts the last of them would have stopped history for good.
+- That keys tell rows apart. With 50 rows of one key and time, and a 51st that came late, the late file held a copy of an old row and lacked the new one. Local times repeat each autumn, and a `date` repeats all day.
+- That a hint such as "make it NOT NULL" would help. The moment at which the column had been nullable was tried again for as long as the vault had it.
+- That a wrong `time_unit` would be plain to see. Microseconds that were taken for milliseconds lay in the far future, so nothing was kept, and nothing warned.
+- That one draft would do. A row that was on its way at midnight stayed out of sight until the closing, which can be a month later.
+- That a day whose text is not all UTF-8 could be kept as bytes. DuckDB then refused the whole directory, and unchanged rows passed for late ones, since their keys were spelt otherwise.

@@ -15,7 +15,7 @@ using history::Micros;
 
 constexpr uint64_t kBuffersMb = 128;  // Each page is read about once.
 // A transaction may have had a table or a catalog locked at midnight, as one that drops partitions does. Then
-// a moment five minutes away is tried, and next four times as far each time.
+// a moment five minutes away is tried, and next four times as far each time, but no day is passed over.
 constexpr Micros kFirstShiftsInADay = 288;
 constexpr Micros kShiftGrowth = 4;
 
@@ -120,12 +120,21 @@ class Packer {
     return NoteInLogbook(*setup_.logbook, task.series->name, task.shelf.list(), what);
   }
 
+  // Whether the plant has mended its table by that time.
+  bool FitsAt(Micros time, const Task& task) const {
+    if (!task.shelf.list().step()) return false;
+    const Result<Server> restored = Restore({.time = time}, 0);
+    if (!restored) return false;
+    auto session = history::OpenPackingSession(restored->server->private_conninfo(), config_.database, stop_);
+    return session && FindTable(*session, *task.series, task.shelf.list(), time);
+  }
+
   // The vault ends at `until`.
   void Visit(const history::Visit& visit, std::vector<Task*> tasks, Micros until) {
     const Micros day = tasks[0]->series->day;
     std::map<Task*, Error> errors;
     for (Micros away = 0; !tasks.empty() && !stop_.stop_requested();
-         away = std::max(away * kShiftGrowth, day / kFirstShiftsInADay)) {
+         away = std::clamp(away * kShiftGrowth, day / kFirstShiftsInADay, away + day)) {
       if (visit.last_position ? away > day : away > 0 && visit.time + away > until) break;
       const Result<Server> restored = Restore(visit, visit.last_position ? -away : away);
       std::erase_if(tasks, [&](Task* task) {
@@ -133,7 +142,10 @@ class Packer {
         if (packed) return errors.erase(task), true;
         errors.insert_or_assign(task, packed.error());
         // A fault of this machine's must not make it pass over a day.
-        return restored ? packed.error().code != history::kLocked : away * kShiftGrowth >= day;
+        if (!restored) return away * kShiftGrowth >= day;
+        // Nor must wrong settings, which an operator can mend and lose nothing.
+        if (packed.error().code == history::kMisfit) return away == 0 && !FitsAt(until, *task);
+        return packed.error().code != history::kLocked;
       });
     }
     for (const auto& [task, error] : errors) {

@@ -8,9 +8,9 @@ using parquet::Type;
 constexpr size_t kSignatureAndFlags = 15;
 constexpr int64_t kDaysFrom1970To2000 = 10'957;
 
-// Infinity stays the greatest or the least value, and what would pass it becomes that.
+// The infinities become `most` and `-most`, as DuckDB has them. So does what would pass `most`.
 int64_t Since1970(int64_t since_2000, int64_t offset, int64_t most) {
-  return since_2000 < -most ? since_2000 : std::min(since_2000, most - offset) + offset;
+  return since_2000 < -most ? -most : std::min(since_2000, most - offset) + offset;
 }
 
 int64_t NumberOf(Type type, ByteView bytes) {

@@ -52,6 +52,11 @@ TEST(ScheduleTest, ADayIsClosedTwoDaysBeforeThePlantMayRemoveItsFirstRow) {
               ElementsAre(std::tuple(-96, Purpose::kClose, false), std::tuple(0, Purpose::kDraft, false)));
 }
 
+TEST(ScheduleTest, TheLastDraftIsCountedAgainADayLater) {
+  EXPECT_THAT(StepPlan(Readings(), Begun(), {1, 200, Day(1)}, false).Ranges(),
+              ElementsAre(std::pair(0, Day(-3)), std::pair(Day(-1), Day(1))));
+}
+
 TEST(ScheduleTest, OnlyClosedDaysWhoseRowsHaveChangedAreReadAgain) {
   List list = Begun();
   list.Put(Slice{Day(-6), Day(-5), true, {}, Tally{5, 7}.Text()});
@@ -189,6 +194,20 @@ TEST_F(ShelfTest, LateRowsWaitOutOfSightAndOutlastThePlantsOwn) {
   EXPECT_EQ(Read(Purpose::kLateRows, Rows(102, 105)).Rows(Role::kLate), 5);
   EXPECT_EQ(slice.VisibleRows(), 100);
   EXPECT_EQ(Put(Settle(slice, true)).VisibleRows(), 105);
+}
+
+TEST_F(ShelfTest, RowsWithTheSameKeysAreToldApartByTheirValues) {
+  const auto write = [&](const std::vector<Key>& rows) {
+    const std::vector<parquet::Field> fields{{"value", 1, parquet::Type::kInt64},
+                                             {"ts", 2, parquet::Type::kInt64}};
+    const auto draft = shelf->files().Begin(fields, {1}).value();
+    for (const auto& [value, time] : rows)
+      CHECK(draft->Add(std::array{parquet::Value::Of(value), parquet::Value::Of(time)}));
+    return draft->Finish().value();
+  };
+  const RowFile all = write({{1, 1}, {5, 2}, {6, 2}, {7, 2}, {5, 2}, {8, 3}, {9, 4}});
+  const RowFile taken = write({{0, 0}, {2, 1}, {7, 2}, {5, 2}, {9, 4}, {3, 4}});
+  EXPECT_EQ(shelf->files().Subtract(all, taken, {}).value().file, write({{6, 2}, {5, 2}, {8, 3}}));
 }
 
 RC_GTEST_FIXTURE_PROP(ShelfTest, AnOperatorWhoKeepsAllHasEachRowOnceButForCorrections, (uint8_t drafts)) {

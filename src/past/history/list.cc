@@ -148,7 +148,9 @@ std::string List::Put(const Step& step) {
                   {{"moment", ToJson(step.moment)},
                    {"closed_until_us", step.closed_until},
                    {"drafted_until_us", step.drafted_until},
-                   {"table", step.table ? Json{{"oid", step.table->oid}, {"attnums", step.table->attnums}}
+                   {"table", step.table ? Json{{"oid", step.table->oid},
+                                               {"attnums", step.table->attnums},
+                                               {"names", step.table->names}}
                                         : Json()}}}});
 }
 
@@ -187,7 +189,7 @@ void List::Apply(const Json& entry) {
     step_ = {ReadMoment(step.at("moment")), TimeAt(step, "closed_until_us"),
              TimeAt(step, "drafted_until_us")};
     if (const Json& table = step.at("table"); !table.is_null())
-      step_->table = {table.at("oid"), table.at("attnums")};
+      table_ = step_->table = {table.at("oid"), table.at("attnums"), table.at("names")};
   } else {
     expired_until_ = TimeAt(entry.at("expire"), "until_us");
     while (!slices_.empty() && slices_.begin()->second.to <= expired_until_)

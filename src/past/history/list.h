@@ -62,7 +62,8 @@ struct Slice {
 // The plant's table, so that a renamed column can be followed.
 struct TableIdentity {
   uint32_t oid = 0;
-  std::vector<int32_t> attnums;  // Of the keys and the time.
+  std::vector<int32_t> attnums;    // Of the keys and the time.
+  std::vector<std::string> names;  // Theirs, for when the table is made again.
 
   bool operator==(const TableIdentity&) const = default;
 };
@@ -100,6 +101,8 @@ class List {
   Micros day() const { return day_; }
   const std::map<Micros, Slice>& slices() const { return slices_; }  // By their starts.
   const std::optional<Step>& step() const { return step_; }
+  // As of the last step at which the plant had it.
+  const std::optional<TableIdentity>& table() const { return table_; }
   Micros expired_until() const { return expired_until_; }
 
   // What the list once named and no longer does, since the last call or its start.
@@ -121,6 +124,7 @@ class List {
   Micros day_ = kDay;
   std::map<Micros, Slice> slices_;
   std::optional<Step> step_;
+  std::optional<TableIdentity> table_;
   Micros expired_until_ = 0;
   Dropped dropped_;
 };

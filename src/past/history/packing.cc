@@ -79,11 +79,17 @@ Result<uint64_t> PackSlices(std::optional<PlantTable>& table, Shelf& shelf, cons
 
 }  // namespace
 
+Result<std::optional<PlantTable>> FindTable(Connection& session, const Series& series, const List& list,
+                                            Micros time) {
+  std::optional<PlantTable> table = TRY(PlantTable::Find(session, series, list.table()));
+  if (table && !series.small() && list.slices().empty()) TRY(table->CheckTimeUnit(time));
+  return table;
+}
+
 Result<uint64_t> PackStep(Connection& session, const Series& series, Shelf& shelf, const Moment& moment,
                           bool breaks_off, const OnPackingProgress& progress, const std::stop_token& stop) {
-  const std::optional<Step> last = shelf.list().step();
-  std::optional<PlantTable> table = TRY(PlantTable::Find(session, series, last ? last->table : std::nullopt));
-  if (!table && !last) {
+  std::optional<PlantTable> table = TRY(FindTable(session, series, shelf.list(), moment.time));
+  if (!table && !shelf.list().step()) {
     return Fail(fmt::format("the plant has no table {}", series.table),
                 "check that name, its schema and history.database");
   }

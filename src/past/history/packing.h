@@ -5,6 +5,10 @@
 
 namespace pgdiode::history {
 
+// The series' table in a session of the moment `time`. Nothing if the plant had none.
+Result<std::optional<PlantTable>> FindTable(Connection& session, const Series& series, const List& list,
+                                            Micros time);
+
 using OnPackingProgress = std::function<void(uint64_t rows, uint64_t all_rows)>;
 
 // Does all that is due for a series at `moment`, whose server `session` is on, and records the step. If it is

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <boost/algorithm/string.hpp>
+#include <regex>
 
 #include "base/text/quote.h"
 #include "past/history/copy_rows.h"
@@ -25,6 +26,26 @@ Type TypeOf(uint32_t oid) { return BinaryTypes().contains(oid) ? BinaryTypes().a
 bool IsInteger(Type type) { return type >= Type::kInt16 && type <= Type::kInt64; }
 bool IsTime(Type type) { return type >= Type::kDate && type <= Type::kTimestampTz; }
 
+bool IsFloat(Type type) { return type == Type::kFloat || type == Type::kDouble; }
+int32_t PrecisionOf(int32_t typmod) { return (typmod - 4) >> 16; }
+int32_t ScaleOf(int32_t typmod) { return (typmod - 4) & 0xFFFF; }
+
+// A type with its typmod that holds the values of both.
+using FullType = std::pair<uint32_t, int32_t>;
+FullType Widest(FullType one, FullType other) {
+  if (one.first == kNumeric && other.first == kNumeric && one.second >= 0 && other.second >= 0) {
+    const auto whole_digits = [](int32_t typmod) { return PrecisionOf(typmod) - ScaleOf(typmod); };
+    const int32_t scale = std::max(ScaleOf(one.second), ScaleOf(other.second));
+    const int32_t precision = std::max(whole_digits(one.second), whole_digits(other.second)) + scale;
+    return {kNumeric, (precision << 16 | scale) + 4};
+  }
+  const Type first = TypeOf(one.first);
+  const Type second = TypeOf(other.first);
+  const bool alike = one.first == other.first || (IsInteger(first) && IsInteger(second)) ||
+                     (IsFloat(first) && IsFloat(second));
+  return {!alike ? kText : second > first ? other.first : one.first, -1};
+}
+
 std::string Identifier(const std::string& name) {
   return '"' + boost::replace_all_copy(name, "\"", "\"\"") + '"';
 }
@@ -32,6 +53,26 @@ std::string Identifier(const std::string& name) {
 // format() calls a type's output function, where a cast could run a function that the plant's users wrote.
 std::string AsText(const std::string& column) {
   return fmt::format("CASE WHEN num_nulls({0}) = 0 THEN format('%s', {0}) END", column);
+}
+
+// Matches bytes, as it does in a database in SQL_ASCII.
+constexpr const char* kUtf8 =
+    R"(^(?:[\x01-\x7f]|(?:[\xc2-\xdf]|\xe0[\xa0-\xbf]|[\xe1-\xec\xee\xef][\x80-\xbf]|\xed[\x80-\x9f]|)"
+    R"((?:\xf0[\x90-\xbf]|[\xf1-\xf3][\x80-\xbf]|\xf4[\x80-\x8f])[\x80-\xbf])[\x80-\xbf])*$)";
+
+// Only a value that cannot be UTF-8 changes, so that its column has one type and one spelling in all files.
+std::string EscapedIf(const std::string& text, const std::string& condition) {
+  return fmt::format(
+      R"(CASE WHEN {0} COLLATE "C" {1} THEN encode(convert_to({0}, 'SQL_ASCII'), 'escape') ELSE {0} END)",
+      text, condition);
+}
+
+// From an error's "0xf5 0xa1", in any language, it makes \xf5\xa1.
+std::string BytesNamedIn(const std::string& message) {
+  static const std::regex bytes("0x[0-9a-f]{2}( 0x[0-9a-f]{2})*");
+  std::smatch named;
+  std::regex_search(message, named, bytes);
+  return boost::replace_all_copy(boost::erase_all_copy(named.str(), " "), "0x", "\\x");
 }
 
 // Each row has a table's OID, its quoted name and its kind. A member of another member is read with that one.
@@ -60,6 +101,10 @@ constexpr const char* kColumns = R"(
 constexpr const char* kLacksTimescale = R"(
   SELECT EXISTS (SELECT FROM pg_extension WHERE extname = 'timescaledb')
     AND NOT EXISTS (SELECT FROM pg_settings WHERE name = 'timescaledb.enable_transparent_decompression'))";
+
+auto Misfit(std::string message, std::string hint = "") {
+  return Fail(Error{.message = std::move(message), .hint = std::move(hint), .code = kMisfit});
+}
 
 std::string LikePattern(std::string pattern) {
   if (pattern.find('.') == std::string::npos) pattern.insert(0, "public.");
@@ -119,7 +164,7 @@ Result<std::optional<PlantTable>> PlantTable::Find(Connection& session, const Se
                                    : session.Query(kNamedTable, {series.table}));
   if (members.empty()) return std::nullopt;
   if (members[0][2] != "r" && members[0][2] != "p")
-    return Fail(members[0][1] + " is not a table", "name the tables that it reads");
+    return Misfit(members[0][1] + " is not a table", "name the tables that it reads");
   PlantTable table(session, series);
   table.in_utf8_ = TRY(session.QueryValue("SHOW server_encoding")) == "UTF8";
   TRY(table.TakeMembers(members));
@@ -143,17 +188,11 @@ Result<> PlantTable::TakeMembers(const Rows& members) {
         if (member > 0) column.attnum = columns_.empty() ? 1 : columns_.back().attnum + 1;
         columns_.push_back(column);
       } else if (met->type != column.type || met->typmod != column.typmod) {
-        const Type one = TypeOf(met->type);
-        const Type other = TypeOf(column.type);
-        if (!IsInteger(one) || !IsInteger(other))
-          met->type = kText;
-        else if (other > one)
-          met->type = column.type;
-        met->typmod = -1;
+        std::tie(met->type, met->typmod) = Widest({met->type, met->typmod}, {column.type, column.typmod});
       }
     }
   }
-  if (columns_.empty()) return Fail(members[0][1] + " has no columns");
+  if (columns_.empty()) return Misfit(members[0][1] + " has no columns");
   std::vector<std::string> selects;
   for (size_t member = 0; member < members.size(); ++member) {
     std::vector<std::string> values;
@@ -183,24 +222,28 @@ Result<> PlantTable::FindOrder(const std::optional<TableIdentity>& known) {
       known && known->oid != 0 && known->oid == identity_.oid && known->attnums.size() == names.size();
   for (size_t key = 0; key < names.size(); ++key) {
     auto found = same ? std::ranges::find(columns_, known->attnums[key], &Column::attnum) : columns_.end();
+    if (found == columns_.end() && known && key < known->names.size())
+      found = std::ranges::find(columns_, known->names[key], &Column::name);
     if (found == columns_.end()) found = std::ranges::find(columns_, names[key], &Column::name);
     if (found == columns_.end())
       found = std::ranges::find_if(columns_,
                                    [&](const Column& any) { return boost::iequals(any.name, names[key]); });
     if (found == columns_.end())
-      return Fail(fmt::format("{} has no column {}", series_->table, Quoted(names[key])));
+      return Misfit(fmt::format("{} has no column {}", series_->table, Quoted(names[key])));
     order_.push_back(found - columns_.begin());
     identity_.attnums.push_back(found->attnum);
+    identity_.names.push_back(found->name);
   }
   const Column& time = columns_[order_.back()];
   if (!IsTime(TypeOf(time.type)) && !IsInteger(TypeOf(time.type))) {
-    return Fail(fmt::format("column {} of {} holds no time", Quoted(time.name), series_->table),
-                "it must be a timestamp, a date or a whole number, and the same in all tables of a pattern");
+    return Misfit(
+        fmt::format("column {} of {} holds no time", Quoted(time.name), series_->table),
+        "it must be a timestamp, a date or a whole number, and the same in all tables of a pattern");
   }
   if (nullable_.contains(time.name)) {
-    return Fail(fmt::format("column {} of {} may be null, and such a row would be in no day",
-                            Quoted(time.name), series_->table),
-                "make it NOT NULL on the plant");
+    return Misfit(fmt::format("column {} of {} may be null, and such a row would be in no day",
+                              Quoted(time.name), series_->table),
+                  "make it NOT NULL on the plant");
   }
   return {};
 }
@@ -244,6 +287,19 @@ Result<bool> PlantTable::HasRows(Micros from, Micros to) {
              fmt::format("SELECT EXISTS (SELECT FROM {} WHERE {})", source_, Between(from, to)))) == "t";
 }
 
+Result<> PlantTable::CheckTimeUnit(Micros now) {
+  // Units differ by a thousand times, so a wrong one puts every row far beyond these bounds.
+  constexpr Micros kFar = 30;
+  const Column& time = columns_[order_.back()];
+  if (!IsInteger(TypeOf(time.type)) || TRY(HasRows(now / kFar, now * 2))) return {};
+  const Rows any = TRY(session_->Query(
+      fmt::format("SELECT {0} FROM {1} WHERE {0} > 0 LIMIT 1", Identifier(time.name), source_)));
+  if (any.empty()) return {};
+  return Misfit(fmt::format("column {} of {} has numbers like {}, and none is a time of these years",
+                            Quoted(time.name), series_->table, any[0][0]),
+                "set time_unit to what they count since 1970");
+}
+
 PlantTable::Shape PlantTable::ShapeOfColumns() const {
   Shape shape;
   for (size_t index = 0; index < columns_.size(); ++index) {
@@ -251,9 +307,9 @@ PlantTable::Shape PlantTable::ShapeOfColumns() const {
     const bool sorts = std::ranges::count(order_, index) > 0;
     parquet::Field field{column.name, column.attnum, TypeOf(column.type), 0, 0, column.type, column.typmod};
     // The bits of a float, and the digits of a decimal whose scale can change, do not sort as its values do.
-    if (sorts && (field.type == Type::kFloat || field.type == Type::kDouble)) field.type = Type::kText;
+    if (sorts && IsFloat(field.type)) field.type = Type::kText;
     const parquet::Field decimal{
-        column.name, column.attnum, Type::kDecimal, (column.typmod - 4) >> 16, (column.typmod - 4) & 0xFFFF,
+        column.name, column.attnum, Type::kDecimal, PrecisionOf(column.typmod), ScaleOf(column.typmod),
         column.type, column.typmod};
     std::string expression = Identifier(column.name);
     if (column.type == kNumeric && !sorts && !numerics_as_text_ && parquet::HasValidDigits(decimal)) {
@@ -262,10 +318,9 @@ PlantTable::Shape PlantTable::ShapeOfColumns() const {
     } else if (field.type == Type::kText) {
       expression = column.type == kText || column.type == kVarchar ? fmt::format("{}::text", expression)
                                                                    : AsText(expression);
-      if (text_as_bytes_) {
-        field.type = Type::kBytes;
-        expression = fmt::format("convert_to({}, 'SQL_ASCII')", expression);
-      }
+      if (text_may_be_invalid_) expression = EscapedIf(expression, fmt::format("!~ '{}'", kUtf8));
+      if (!untranslatable_.empty())
+        expression = EscapedIf(expression, fmt::format("~ E'[{}]'", untranslatable_));
     }
     shape.fields.push_back(field);
     shape.expressions.push_back(expression);
@@ -278,14 +333,16 @@ std::invoke_result_t<Query> PlantTable::InAShapeThatFits(const Query& read) {
   constexpr std::string_view kNotANumber = "0A000";
   constexpr std::string_view kBadBytes = "22021";
   constexpr std::string_view kUntranslatable = "22P05";
-  numerics_as_text_ = text_as_bytes_ = false;
+  numerics_as_text_ = false;
   for (;;) {
     auto outcome = read();
     if (outcome) return outcome;
     const std::string& code = outcome.error().code;
     if (code == kNotANumber && !std::exchange(numerics_as_text_, true)) continue;
-    if ((code == kBadBytes || code == kUntranslatable) && !std::exchange(text_as_bytes_, true)) continue;
-    return outcome;
+    if (code == kBadBytes && !std::exchange(text_may_be_invalid_, true)) continue;
+    const std::string character = code == kUntranslatable ? BytesNamedIn(outcome.error().message) : "";
+    if (untranslatable_.find(character) != std::string::npos) return outcome;
+    untranslatable_ += character;
   }
 }
 

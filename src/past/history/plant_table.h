@@ -9,6 +9,8 @@ namespace pgdiode::history {
 
 // An Error::code. A transaction had the table locked at this moment, and so has for as long as it is served.
 inline constexpr const char* kLocked = "55P03";
+// Another. At this moment the table is not as the settings describe it.
+inline constexpr const char* kMisfit = "misfit";
 
 // Opens the superuser's session in which the tables are read.
 Result<Connection> OpenPackingSession(const std::string& conninfo, const std::string& database,
@@ -25,6 +27,8 @@ class PlantTable {
   // Adds the rows from `from` up to `to`, which begin days.
   Result<> Count(Micros from, Micros to, Census& census);
   Result<bool> HasRows(Micros from, Micros to);
+  // Fails if its times are whole numbers, and only another unit makes sense of them.
+  Result<> CheckTimeUnit(Micros now);
 
   // Writes a file for each of `readings`, which must have rows, and none between them.
   Result<std::vector<RowFile>> Read(std::span<const Reading> readings, const RowFiles& files,
@@ -67,7 +71,9 @@ class PlantTable {
   std::vector<size_t> order_;  // Of the keys and the time, in `columns_`.
   bool in_utf8_ = true;
   bool numerics_as_text_ = false;
-  bool text_as_bytes_ = false;
+  bool text_may_be_invalid_ = false;
+  std::string
+      untranslatable_;  // The characters that UTF-8 has been found to lack, as escapes of their bytes.
 };
 
 }  // namespace pgdiode::history

@@ -66,6 +66,11 @@ Result<Slice> Revise(const Slice& before, const Reading& reading, const RowFile&
       Add(slice, file, file.role);
       continue;
     }
+    // After a change of a key's type, only their number can show that rows have vanished.
+    if (file.role == Role::kRows && read.rows >= file.rows && !TRY(files.AreComparable(file, read))) {
+      Add(slice, file, Role::kReplaced);
+      continue;
+    }
     // What has come back must not count twice.
     const RowFiles::Rest rest = TRY(files.Subtract(file, read, stop));
     const std::string dispute =

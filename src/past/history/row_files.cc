@@ -4,6 +4,8 @@
 #include <fmt/ranges.h>
 #include <sodium.h>
 
+#include <unordered_map>
+
 #include "base/crypto/sha256.h"
 #include "base/fd.h"
 #include "lake/parquet/file_reader.h"
@@ -67,17 +69,68 @@ Result<Cursor> OpenSorted(const Path& path, const RowFile& file) {
   return cursor;
 }
 
-// As ORDER BY has it, with text in the order of its bytes.
-std::strong_ordering Compare(const Cursor& one, const RowFile& of_one, const Cursor& other,
-                             const RowFile& of_other) {
-  for (size_t key = 0; key < std::min(of_one.order.size(), of_other.order.size()); ++key) {
-    const auto rank = [](const Value& value) {
-      return std::tuple(!value.present, value.number, value.bytes);
-    };
-    const auto order = rank(one.row()[of_one.order[key]]) <=> rank(other.row()[of_other.order[key]]);
-    if (std::is_neq(order)) return order;
+// Reads a sorted file in runs: the rows that have the same keys and time. Most runs are one row.
+class Runs {
+ public:
+  // As ORDER BY has it, with text in the order of its bytes.
+  using Key = std::vector<std::tuple<bool, int64_t, std::string>>;
+
+  // Rows are told apart by the columns that `other` also has.
+  Runs(Cursor cursor, const RowFile& file, std::span<const parquet::Field> other)
+      : cursor_(std::move(cursor)), order_(file.order), key_(order_.size()) {
+    for (const parquet::Field& field : cursor_.fields())
+      shared_.push_back(std::ranges::count(other, field.name, &parquet::Field::name) > 0);
   }
-  return std::strong_ordering::equal;
+
+  // After the last run, hashes() is empty.
+  Result<> Next() {
+    hashes_.clear();
+    if (!std::exchange(begun_, true)) more_ = TRY(cursor_.Next());
+    for (; more_; more_ = TRY(cursor_.Next())) {
+      for (size_t part = 0; part < order_.size(); ++part) {
+        const Value& value = cursor_.row()[order_[part]];
+        const auto rank = std::tuple(!value.present, value.number, value.bytes);
+        if (hashes_.empty()) key_[part] = rank;
+        if (key_[part] != rank) return {};
+      }
+      values_.clear();
+      for (size_t column = 0; column < shared_.size(); ++column) {
+        if (shared_[column]) values_.push_back(cursor_.row()[column]);
+      }
+      hashes_.push_back(HashRow(values_, scratch_));
+    }
+    return {};
+  }
+  const Key& key() const { return key_; }
+  const std::vector<uint64_t>& hashes() const { return hashes_; }
+
+ private:
+  Cursor cursor_;
+  std::vector<size_t> order_;
+  std::vector<bool> shared_;
+  bool begun_ = false;
+  bool more_ = false;
+  Key key_;
+  std::vector<uint64_t> hashes_;
+  std::vector<Value> values_;
+  Bytes scratch_;
+};
+
+// The positions in `all` that are left when each of `taken` has taken one: its equal, or else any.
+std::vector<size_t> Untaken(std::span<const uint64_t> all, std::span<const uint64_t> taken) {
+  if (all.size() <= taken.size()) return {};
+  std::unordered_map<uint64_t, size_t> equals;
+  for (const uint64_t hash : taken) ++equals[hash];
+  std::vector<size_t> left;
+  for (size_t row = 0; row < all.size(); ++row) {
+    if (const auto equal = equals.find(all[row]); equal != equals.end() && equal->second > 0) {
+      --equal->second;
+    } else {
+      left.push_back(row);
+    }
+  }
+  left.resize(all.size() - taken.size());
+  return left;
 }
 
 // All but its role and order.
@@ -147,22 +200,28 @@ Result<RowFiles::Rest> RowFiles::Subtract(const RowFile& all, const RowFile& tak
                                           const std::stop_token& stop) const {
   if (taken.rows == 0 || all.rows == 0) return Rest{all, true};
   if (all.sha256 == taken.sha256) return Rest{{.role = all.role}};
-  Cursor left = TRY(OpenSorted(PathOf(all.sha256), all));
-  Cursor right = TRY(OpenSorted(PathOf(taken.sha256), taken));
-  const auto draft = TRY(Begin({left.fields().begin(), left.fields().end()}, all.order));
+  Cursor rows = TRY(OpenSorted(PathOf(all.sha256), all));  // It follows `left`, as far as rows are wanted.
+  Cursor of_taken = TRY(OpenSorted(PathOf(taken.sha256), taken));
+  Runs left(TRY(OpenSorted(PathOf(all.sha256), all)), all, of_taken.fields());
+  Runs right(std::move(of_taken), taken, rows.fields());
+  const auto draft = TRY(Begin({rows.fields().begin(), rows.fields().end()}, all.order));
   int64_t first_left = INT64_MAX;
   int64_t first_taken = INT64_MAX;
-  for (bool more = TRY(right.Next()); TRY(left.Next());) {
+  TRY(left.Next());
+  TRY(right.Next());
+  for (uint64_t before_run = 0, passed = 0; !left.hashes().empty();) {
     if (stop.stop_requested()) return Fail("it was interrupted");
-    while (more && std::is_gt(Compare(left, all, right, taken))) more = TRY(right.Next());
-    const int64_t time = left.row()[all.order.back()].number;
-    if (more && std::is_eq(Compare(left, all, right, taken))) {
-      first_taken = std::min(first_taken, time);
-      more = TRY(right.Next());
-    } else {
+    while (!right.hashes().empty() && right.key() < left.key()) TRY(right.Next());
+    const bool met = !right.hashes().empty() && right.key() == left.key();
+    const int64_t time = std::get<int64_t>(left.key().back());
+    if (met) first_taken = std::min(first_taken, time);
+    for (const size_t row : Untaken(left.hashes(), met ? right.hashes() : std::span<const uint64_t>())) {
       first_left = std::min(first_left, time);
-      TRY(draft->Add(left.row()));
+      for (; passed <= before_run + row; ++passed) TRY(rows.Next());
+      TRY(draft->Add(rows.row()));
     }
+    before_run += left.hashes().size();
+    TRY(left.Next());
   }
   Rest rest{TRY(draft->Finish()), first_left < first_taken};
   rest.file.role = all.role;
@@ -176,10 +235,7 @@ Result<bool> RowFiles::AreComparable(const RowFile& one, const RowFile& other) c
     std::vector<parquet::Type> types;
     for (const size_t column : file.order) {
       const parquet::Type type = cursor.fields()[column].type;
-      types.push_back(type <= kInt64       ? kInt64
-                      : type == kTimestamp ? kTimestampTz
-                      : type == kBytes     ? kText
-                                           : type);
+      types.push_back(type <= kInt64 ? kInt64 : type == kTimestamp ? kTimestampTz : type);
     }
     return types;
   };

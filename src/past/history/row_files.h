@@ -36,7 +36,8 @@ class RowFiles {
   Result<std::unique_ptr<Draft>> Begin(const std::vector<parquet::Field>& fields,
                                        std::vector<size_t> order) const;
 
-  // The rows of `all` whose keys and time no row of `taken` has. Each row there takes one.
+  // The rows of `all` whose keys and time no row of `taken` has. Each row there takes one, and of
+  // several it takes one with the same values if it can.
   struct Rest {
     RowFile file;  // With the role of `all`.
     // Whether the earliest of them is before all that were taken, as when retention has begun on a slice.

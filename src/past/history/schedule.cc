@@ -63,8 +63,10 @@ std::vector<std::pair<Micros, Micros>> StepPlan::Ranges() const {
   const Micros from = list_.expired_until();
   if (breaks_off_)
     return {{from, std::max(step_.drafted_until, StartOfDay(step_.moment.time, series_.day) + series_.day)}};
-  if (before_.drafted_until <= step_.closed_until) return {{from, step_.drafted_until}};
-  return {{from, step_.closed_until}, {before_.drafted_until, step_.drafted_until}};
+  // The last draft lacks what was on its way at midnight, and the evening of a plant that writes local time.
+  const Micros last_draft = before_.drafted_until - series_.day;
+  if (last_draft <= step_.closed_until) return {{from, step_.drafted_until}};
+  return {{from, step_.closed_until}, {last_draft, step_.drafted_until}};
 }
 
 std::vector<Reading> StepPlan::Readings(const Census& census, bool table_is_absent) const {

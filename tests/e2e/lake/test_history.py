@@ -262,3 +262,69 @@ def test_a_fork_throws_no_row_away(start_lab):
     assert "across a gap or a fork" in history(mirror, "list").stdout
     mirror.stop()
     history(mirror, "verify")
+
+
+def test_tables_that_are_odd_or_change_lose_and_double_no_row(start_lab):
+    _, h, plant = start(start_lab, mirrors=1)
+    (mirror,) = h.mirrors
+    plant.execute(
+        """CREATE TABLE month_1 (tag int, ts timestamptz(3) NOT NULL, value real, kv numeric(5, 1));
+           CREATE TABLE month_2 (tag int, ts timestamptz NOT NULL, value float8, kv numeric(4, 2));
+           INSERT INTO month_1 VALUES (1, '-infinity', 9.5, 1234.5);
+           INSERT INTO month_2 VALUES (2, '2020-01-01', 10.5, 0.25);
+           CREATE TABLE micros (tag int, ts bigint NOT NULL);
+           INSERT INTO micros VALUES (1, 1600000000000000);
+           CREATE TABLE remade (tag int, ts timestamptz NOT NULL, value int);
+           CREATE TABLE retyped (LIKE remade);
+           CREATE TABLE mended (LIKE remade)"""
+    )
+    changing = "remade", "retyped", "mended"
+    rules = {"time": "ts", "keys": "tag", "plant_keeps_days": KEEPS}
+    tables = dict.fromkeys((*changing, "micros"), rules) | {"months": rules | {"table": "month_*"}}
+    begin(h, [mirror], SETTINGS | toml.flatten({"history.tables": tables}))
+    mirror.wait_until(lambda status: "set time_unit" in " ".join(status["warnings"]), "warn", PATIENCE)
+    plant.execute("UPDATE micros SET ts = ts / 1000")
+    reach(mirror, "until_ms", 1)
+
+    today = int(time.time()) // DAY * DAY
+    with plant.transaction():
+        for table in changing:
+            plant.execute(f"INSERT INTO {table} SELECT generate_series(1, 20), to_timestamp({today}), 1")
+        plant.execute("ALTER TABLE remade RENAME tag TO point")
+    changed = time.time()
+    wait_for(lambda: time.time() > changed + 1.1 * DAY, "a midnight", PATIENCE)
+    plant.execute(
+        """CREATE TABLE new (LIKE remade); INSERT INTO new TABLE remade; DROP TABLE remade;
+           ALTER TABLE new RENAME TO remade;
+           ALTER TABLE retyped ALTER tag TYPE text; UPDATE retyped SET value = 2;
+           ALTER TABLE mended ALTER ts DROP NOT NULL"""
+    )
+    if time.time() > today + (KEEPS - 2) * DAY:
+        missed("the plant's changes came after the closing")
+    mirror.wait_until(lambda status: "may be null" in " ".join(status["warnings"]), "warn", PATIENCE)
+    plant.execute("ALTER TABLE mended ALTER ts SET NOT NULL")
+    reach(mirror, "closed_until_ms", today + DAY)
+    mirror.stop()
+
+    for table in changing:
+        assert kept(mirror, table, "value") == wanted(plant, f"SELECT value FROM {table}")
+    assert kept(mirror, "micros", "ts") == wanted(plant, "SELECT ts FROM micros")
+    assert kept(mirror, "months", "ts = '-infinity', value + 1, kv + 1") == Counter(
+        [("True", "10.5", "1235.50"), ("False", "11.5", "1.25")]
+    )
+
+
+def test_text_that_cannot_be_utf8_changes_no_other_value(start_lab):
+    _, h, plant = start(start_lab, mirrors=1)
+    (mirror,) = h.mirrors
+    for encoding in "win1252", "sql_ascii":
+        plant.execute(f"CREATE DATABASE {encoding} ENCODING '{encoding}' LOCALE 'C' TEMPLATE template0")
+        with h.primary.connect(dbname=encoding, client_encoding="UTF8") as old:
+            old.execute(
+                r"""CREATE TABLE t (tag text, ts timestamptz NOT NULL DEFAULT '2020-01-01');
+                    INSERT INTO t VALUES ('é€'), (E'a\x81'), (E'\x8d'), (NULL)"""
+            )
+        rules = {"table": "t", "time": "ts", "keys": "tag", "plant_keeps_days": KEEPS}
+        begin(h, [mirror], toml.flatten({"history": {"database": encoding, "tables": {encoding: rules}}}))
+        reach(mirror, "until_ms", 1)
+        assert kept(mirror, encoding, "tag") == Counter([("é€",), (r"a\201",), (r"\215",), (None,)])
