@@ -82,6 +82,14 @@ A mirror's session now shows the count of invalidation messages that it has had,
 Generated queries found five faults in the first version, in about 25,000 queries. All gave errors, and none a wrong answer:
 an empty list after `DISTINCT` or `DISTINCT ON`, a key of `DISTINCT` that only the hub computes, a subquery in a key that was written twice under other aliases, arms of `UNION ALL` with unequal widths, and a `varchar` that stood for the historian.
 
+About 260 queries written by hand found what the generator could not, since it compares rows without their order, and its expressions never fail:
+
+- **Two wrong answers, both from the order of `DISTINCT ON` in a subquery.** Its keys were sorted by their bytes, which showed in an array of an enum's labels. And with a join inside it, the query around it was cut too,
+  so that a `LIMIT` or a `string_agg` saw one historian after another.
+- A local view's `100 / rating` was worked out for every row before it travelled, and failed for a spare asset that no reading has. Such a view is now merged first, as PostgreSQL does.
+- A subquery under `CASE` or `OR` was sent to a plant that lacks its table, although none of that plant's rows reach it. Doing the same for a lost column was dropped, since one unused column would then have kept the latest values from being sent.
+- `pgdiode.each()` could not give a whole row, and escaped the checks of historians' names and of untied joins.
+
 ## Breaking the rule on purpose
 
 Eight checks were taken out in turn: of nulls, of groups, of windows, of `DISTINCT`, of `LIMIT`, of `NOT IN`, that all origins are tied together, and that each row stems from a plant's.

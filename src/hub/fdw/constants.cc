@@ -1,5 +1,6 @@
 #include "hub/fdw/constants.h"
 
+#include "hub/fdw/each.h"
 #include "hub/fdw/fleet_table.h"
 #include "hub/fdw/mixed_reals.h"
 
@@ -46,8 +47,8 @@ bool IsAlwaysHistorian(Node* value, const QueryScope& scope, List* path = NIL) {
   value = WithoutRelabeling(value);
   if (!IsA(value, Var) || list_member_ptr(path, value)) return false;
   const auto* const column = As<Var>(value);
-  if (IsPlantTable(*rt_fetch(column->varno, scope.Above(column->varlevelsup).query->rtable)))
-    return column->varattno == kHistorianColumn;
+  const RangeTblEntry& entry = *rt_fetch(column->varno, scope.Above(column->varlevelsup).query->rtable);
+  if (IsPlantTable(entry) || IsRowsOfEach(entry)) return column->varattno == kHistorianColumn;
   bool any = false;
   bool all = true;
   VisitOrigins(

@@ -28,11 +28,14 @@ const char* ConvertedSql(const char* name, Oid type, int32 typmod) {
 
 bool IsCallOfEach(Node* node) { return CallsOwnFunction(node, "each"); }
 
+bool IsRowsOfEach(const RangeTblEntry& entry) {
+  return entry.rtekind == RTE_FUNCTION && list_length(entry.functions) == 1 && !entry.funcordinality &&
+         IsCallOfEach(As<RangeTblFunction>(linitial(entry.functions))->funcexpr);
+}
+
 const Part* PartOfEach(const RangeTblEntry& entry) {
-  if (entry.rtekind != RTE_FUNCTION || list_length(entry.functions) != 1 || entry.funcordinality)
-    return nullptr;
+  if (!IsRowsOfEach(entry)) return nullptr;
   const auto& function = *As<RangeTblFunction>(linitial(entry.functions));
-  if (!IsCallOfEach(function.funcexpr)) return nullptr;
   if (linitial_oid(function.funccoltypes) != TEXTOID ||
       !IsOneOf(strVal(linitial(function.funccolnames)), {"historian"})) {
     ereport(ERROR, errcode(ERRCODE_DATATYPE_MISMATCH),

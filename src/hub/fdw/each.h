@@ -7,7 +7,10 @@ namespace pgdiode::hub {
 
 bool IsCallOfEach(Node* node);
 
-// Null unless the entry is a plain call of it. The part's one parameter is the query, which fills its one
+// Whether the entry is a plain call of it.
+bool IsRowsOfEach(const RangeTblEntry& entry);
+
+// Null for any other entry. The part's one parameter is the query, which fills its one
 // slot.
 const Part* PartOfEach(const RangeTblEntry& entry);
 

@@ -1,6 +1,6 @@
 #include "hub/fdw/local_rows.h"
 
-#include "hub/fdw/query_tree.h"
+#include "hub/fdw/plain_form.h"
 #include "hub/fdw/settings.h"
 #include "hub/fdw/stubs.h"
 
@@ -45,9 +45,10 @@ Query* QueryOf(const LocalRows& rows) {
 
 }  // namespace
 
-// A subquery without FROM is left to the mirror, whose planner then sees its values.
+// A subquery without FROM is left to the mirror, whose planner then sees its values. So is one that
+// computes, which may fail for a row that the join leaves out.
 bool LocalRows::AreIn(RangeTblEntry& entry) {
-  if (entry.rtekind == RTE_CTE || entry.tablesample != nullptr ||
+  if (entry.rtekind == RTE_CTE || entry.tablesample != nullptr || ComputesLate(entry) ||
       (entry.rtekind == RTE_SUBQUERY && entry.subquery->rtable == NIL && !entry.subquery->hasTargetSRFs))
     return false;
   if (entry.rtekind == RTE_RELATION) return !IsPlantTable(entry);

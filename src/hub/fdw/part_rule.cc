@@ -2,11 +2,13 @@
 
 #include "hub/fdw/deparser.h"
 #include "hub/fdw/fleet_table.h"
+#include "hub/fdw/options.h"
 #include "hub/fdw/plain_form.h"
 
 extern "C" {
 #include <catalog/pg_collation.h>
 #include <catalog/pg_operator.h>
+#include <foreign/foreign.h>
 #include <optimizer/optimizer.h>
 #include <parser/parsetree.h>
 }
@@ -180,6 +182,7 @@ class Rule {
     for (Node* test : Each<Node>(side_tests_)) {
       if (NamesHistorian(test) && !list_member(rows.tests, test)) return nullptr;
     }
+    if (may_skip_missing_ && !NamesHistorian(As(rows.tests))) return nullptr;
     found_->tests = list_concat_unique(NIL, rows.tests);
     for (LocalRows* local : Each<LocalRows>(found_->local_rows)) {
       local->needed = list_member_ptr(rows.needed, local);
@@ -422,12 +425,17 @@ class Rule {
       level.keys[place].back().origin = As<RuleOrigin>(llast(origins_));
       rows.Add({.loose = lappend(NIL, llast(origins_)), .of_plant = true});
       found_->tables = list_append_unique_oid(found_->tables, entry.relid);
+      may_skip_missing_ |=
+          open_loops_ > 0 && ListOption(GetForeignTable(entry.relid)->options, "missing_at") != NIL;
       return true;
     }
     if (LocalRows::AreIn(entry)) return AddLocalRows(entry, place, level, rows), true;
     // A mirror would not keep the query's conditions from the rows that a barrier hides.
-    if (entry.rtekind == RTE_SUBQUERY)
-      return !entry.security_barrier && Subquery(entry.subquery, level, rows, level.keys[place]);
+    if (entry.security_barrier) return false;
+    if (entry.rtekind == RTE_SUBQUERY) {
+      return entry.lateral ? SubqueryOfEachRow(entry.subquery, level, rows, level.keys[place])
+                           : Subquery(entry.subquery, level, rows, level.keys[place]);
+    }
     RuleLevel* const owner = entry.rtekind == RTE_CTE ? level.Above(entry.ctelevelsup) : nullptr;
     if (owner == nullptr || CteOf(entry, *owner->query)->cterecursive) return false;
     ++open_ctes_;
@@ -519,6 +527,7 @@ class Rule {
           (query->distinctClause != NIL && !level.HasKey(query->distinctClause, origin)) ||
           CutsRows(*query) || (query->sortClause != NIL && !query->hasDistinctOn))
         return false;
+      found_->sorts_fleet |= query->sortClause != NIL;
     }
     found_->has_order |= query->sortClause != NIL;
     if (IsGrouped(*query) && query->groupClause == NIL) SetAside(rows);
@@ -527,6 +536,14 @@ class Rule {
       keys[target->resno - 1] = level.KeyOf(As(target->expr));
     into.Add(rows);
     return true;
+  }
+
+  // The hub would ask for its tables only at the historians whose rows reach it.
+  bool SubqueryOfEachRow(Query* query, RuleLevel& outer, RuleRows& into, std::span<HistorianKey>& keys) {
+    ++open_loops_;
+    const bool passes = Subquery(query, outer, into, keys);
+    --open_loops_;
+    return passes;
   }
 
   // OFFSET 0 does not.
@@ -542,7 +559,7 @@ class Rule {
   bool AdmitsLink(const SubLink& link, RuleLevel& level, RuleRows* filtered) {
     RuleRows rows;
     std::span<HistorianKey> keys;
-    if (!Subquery(As<Query>(link.subselect), level, rows, keys)) return false;
+    if (!SubqueryOfEachRow(As<Query>(link.subselect), level, rows, keys)) return false;
     found_->pairs_rows = true;
     if (link.subLinkType != ANY_SUBLINK && link.subLinkType != EXISTS_SUBLINK) filtered = nullptr;
     for (Node* condition : Each<Node>(link.subLinkType == ANY_SUBLINK ? Conjuncts(link.testexpr) : NIL)) {
@@ -580,6 +597,8 @@ class Rule {
   List* side_tests_ = NIL;
   int entries_ = 0;
   int open_ctes_ = 0;
+  int open_loops_ = 0;
+  bool may_skip_missing_ = false;  // A subquery of each row reads a table that some plant lacks.
 };
 
 }  // namespace

@@ -38,6 +38,7 @@ struct Verdict {
   bool is_pinned = false;   // At most one historian answers.
   bool pairs_rows = false;  // It has a join, or a subquery in an expression.
   bool has_order = false;  // A subquery sorts its rows, and the mirrors' answers together will not be sorted.
+  bool sorts_fleet = false;  // One sorts the rows of all historians.
 };
 
 // Null if the query fails the rule. The stages above its WHERE are the caller's to judge. `estimates` keeps

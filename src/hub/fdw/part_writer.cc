@@ -424,12 +424,13 @@ class PartWriter : public Deparser {
     return has_other ? nullptr : extreme;
   }
 
-  // An order that only brings the equal keys of DISTINCT ON together need not be the hub's.
+  // An order that only brings the equal keys of DISTINCT ON together need not be the hub's, which sorts the
+  // part's rows again. That of a subquery shows in the query around it.
   const char* KeySql(SortGroupClause& key) {
     Node* const value = get_sortgroupclause_expr(&key, query().targetList);
     const bool only_gathers =
         query().distinctClause != NIL && query().limitCount == nullptr && query().limitOffset == nullptr &&
-        (level_->depth == 0 || query().hasDistinctOn) &&
+        level_->depth == 0 &&
         get_sortgroupref_clause_noerr(key.tleSortGroupRef, query().distinctClause) != nullptr;
     const bool sorts = get_sortgroupref_clause_noerr(key.tleSortGroupRef, query().sortClause) != nullptr;
     return sorts && !only_gathers ? OrderedSql(value, exprCollation(value)) : GroupedSql(value, *this);

@@ -107,6 +107,7 @@ class Cutter {
     whole = whole && !query_.hasTargetSRFs;
     if (query_.distinctClause != NIL) whole = whole && SendDistinct();
     if (whole) SendLimit();
+    if (verdict_->sorts_fleet && ShowsOrderOfSource()) return nullptr;
     WriteRest();
     const Verdict* const verdict = failed_ ? nullptr : ApplyRule(&part_, estimates_);
     if (verdict == nullptr || (stages_ == 0 && (!verdict->pairs_rows || locks_ || MultipliesByLocalRows())))
@@ -204,6 +205,14 @@ class Cutter {
       if (local->level->rtable == query_.rtable && !bms_is_member(local->place, joined)) return true;
     }
     return false;
+  }
+
+  // Whether the answer would be another if the historians' rows came one after another. A join has no order.
+  bool ShowsOrderOfSource() const {
+    const List* const from = query_.jointree->fromlist;
+    return list_length(from) == 1 && IsA(linitial(from), RangeTblRef) && !verdict_->is_pinned &&
+           groups_ == Groups::kOnHub &&
+           (query_.sortClause == NIL || IsGrouped(rest_) || rest_.hasWindowFuncs || query_.hasDistinctOn);
   }
 
   bool KeepsHistoriansApart(List* keys) const {

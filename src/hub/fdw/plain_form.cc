@@ -71,8 +71,8 @@ void DropUnusedColumns(Query& query, const Bitmapset* used) {
   }
 }
 
-// Whether the subquery only filters and computes. One that does neither is no obstacle.
-bool IsWorthMerging(RangeTblEntry& entry) {
+// Whether the subquery only joins, filters and computes, so that the planner would merge it.
+bool IsSimple(const RangeTblEntry& entry) {
   if (entry.rtekind != RTE_SUBQUERY || entry.security_barrier || entry.lateral) return false;
   Query& query = *entry.subquery;
   if (query.setOperations != nullptr || IsGrouped(query) || query.hasWindowFuncs || query.hasTargetSRFs ||
@@ -80,10 +80,13 @@ bool IsWorthMerging(RangeTblEntry& entry) {
       query.limitOffset != nullptr || query.rowMarks != NIL || query.cteList != NIL ||
       query.jointree->fromlist == NIL || HasNoRows(query))
     return false;
-  bool works = query.jointree->quals != nullptr;
-  for (const TargetEntry* target : Each<TargetEntry>(query.targetList))
-    works |= !IsA(target->expr, Var) && !IsA(target->expr, Const);
-  return works && ReadsPlants(As(&query)) && !contain_volatile_functions(As(&query));
+  return !contain_volatile_functions(As(&query));
+}
+
+// Any other is no obstacle.
+bool IsWorthMerging(const RangeTblEntry& entry) {
+  return ComputesLate(entry) ||
+         (IsSimple(entry) && entry.subquery->jointree->quals != nullptr && ReadsPlants(As(entry.subquery)));
 }
 
 // Where the item of FROM is that has that place in the range table. Null if an outer join can fill it with
@@ -268,6 +271,13 @@ class Simplifier {
 
 void MakePlain(Query* query, PlannerGlobal* global) {
   Simplifier(*query, global).Run(bms_make_singleton(kWholeRow));
+}
+
+bool ComputesLate(const RangeTblEntry& entry) {
+  bool computes = false;
+  for (const TargetEntry* target : Each<TargetEntry>(IsSimple(entry) ? entry.subquery->targetList : NIL))
+    computes |= !IsA(target->expr, Var) && !IsA(target->expr, Const);
+  return computes;
 }
 
 void RetireEntry(RangeTblEntry& entry) {

@@ -10,6 +10,10 @@ namespace pgdiode::hub {
 // subqueries by nulls. `global` has the parameters, and collects what the plan then depends on.
 void MakePlain(Query* query, PlannerGlobal* global);
 
+// Whether the entry is a subquery with a column that PostgreSQL works out only for the rows that reach its
+// use.
+bool ComputesLate(const RangeTblEntry& entry);
+
 // Leaves of an entry that no FROM has any more what the checks of rights and of plans need.
 void RetireEntry(RangeTblEntry& entry);
 

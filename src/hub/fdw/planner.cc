@@ -183,8 +183,8 @@ ForeignScan* MakePlan(PlannerInfo* /*root*/, RelOptInfo* rel, Oid /*table*/, For
                           add_to_flat_tlist(NIL, planned.scan_values), NIL, keys);
 }
 
-Plan* MakePartPlan(PlannerInfo* /*root*/, RelOptInfo* rel, CustomPath* path, List* target_list,
-                   List* conditions, List* keys) {
+Plan* MakePartPlan(PlannerInfo* root, RelOptInfo* rel, CustomPath* path, List* target_list, List* conditions,
+                   List* keys) {
   const auto& planned = *As<PlannedStatement>(linitial(path->custom_private));
   auto* const scan = makeNode(CustomScan);
   scan->scan.plan.targetlist = target_list;
@@ -194,6 +194,9 @@ Plan* MakePartPlan(PlannerInfo* /*root*/, RelOptInfo* rel, CustomPath* path, Lis
   scan->custom_exprs = ExpressionsOfScan(planned);
   scan->custom_private = planned.statement.ToNodes();
   scan->custom_scan_tlist = add_to_flat_tlist(NIL, planned.scan_values);
+  int place = 0;
+  for (const String* name : Each<String>(root->simple_rte_array[rel->relid]->eref->colnames))
+    As<TargetEntry>(list_nth(scan->custom_scan_tlist, place++))->resname = name->sval;  // For a whole row.
   scan->methods = &kPartScanMethods;
   return As<Plan>(scan);
 }

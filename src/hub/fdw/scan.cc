@@ -20,6 +20,7 @@ extern "C" {
 #include <access/parallel.h>
 #include <access/xact.h>
 #include <commands/explain.h>
+#include <funcapi.h>
 #if PG_VERSION_NUM >= 180000
 #include <commands/explain_format.h>
 #endif
@@ -51,6 +52,18 @@ void RequireOneMoment() {
   }
 }
 
+// If the query needs the whole rows of pgdiode.each(), they follow its columns. Returns their type, or null.
+TupleDesc WholeRowIn(TupleDesc scanned) {
+  const int columns = scanned->natts - 1;
+  if (TupleDescAttr(scanned, columns)->atttypid != RECORDOID) return nullptr;
+  TupleDesc row = CreateTemplateTupleDesc(columns);
+  for (AttrNumber column = 1; column <= columns; ++column) TupleDescCopyEntry(row, column, scanned, column);
+#if PG_VERSION_NUM >= 190000
+  TupleDescFinalize(row);
+#endif
+  return BlessTupleDesc(row);
+}
+
 class FleetScan {
  public:
   // `expressions` has the test of the historian, and then the parameters.
@@ -66,6 +79,7 @@ class FleetScan {
       tables_[count++] = New<FleetTable>(*use);
       table_oids_ = lappend_oid(table_oids_, use->table);
     }
+    whole_row_ = is_each() ? WholeRowIn(slot()->tts_tupleDescriptor) : nullptr;
   }
 
   void Begin(int flags) const {
@@ -85,6 +99,7 @@ class FleetScan {
       slot()->tts_values[target(i)] = item.value;
       slot()->tts_isnull[target(i)] = item.isnull;
     }
+    if (whole_row_ != nullptr) MakeWholeRow();
     return slot();
   }
 
@@ -115,6 +130,14 @@ class FleetScan {
     slot()->tts_values[kHistorianColumn - 1] = historian.name_as_text;
     slot()->tts_isnull[kHistorianColumn - 1] = false;
     ExecStoreVirtualTuple(slot());
+  }
+
+  void MakeWholeRow() const {
+    MemoryContext caller = MemoryContextSwitchTo(context()->ecxt_per_tuple_memory);
+    slot()->tts_values[whole_row_->natts] =
+        HeapTupleGetDatum(heap_form_tuple(whole_row_, slot()->tts_values, slot()->tts_isnull));
+    slot()->tts_isnull[whole_row_->natts] = false;
+    MemoryContextSwitchTo(caller);
   }
 
   bool IsChosen(const Historian& historian) const {
@@ -277,6 +300,7 @@ class FleetScan {
   List* parameters_;      // Of ExprState.
   MemoryContext memory_;  // For one fetch.
   RowStore* rows_ = nullptr;
+  TupleDesc whole_row_ = nullptr;
 };
 
 FleetScan& ScanOf(ForeignScanState* node) { return *As<FleetScan>(node->fdw_state); }

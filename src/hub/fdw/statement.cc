@@ -115,6 +115,13 @@ void StatementWriter::SelectRows(const RelOptInfo& rel) {
       ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
               errmsg("the hub does not show the plants' system columns"));
   }
+  if (uses(InvalidAttrNumber) && relation_.part != nullptr) {
+    for (AttrNumber column = kHistorianColumn + 1; column <= rel.max_attr; ++column)
+      Select(deparser_.ColumnSql(column), column);
+    scan_values_ = lappend(
+        scan_values_, makeVar(static_cast<int>(rel.relid), InvalidAttrNumber, RECORDOID, -1, InvalidOid, 0));
+    return;
+  }
   // UPDATE and FOR UPDATE keep a copy of the row to test it again, which needs no further column.
   const bool whole_row = uses(InvalidAttrNumber) && relation_.names_whole_row;
   for (AttrNumber column = kHistorianColumn + 1; column <= rel.max_attr; ++column) {

@@ -1,5 +1,6 @@
 #include "hub/fdw/ties.h"
 
+#include "hub/fdw/each.h"
 #include "hub/fdw/fleet_table.h"
 #include "hub/fdw/historians.h"
 #include "hub/fdw/options.h"
@@ -227,6 +228,11 @@ class TieFinder {
     return rows;
   }
 
+  OriginRows RowsOfEach(const RangeTblEntry& entry, TieLevel& level) {
+    Of(As(entry.functions), level);  // Its argument may have a subquery.
+    return RowsOfTable(entry);
+  }
+
   // Each CTE is read once, since a chain of them could otherwise take exponential time.
   OriginRows RowsOfCte(const RangeTblEntry& entry, TieLevel& level) {
     TieLevel& owner = level.Above(entry.ctelevelsup);
@@ -245,6 +251,7 @@ class TieFinder {
 
   OriginRows RowsOfEntry(const RangeTblEntry& entry, TieLevel& level) {
     if (IsPlantTable(entry)) return RowsOfTable(entry);
+    if (IsRowsOfEach(entry)) return RowsOfEach(entry, level);
     if (entry.rtekind == RTE_SUBQUERY) return RowsOf({entry.subquery, &level.scope}, &level);
     if (entry.rtekind == RTE_CTE) return RowsOfCte(entry, level);
     if (const QueryScope body = InlinedBody(entry, level.scope); body.query != nullptr)

@@ -68,3 +68,13 @@ SELECT count(*) FROM setpoints s FULL JOIN readings r ON r.id = s.tag AND r.hist
 SELECT count(*) FROM (SELECT r.historian FROM setpoints s
   LEFT JOIN readings r ON (r.historian, r.id) = (s.historian, s.tag * 60) GROUP BY 1) g;
 SELECT id FROM (SELECT id FROM readings ORDER BY id DESC) o LIMIT 4;
+-- The order of a subquery shows in the query around it.
+SELECT * FROM (SELECT DISTINCT ON (id, historian) id, historian FROM readings JOIN setpoints USING (historian)
+  ORDER BY id, historian) o LIMIT 4;
+SELECT array_agg(mode::text) FROM (SELECT DISTINCT ON (mode) mode FROM readings WHERE historian = 'east'
+  ORDER BY mode) o;
+-- These would fail for a local row that the join leaves out.
+SELECT max(id * part) FROM readings JOIN (SELECT historian, tag, 6 / (tag - 3) part FROM assets) a
+  USING (historian, tag);
+SELECT max(id * part) FROM readings LEFT JOIN (SELECT historian, tag, 6 / (tag - 3) part FROM assets) a
+  USING (historian, tag);

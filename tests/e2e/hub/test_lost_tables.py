@@ -71,6 +71,14 @@ def test_a_historian_cannot_answer_for_what_it_has_lost(hub, labs, drop, column,
     assert hub.value(_TOTAL) == 2000
 
 
+def test_a_subquery_needs_its_table_only_where_a_row_reaches_it(hub, labs):
+    change(labs["north"], "DROP TABLE daily")
+    hub.reload()
+    own = "(SELECT sum(mwh) FROM daily WHERE historian = s.historian)"
+    assert hub.value(f"SELECT sum(CASE historian WHEN 'south' THEN {own} END) FROM sites s") == 1000
+    assert hub.value(f"SELECT n FROM sites s, LATERAL {own} d (n) WHERE historian || id = 'south1'") == 1000
+
+
 @pytest.mark.parametrize(
     "drop, names, lacks",
     [

@@ -254,9 +254,21 @@ def test_each_runs_any_query_on_the_chosen_plants(alice):
     assert rows(alice, made, 3) == [(30,)]
 
 
+def test_each_gives_whole_rows(alice):
+    source = "pgdiode.each('SELECT factor(), NULL') t (historian text, n int, s text)"
+    assert rows(alice, f"SELECT to_jsonb(t) FROM {source} WHERE historian = 'north'") == [
+        ({"historian": "north", "n": 2, "s": None},)
+    ]
+    alice.execute("CREATE TEMP TABLE noted AS SELECT 'south' AS site, 0 AS n")
+    update = f"UPDATE noted SET n = t.n FROM {source} WHERE historian = site RETURNING noted.n"
+    assert rows(alice, update) == [(3,)]
+
+
 @pytest.mark.parametrize(
     "query, sqlstate, reason",
     [
+        (f"{_each('SELECT 1')} WHERE historian = 'nort'", "42704", "no historian"),
+        (f"{_each('SELECT 1')} JOIN readings ON id = n", "0A000", "historian"),
         (_each("SELECT 1").replace("historian text", "site text"), "42804", "must be historian"),
         (_each("SELECT 1", "n money"), "0A000", "cannot give a column of type money"),
         (_each("SELECT 1", "n int, m int"), "42P10", "has 1 columns available"),
