@@ -76,7 +76,7 @@ class Hub(Node, Database):
             finally:
                 hub.stop()
                 print(hub.log_tail(40))
-                shutil.rmtree(hub.home)
+                shutil.rmtree(hub.home, ignore_errors=True)  # A killed hub's server may still be stopping.
 
     def create(self, historians: dict[str, Historian], pg_bin: str) -> None:
         """If `pg_bin` is too old for a hub, the hub looks for another PostgreSQL."""
