@@ -108,20 +108,20 @@ void Channel::SetPatience(Duration patience) {
 }
 
 Result<std::unique_ptr<Channel>> Channel::Connect(const Endpoint& server, const KeyRing& keys,
-                                                  const std::stop_token& stop) {
+                                                  const std::stop_token& stop, Duration patience) {
   const std::vector<KeyId> tags = keys.tags();
   for (size_t i = 0;; ++i) {
-    auto channel = Dial(server, keys, tags.at(i), stop);
+    auto channel = Dial(server, keys, tags.at(i), stop, patience);
     if (channel || channel.error().code != kRefused || i + 1 == tags.size()) return channel;
   }
 }
 
 Result<std::unique_ptr<Channel>> Channel::Dial(const Endpoint& server, const KeyRing& keys, KeyId tag,
-                                               const std::stop_token& stop) {
+                                               const std::stop_token& stop, Duration patience) {
   const auto connect_to = [&](const Address& address) -> Result<std::unique_ptr<Channel>> {
     std::unique_ptr<Channel> made(new Channel(TRY(address.OpenSocket(SOCK_STREAM)), keys, stop));
     // The kernel would retry ever more slowly, so a host that comes back is found sooner by starting again.
-    made->SetPatience(1500ms);
+    made->SetPatience(std::min<Duration>(patience, 1500ms));
     if (TEMP_FAILURE_RETRY(connect(made->socket_.get(), address.get(), address.size)) == 0) return made;
     if (errno == EINPROGRESS || errno == EALREADY) errno = ETIMEDOUT;
     return FailErrno("cannot connect");
@@ -133,7 +133,7 @@ Result<std::unique_ptr<Channel>> Channel::Dial(const Endpoint& server, const Key
   if (!connected) return connected;
   std::unique_ptr<Channel> channel = std::move(*connected);
   channel->tag_ = tag;
-  channel->SetPatience(kPatience);
+  channel->SetPatience(patience);
   TRY(channel->Handshake(false));
   channel->dialled_ = true;
   dialled.With([&](auto& all) { all.insert(ClientRandomOf(channel->tls_.get())); });

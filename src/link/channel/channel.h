@@ -20,9 +20,9 @@ class Channel {
   static constexpr Duration kPatience = 5s;
 
   // Tries each key in turn, since the two sides get a new one at different times. A channel ends when its key
-  // leaves the ring.
+  // leaves the ring. `patience` holds for each round trip.
   static Result<std::unique_ptr<Channel>> Connect(const Endpoint& server, const KeyRing& keys,
-                                                  const std::stop_token& stop);
+                                                  const std::stop_token& stop, Duration patience = kPatience);
   static Result<std::unique_ptr<Channel>> Accept(Fd socket, const KeyRing& keys, const std::stop_token& stop);
 
   ~Channel();
@@ -46,7 +46,7 @@ class Channel {
 
   static SSL_CTX* Context();
   static Result<std::unique_ptr<Channel>> Dial(const Endpoint& server, const KeyRing& keys, KeyId tag,
-                                               const std::stop_token& stop);
+                                               const std::stop_token& stop, Duration patience);
   unsigned GiveKey(unsigned char* out, unsigned room) const;
   Result<> CheckKey() const;
   Result<> Handshake(bool as_server);

@@ -15,6 +15,10 @@ class ReceiverClient {
   Result<Catalog> Describe(const DescribeRequest& request) { return Catalog::Parse(TRY(Ask(request))); }
   Result<std::vector<Frame>> Fetch(const FetchRequest& request) { return ParseFrames(TRY(Ask(request))); }
   Result<Bytes> Digest(const DigestRequest& request) { return Ask(request); }
+  // Sends a request whose reply NextDigest() will give. No other may be made while one is unanswered.
+  Result<> AskAhead(const DigestRequest& request) { return Send(request); }
+  // An error ends all that are unanswered.
+  Result<Bytes> NextDigest() { return Receive(); }
   Result<Bytes> History() { return Ask(HistoryRequest{}); }
   Result<ExpressReply> Express(const ExpressRequest& request) {
     return ExpressReply::Parse(TRY(Ask(request)));
@@ -30,8 +34,19 @@ class ReceiverClient {
   }
 
   Result<Bytes> AskOnce(const Request& request) {
+    TRY(Send(request));
+    return Receive();
+  }
+
+  Result<> Send(const Request& request) {
     auto channel = channel_ ? std::move(channel_) : TRY(Channel::Connect(receiver_, keys_, stop_));
     TRY(channel->Send(EncodeRequest(request)));
+    channel_ = std::move(channel);
+    return {};
+  }
+
+  Result<Bytes> Receive() {
+    auto channel = std::move(channel_);
     Bytes reply = TRY(channel->Receive());
     channel_ = std::move(channel);
     return reply;

@@ -5,7 +5,10 @@
 namespace pgdiode {
 namespace {
 
-constexpr Duration kPatience = 1s;  // Readers may be getting wrong answers meanwhile.
+// Readers may be getting wrong answers meanwhile. A silent sibling costs only the first, however far the
+// others are. An answer takes three round trips.
+constexpr Duration kPatiencePerTrip = 1s;
+constexpr Duration kPatience = 3 * kPatiencePerTrip;
 constexpr size_t kMaxMistakes = 16;
 constexpr Duration kBetweenPolls = 250ms;
 
@@ -44,7 +47,7 @@ std::vector<std::optional<Answer>> Siblings::AskAll(Result<Answer> (*ask)(Channe
   Threads threads;
   for (size_t index = 0; index < siblings_.size(); ++index) {
     threads.Start("ask-sibling", [&, index](const std::stop_token& late) {
-      if (const auto channel = Channel::Connect(siblings_[index], keys_, late)) {
+      if (const auto channel = Channel::Connect(siblings_[index], keys_, late, kPatiencePerTrip)) {
         if (auto answer = ask(**channel)) answers.With([&](auto& all) { all[index] = std::move(*answer); });
       }
       done.Notify();

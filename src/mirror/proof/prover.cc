@@ -16,6 +16,33 @@ constexpr Duration kAfterFailedSave = 1s;
 // A sender's default is a copy at least every 30 days, so one that is lost or late raises no alarm.
 constexpr auto kProofOverdueAfter = std::chrono::days(75);
 
+// The pieces that a walk through all files will come to, if they keep their sizes.
+class PiecesAhead {
+ public:
+  explicit PiecesAhead(const FileStamps& files) : file_(files.begin()), end_(files.end()) {}
+
+  // Nothing once enough have been given beyond `current`.
+  std::optional<Piece> Next(const Piece& current) {
+    while (!given_.empty() && given_.front() < current) given_.pop_front();
+    if (file_ == end_ || given_.size() >= kWindow) return std::nullopt;
+    given_.push_back({file_->first, page_});
+    page_ += kPagesPerPiece;
+    if (page_ > file_->second.bytes / kPageBytes || page_ >= kPagesPerSegment) {
+      ++file_;
+      page_ = 0;
+    }
+    return given_.back();
+  }
+
+ private:
+  static constexpr size_t kWindow = 256;  // With a round trip of 300 ms, that is 850 MB of pages a second.
+
+  FileStamps::const_iterator file_;
+  FileStamps::const_iterator end_;
+  uint32_t page_ = 0;
+  std::deque<Piece> given_;
+};
+
 }  // namespace
 
 // One database's passes with its siblings, a piece at a time.
@@ -368,10 +395,13 @@ Result<> Prover::Vouch(const std::stop_token& stop) {
   // With no restartpoint since its own copy, the sibling replays all that this database has.
   if (!TRY(FollowDatabase()).readable()) return {};
   SiblingPanel panel(config_, 1min, stop);
-  for (const auto& [path, stamp] : TRY(own_.ListMainForks())) {
+  const FileStamps files = TRY(own_.ListMainForks());
+  PiecesAhead ahead(files);
+  for (const auto& [path, stamp] : files) {
     Examined found{.more = true};
     for (Piece piece{path}; found.more; piece.first_page += kPagesPerPiece) {
       if (stop.stop_requested()) return Fail("stopping");
+      while (const std::optional<Piece> later = ahead.Next(piece)) panel.AskAhead(*later);
       found = TRY(Examine(piece, panel, SiblingPanel::Whom::kAll));
       TRY(CheckUndisputed());
       if (!found.answered) return {};
