@@ -23,6 +23,8 @@ class Pull {
   std::optional<FetchRequest> Next();
   void Take(const FetchRequest& request, const Result<std::vector<Frame>>& frames);
   Duration pause() const { return pause_; }
+  // Whether the sink could not take the last frames.
+  bool failed() const { return failed_.has_value(); }
   // Ends the trouble that it has reported, if any. Call it once the sink wants no more frames.
   void ForgetFailure();
 

@@ -25,7 +25,7 @@ class CopyTakers {
     Taker* taker = Find(request.builder);
     if (!taker) return;
     taker->pass = request.run;
-    taker->position = reply.empty() ? request.from : reply.back().header().end;
+    taker->position = reply.empty() ? std::max(request.from, request.sent_to) : reply.back().header().end;
   }
   // A mirror that still builds asks again at once.
   void ForgetFetches() {

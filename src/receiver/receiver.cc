@@ -517,15 +517,21 @@ Result<std::vector<Frame>> Receiver::Fetch(const FetchRequest& request, Spool::C
   std::vector<Frame> frames;
   if (request.waiting_until == 0) {
     if (!request.scouting) retention_.NoteFetch(request.run, request.from, maintained_at_);
-    frames = TRY(revoked_.ReadSound(request.run, request.from, request.until, cursor));
-    if (frames.empty()) frames = upstreams_.Forward(request);
+    const uint64_t from = std::max(request.from, request.sent_to);
+    frames = TRY(revoked_.ReadSound(request.run, from, request.until, cursor));
+    if (frames.empty())
+      frames = upstreams_.Forward(
+          {.run = request.run, .from = from, .until = request.until, .forwarded = request.forwarded});
   }
   if (!request.statement && request.builder.empty()) return frames;
+  const std::vector<Frame> none;
+  const std::vector<Frame>& served = request.mode == FetchRequest::Mode::kPeek ? none : frames;
   std::unique_lock lock(mutex_);
-  takers_.NoteFetch(request, frames);
+  takers_.NoteFetch(request, served);
   if (!request.statement) return frames;
   mirrors_.NoteFetch(request, maintained_at_);
-  const bool other_run = testimonies_.Note(*request.statement, frames, request.run, request.waiting_until);
+  const bool other_run = testimonies_.Note(*request.statement, served, request.run,
+                                           std::max(request.sent_to, request.waiting_until));
   lock.unlock();
   // A new database opens on this reply, so a crash should not bring back the record of the one before.
   if (other_run) Save();
@@ -552,12 +558,24 @@ bool Receiver::FibreIsSilent(Instant now) const {
   return !fibre_heard_ || now - *fibre_heard_ > kFibreSilence;
 }
 
+std::optional<FetchRequest> Receiver::NextFrame(Instant now) const {
+  if (!FibreIsSilent(now)) return std::nullopt;
+  std::unique_lock lock(mutex_);
+  if (!beacons_.latest()) return std::nullopt;
+  const RunId live = beacons_.latest()->beacon.run;
+  lock.unlock();
+  const Intervals held = spool_->Held(live) + Interval(0, retention_.FloorOf(live).position);
+  if (held.empty()) return std::nullopt;
+  return FetchRequest{live, held.rbegin()->upper(), UINT64_MAX, kPeerWait};
+}
+
 std::vector<FetchRequest> Receiver::Wanted(const Catalog& peer, Instant now, WallTime wall) {
   std::unique_lock lock(mutex_);
   peer.OfferBeacons(beacons_, now, wall);
   const RunId live = beacons_.latest() ? beacons_.latest()->beacon.run : 0;
   lock.unlock();
-  const bool silent = FibreIsSilent(now);
+  std::optional<FetchRequest> next_frame = NextFrame(now);
+  if (next_frame && !peer.Find(next_frame->run)) next_frame.reset();
 
   std::vector<RunSummary> runs = peer.runs;
   std::sort(runs.begin(), runs.end(), [&](const RunSummary& a, const RunSummary& b) {
@@ -565,7 +583,6 @@ std::vector<FetchRequest> Receiver::Wanted(const Catalog& peer, Instant now, Wal
            std::tuple(b.run == live, !b.facts.is_copy, b.facts.time);
   });
   std::vector<FetchRequest> wanted;
-  std::optional<FetchRequest> next_frame;
   for (const RunSummary& run : runs) {
     // Older WAL would only be evicted again, or evict what follows it.
     const Lsn floor = std::max(retention_.FloorOf(run.run).position,
@@ -573,10 +590,10 @@ std::vector<FetchRequest> Receiver::Wanted(const Catalog& peer, Instant now, Wal
     const Intervals held = spool_->Held(run.run) + Interval(0, floor);
     const Intervals lacking = retention_.Crowded(now) ? Intervals() : run.held - held;
     for (auto hole = lacking.rbegin(); hole != lacking.rend() && wanted.size() < kMaxWanted; ++hole) {
-      wanted.push_back({run.run, hole->lower(), hole->upper()});
+      const bool is_next = next_frame && next_frame->run == run.run && !held.empty() &&
+                           hole->lower() == held.rbegin()->upper();
+      wanted.push_back(is_next ? *next_frame : FetchRequest{run.run, hole->lower(), hole->upper()});
     }
-    if (run.run == live && silent && !held.empty())
-      next_frame = {run.run, held.rbegin()->upper(), UINT64_MAX, kPeerWait};
   }
   if (next_frame && wanted.empty()) wanted.push_back(*next_frame);
   return wanted;

@@ -67,8 +67,10 @@ class Receiver {
 
   // How to ask a peer for its catalog.
   DescribeRequest AskPeer(Instant now) const;
-  // What to ask a peer for, most urgent first. If that is nothing and our own fibre is silent, the next frame
-  // of the log.
+  // While our own fibre is silent: the request for what follows the live log.
+  std::optional<FetchRequest> NextFrame(Instant now) const;
+  // What to ask a peer for, most urgent first. Only NextFrame() waits. It is among them if the peer has that
+  // frame, or has nothing else.
   std::vector<FetchRequest> Wanted(const Catalog& peer, Instant now, WallTime wall);
   Result<> CheckSigned(const Frame& frame);
   enum class Origin { kPeer, kMedia, kCopyImport /* Which has checked the frames, and syncs them itself. */ };

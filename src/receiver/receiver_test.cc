@@ -139,6 +139,20 @@ void State(Receiver& receiver, const Shown& shown) {
   ASSERT_TRUE(receiver.Fetch({.statement = {{"north-1", shown, 3}}}, cursor));
 }
 
+TEST_F(ReceiverTest, FramesOnTheirWayStayInItsTestimonyAndAPeekAddsNone) {
+  Send(frames);
+  Spool::Cursor cursor;
+  const auto served = [&](FetchRequest::Mode mode, uint64_t sent_to) {
+    const Statement statement{"north-1", {kNoon, kSystem, 0, 1}, 3};
+    EXPECT_TRUE(
+        receiver->Fetch({.run = 1, .statement = statement, .mode = mode, .sent_to = sent_to}, cursor));
+    return receiver->Describe({"north-1"}, now).testimony.value().first_hand.value().served.lsn;
+  };
+  EXPECT_EQ(served(FetchRequest::Mode::kPeek, 0), 0);
+  EXPECT_EQ(served(FetchRequest::Mode::kLease, 0), run.position);
+  EXPECT_EQ(served(FetchRequest::Mode::kOnward, run.position), run.position);
+}
+
 TEST_F(ReceiverTest, ASenderThatIsClonedWithItsMemoryIsTwoPlantsAndARecordingOfItIsNot) {
   const auto beacon = [](PacketSealer& from, uint64_t sequence, Lsn end) {
     return Sealed(from,

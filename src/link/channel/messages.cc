@@ -7,6 +7,7 @@ namespace {
 constexpr RunId kDiskKey = UINT64_MAX, kBorrowedKey = UINT64_MAX - 1;
 
 constexpr uint8_t kVersion = 3;
+constexpr uint8_t kPartMark = 0xff;  // No frame begins with it.
 constexpr size_t kMaxNameSize = 256;
 // Far beyond the loss budget a run can have a hole in every other frame. The lowest ones hold up the mirrors.
 constexpr size_t kMaxIntervals = 256;
@@ -108,11 +109,13 @@ Bytes EncodeRequest(const Request& request) {
       fetch->statement->shown.Write(out);
       out.U32(fetch->statement->receivers);
     }
-    if (fetch->forwarded || fetch->scouting || fetch->waiting_until != 0 || !fetch->builder.empty()) {
+    if (fetch->forwarded || fetch->scouting || fetch->waiting_until != 0 || !fetch->builder.empty() ||
+        fetch->mode != FetchRequest::Mode::kPlain) {
       out.U8(fetch->forwarded);
       out.U8(fetch->scouting);
       out.U64(fetch->waiting_until);
       out.Text(fetch->builder);
+      out.U8(static_cast<uint8_t>(fetch->mode));
     }
   } else if (const auto* offer = std::get_if<ImportRequest>(&request)) {
     out.U8(kImport);
@@ -163,6 +166,8 @@ Result<Request> ParseRequest(ByteView bytes) {
       fetch.scouting = !in.rest().empty() && in.U8() != 0;
       fetch.waiting_until = in.rest().empty() ? 0 : in.U64();
       if (!in.rest().empty()) fetch.builder = in.Text();
+      if (!in.rest().empty()) fetch.mode = static_cast<FetchRequest::Mode>(in.U8());
+      if (fetch.mode > FetchRequest::Mode::kOnward) break;
       if (fetch.builder.size() <= kMaxNameSize &&
           (!fetch.statement || fetch.statement->mirror.size() <= kMaxNameSize))
         request = fetch;
@@ -203,6 +208,27 @@ Result<Request> ParseRequest(ByteView bytes) {
   }
   if (!request || !in.ok()) return Fail("a request is malformed");
   return std::move(*request);
+}
+
+Bytes ReplyPart::Encode(std::span<const Frame> frames) const {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.U8(kPartMark);
+  out.U8(last);
+  out.U8(backlog);
+  out.U64(held_to);
+  out.Span(timing.value_or(Timing{}).sent_at);
+  out.Span(timing.value_or(Timing{}).waited);
+  for (const Frame& frame : frames) out.Raw(frame.bytes());
+  return bytes;
+}
+
+Result<std::pair<ReplyPart, std::vector<Frame>>> ReplyPart::Parse(ByteView bytes) {
+  ByteReader in(bytes);
+  if (in.U8() != kPartMark) return std::pair(ReplyPart{}, TRY(ParseFrames(bytes)));
+  const ReplyPart part{in.U8() != 0, in.U8() != 0, in.U64(), Timing{in.Span(), in.Span()}};
+  if (!in.ok()) return Fail("a reply is cut short");
+  return std::pair(part, TRY(ParseFrames(in.rest())));
 }
 
 Bytes ExpressReply::Encode() const {

@@ -70,6 +70,33 @@ struct FetchRequest {
   // that.
   Lsn waiting_until = 0;
   std::string builder;  // The mirror that asks, if it builds a database from this copy.
+
+  // The reply to all but the first is made of ReplyParts. A receiver of 0.5.1 takes each for the first.
+  enum class Mode : uint8_t {
+    kPlain,
+    kBatch,   // The same frames, in one part.
+    kPeek,    // No frames, but how far it holds them, once it has the first.
+    kLease,   // Frames as they come, for all of `wait` or a few megabytes.
+    kOnward,  // A lease that leaves out what the one before it has sent.
+  };
+  Mode mode = Mode::kPlain;
+  uint64_t sent_to = 0;  // The receiver sets it: the frames before it are on their way to the asker.
+};
+
+// One message of the reply to a fetch.
+struct ReplyPart {
+  bool last = true;
+  bool backlog = false;  // The receiver had more at hand than one part takes.
+  uint64_t held_to = 0;  // For a peek, if it has the first frame.
+  struct Timing {
+    Duration sent_at{};  // By the receiver's steady clock.
+    Duration waited{};   // Since it read the request.
+  };
+  std::optional<Timing> timing;
+
+  Bytes Encode(std::span<const Frame> frames) const;
+  // A plain reply counts as one part, with no timing.
+  static Result<std::pair<ReplyPart, std::vector<Frame>>> Parse(ByteView bytes);
 };
 
 // Answers a FetchRequest.

@@ -18,6 +18,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   Examine({data, size});
   if (const auto runs = ParseRunIds({data, size})) CHECK(EncodeRunIds(*runs) == Copy({data, size}));
   if (const auto reply = ExpressReply::Parse({data, size})) CHECK(reply->Encode() == Copy({data, size}));
+  if (const auto part = ReplyPart::Parse({data, size}))
+    CHECK(ReplyPart::Parse(part->first.Encode(part->second)));
   // Frames have checksums, so a reply with them is made by editing a sound one.
   static const Frame sound = TestRun().Next(1);
   Bytes frame = Copy(sound.bytes());

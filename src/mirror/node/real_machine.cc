@@ -1,6 +1,6 @@
 #include "mirror/node/real_machine.h"
 
-#include "link/channel/client.h"
+#include "link/channel/frame_stream.h"
 #include "link/clocks/this_boot.h"
 #include "mirror/lending/archive_feed.h"
 #include "mirror/node/receivers_wal.h"
@@ -91,13 +91,20 @@ Result<std::unique_ptr<Activity>> RealMachine::Attend(Replica& replica) {
 
 std::unique_ptr<Activity> RealMachine::StartPulls(FrameSink& sink) {
   auto services = std::make_unique<Services>();
+  const auto lead = std::make_shared<Lead>();
   for (size_t index = 0; index < config_.receivers.size(); ++index) {
-    services->threads.Start("pull", [this, index, &sink](const std::stop_token& stop) {
-      ReceiverClient client(config_.receivers[index], *config_.keys.channel, stop);
+    services->threads.Start("pull", [this, index, &sink, lead](const std::stop_token& stop) {
+      FrameStream stream(config_.receivers[index], *config_.keys.channel, *lead, index, stop);
       Pull pull(*context_, index, sink);
+      const FrameStream::Next next = [&] { return pull.Next(); };
+      const FrameStream::Take take = [&](const FetchRequest& request, const auto& frames) {
+        pull.Take(request, frames);
+        return !pull.failed();
+      };
       while (!stop.stop_requested()) {
-        if (const auto request = pull.Next()) pull.Take(*request, client.Fetch(*request));
-        if (pull.pause() > 0s) Sleep(pull.pause(), stop);  // A sleep of none still lasts the timer's slack.
+        stream.Step(next, take);
+        // A sleep of none still lasts the timer's slack.
+        if (stream.idle() && pull.pause() > 0s) Sleep(pull.pause(), stop);
       }
       pull.ForgetFailure();
     });

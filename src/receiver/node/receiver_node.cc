@@ -5,20 +5,20 @@
 #include "base/disk_watch.h"
 #include "base/task.h"
 #include "base/turnstile.h"
-#include "link/channel/client.h"
+#include "link/channel/frame_stream.h"
 #include "link/channel/server.h"
 #include "link/clocks/this_boot.h"
 #include "receiver/copy_import.h"
 #include "receiver/hole_watch.h"
 #include "receiver/import.h"
 #include "receiver/node/fibres.h"
+#include "receiver/node/peers.h"
 
 namespace pgdiode {
 namespace {
 
 constexpr int kSolvers = 3;  // In the whole process. Each needs about 60 MB for a whole segment.
 constexpr Duration kLongestSolve = 1s;
-constexpr Duration kLongestWait = 1s;
 constexpr Duration kExportPatience = 30s;  // For `pgdiode import` to read from its media.
 
 class ReceiverNode final : public Node {
@@ -39,9 +39,7 @@ class ReceiverNode final : public Node {
     fibres_.Start(threads_, [this] {
       for (std::optional<Task>& solver : solvers_) solver->Wake();
     });
-    for (const Endpoint& peer : config_.peers) {
-      threads_.Start("peer", [this, peer](const std::stop_token& stop) { FollowPeer(peer, stop); });
-    }
+    peers_.emplace(*receiver_, config_.peers, *config_.keys.channel);
     maintaining_.emplace(Receiver::kTick, [this] {
       disk_watch_.Begin(Now());
       const uint64_t jobs = receiver_->solve_work().count();
@@ -232,63 +230,11 @@ class ReceiverNode final : public Node {
     }
     const auto* fetch = std::get_if<FetchRequest>(&request);
     if (!fetch) return Fail("this is a receiver, not a mirror", "list it under channel.receivers");
-    for (const Instant deadline = Now() + std::min(fetch->wait, kLongestWait);;) {
-      const uint64_t seen = receiver_->frames_stored().count();
-      const std::vector<Frame> frames = TRY(receiver_->Fetch(*fetch, cursor));
-      if (frames.empty() && Now() < deadline && !stop.stop_requested()) {
-        receiver_->frames_stored().Wait(seen, deadline, stop);
-        continue;
-      }
-      TRY(channel.Send(EncodeFrames(frames)));
-      // That request would only wake us to wait for the frame, so the frame wakes us to read the request.
-      if (WillAskForNextFrame(*fetch, frames))
-        receiver_->frames_stored().Wait(seen, Now() + std::min(fetch->wait, kLongestWait), stop);
-      return {};
-    }
-  }
-
-  // An open mirror does, once it has our last one. If it wants something else after all, that waits no longer
-  // than it was ready to.
-  bool WillAskForNextFrame(const FetchRequest& fetch, const std::vector<Frame>& reply) const {
-    return fetch.statement && fetch.until == UINT64_MAX && !reply.empty() &&
-           reply.back().header().end == boost::icl::hull(receiver_->spool().Held(fetch.run)).upper();
-  }
-
-  void FollowPeer(const Endpoint& peer, const std::stop_token& stop) {
-    ReceiverClient client(peer, *config_.keys.channel, stop);
-    ReceiverClient for_mirrors(peer, *config_.keys.channel, stop);
-    Upstreams::Source source(receiver_->upstreams(), peer.Text(),
-                             [&](const FetchRequest& request) { return for_mirrors.Fetch(request); });
-    ExpressRequest express;
-    Instant express_due;
-    for (Duration pause{}; Sleep(pause, stop);) {
-      const auto busy = FillFrom(client, source);
-      if (busy && Now() >= express_due && receiver_->FibreIsSilent(Now()))
-        express_due = Now() + (CopyExpressReports(client, express) ? 500ms : 5s);  // 0.5.1 refuses.
-      if (!stop.stop_requested()) receiver_->troubles().Note("peer " + peer.Text(), busy);
-      // A peer that has just had something for us may soon have more.
-      pause = busy.value_or(false) ? 0s : std::clamp<Duration>(2 * pause, 20ms, Receiver::kPeerInterval);
-    }
-  }
-
-  Result<> CopyExpressReports(ReceiverClient& client, ExpressRequest& request) {
-    ExpressReply reply = TRY(client.Express(request));
-    request.after = reply.cursor;
-    for (Bytes& report : reply.reports)
-      receiver_->express().With([&](ExpressStore& store) { store.Add(std::move(report), Now()); });
-    return {};
-  }
-
-  // Returns whether there may be more to get at once.
-  Result<bool> FillFrom(ReceiverClient& client, Upstreams::Source& source) {
-    const Catalog catalog = TRY(source.Hear(client.Describe(receiver_->AskPeer(Now()))));
-    bool busy = false;
-    for (const FetchRequest& request : receiver_->Wanted(catalog, Now(), WallNow())) {
-      const std::vector<Frame> frames = TRY(client.Fetch(request));
-      TRY(receiver_->Store(frames, Receiver::Origin::kPeer));
-      busy |= request.wait > 0s || !frames.empty();
-    }
-    return busy;
+    const FrameStore store{
+        [&](const FetchRequest& wanted) { return receiver_->Fetch(wanted, cursor); },
+        [&](RunId run, uint64_t from) { return ReachFrom(receiver_->spool().Held(run), from); },
+        receiver_->frames_stored()};
+    return ServeFetch(*fetch, channel, store, stop);
   }
 
   const ReceiverConfig config_;
@@ -308,6 +254,7 @@ class ReceiverNode final : public Node {
   std::array<std::optional<Task>, kSolvers> solvers_;
   std::optional<Task> maintaining_;
   std::optional<Task> assessing_;
+  std::optional<PeerFollowers> peers_;
   Threads threads_;
 };
 
