@@ -42,6 +42,20 @@ status_listen = "0.0.0.0:25007"
   EXPECT_THAT(KeyFilesOf(plan, "c"), ElementsAre("h1.mirror.key"));
 }
 
+TEST(SitePlanTest, AMachineMayFollowOnlySomeReceivers) {
+  const auto parse = [](const std::string& follows) {
+    return SitePlan::Parse(Replaced(kSiteSample, "[machine.c]", "[machine.c]\nfollows = " + follows),
+                           "/etc/s.toml");
+  };
+  const SitePlan plan = parse("['b']").value();
+  EXPECT_THAT(ValuesOf(plan, Kinds().audit_mirror, 0).Words("channel.receivers"),
+              ElementsAre("b.example.com:29007"));
+  EXPECT_EQ(ValuesOf(plan, Kinds().mirror, 0).Words("channel.receivers").size(), 2);
+  for (const char* wrong : {"['c']", "['b', 'nowhere']"})
+    EXPECT_THAT(parse(wrong).error().Text(),
+                HasSubstr("machine.c.follows must name machines that have a receiver"));
+}
+
 TEST(SitePlanTest, AnotherHistorianChangesNoFileOfTheFirstWhereverItStands) {
   const SitePrograms alone = ProgramsOf(Parse("").value(), "a", "/state");
   const std::string other = "[historian.a0]\nnumber = 1\n";

@@ -125,6 +125,7 @@ class SiteReader {
     CheckHost(prefix + "listen", machine.listen);
     if (const auto [first, added] = machine_by_address_.emplace(machine.address, name); !added)
       file_.Complain(prefix + "address", "is that of machine " + first->second + " too");
+    if (values.Has("follows")) followed_[name] = values.Words("follows");
     plan_.machines[name] = std::make_shared<SiteMachine>(std::move(machine));
   }
 
@@ -294,8 +295,24 @@ class SiteReader {
     Derive(service, "role", audit ? "audit" : "live");
     if (auto roles = hub_tables_.RolesAt(historian.name); !roles.empty())
       Derive(service, "hub.roles", std::move(roles));
-    Derive(service, "channel.receivers", Channels(historian, "receiver", service));
+    Derive(service, "channel.receivers", ReceiversOf(service, historian));
     Derive(service, "channel.siblings", Channels(historian, "mirror", service));
+  }
+
+  std::vector<std::string> ReceiversOf(const SiteService& mirror, const SiteHistorian& historian) const {
+    const auto followed = followed_.find(mirror.machine->name);
+    if (followed == followed_.end()) return Channels(historian, "receiver", mirror);
+    std::vector<std::string> addresses;
+    for (const SiteService* receiver : historian.Of(kinds_.receiver)) {
+      if (std::ranges::count(followed->second, receiver->machine->name) > 0)
+        addresses.push_back(receiver->Reached("channel.listen").Text());
+    }
+    if (addresses.empty() || addresses.size() < followed->second.size()) {
+      file_.Complain(
+          "machine." + followed->first + ".follows",
+          fmt::format("must name machines that have a receiver of \"{}\", each once", historian.name));
+    }
+    return addresses;
   }
 
   const ServiceKinds& kinds_ = Kinds();
@@ -306,6 +323,7 @@ class SiteReader {
   std::map<const ServiceKind*, Layers> site_layers_;
   Layers inherited_by_audits_;
   std::map<std::string, std::string> machine_by_address_;
+  std::map<std::string, std::vector<std::string>> followed_;  // By the machines that name them.
   std::map<int, std::string> historian_by_number_;
 };
 

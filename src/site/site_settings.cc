@@ -24,6 +24,8 @@ const SettingList& MachineSettingList() {
        "The address, with no port, on which its services listen"},
       {"no_fibre", setting::Flag{}, Unset{"`false`"},
        "No fibre reaches it, so its receivers live off their peers"},
+      {"follows", Words{}, Unset{"all with receivers"},
+       "The machines whose receivers its mirrors follow, as at [a second site](second-site.md)"},
       {"remote_shell", Words{}, Unset{"`ssh` to `address`"},
        R"(How `pgdiode site apply` runs a command there as root, such as `["ssh", "admin@corp-b", "sudo"]`)"},
   };
