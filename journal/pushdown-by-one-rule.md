@@ -53,21 +53,62 @@ By geometric mean, 0.5.1 took 24 times the floor, and the prototype 2.2. Its tra
 It also tried other ways to carry 10 million rows. `COPY` took 39.6 s as it is, 35.5 s if streamed, and 13.2 s if the mirrors wrote the rows and the hub relayed them. One PostgreSQL took 13.1 s.
 Streaming gave a cursor its first rows after 112 ms for 2,052, but failed with 40001 after a pause of 3 s beside a vacuum.
 
+## The 26 queries
+
+`scripts/bench-everyday --tags 200 --beside PROGRAM_OF_0.5.1 --fdw` ran three times on PostgreSQL 15, with a load average of 80 to 175 on 32 cores. These are the medians of the three runs' medians, in ms.
+The first row is not one of the 26.
+
+| Query | Floor | Hub | 0.5.1 | `postgres_fdw` | Rows pulled, now and by 0.5.1 |
+|---|---|---|---|---|---|
+| `point_lookup` | 0.14 | 0.81 | 1.15 | 0.66 | 1 and 1 |
+| `trend_by_id` | 2.2 | 4.1 | 4.3 | 4.2 | 1,440 and 1,440 |
+| `trend_by_name_one_site` | 2.5 | 4.9 | 464 | 121 | 1,440 and 287,578 |
+| `trend_by_name_all_sites` | 11.3 | 26 | 2,775 | 686 | 5,760 and 1,150,312 |
+| `grafana_panel_by_name` | 10.0 | 13.7 | 835 | 30 | 576 and 286,316 |
+| `grafana_panel_no_join` | 131 | 158 | 151 | 620 | 288 and 288 |
+| `newest_reading_of_each_site` | 1.39 | 3.1 | 107 | 60 | 4 and 4 |
+| `latest_by_distinct_on` | 155 | 165 | 949 | 730 | 800 and 286,308 |
+| `latest_by_lateral` | 5.5 | 8.3 | 481 | 457 | 800 and 1,600 |
+| `latest_of_one_named_tag` | 0.58 | 1.83 | 1,921 | 4.3 | 1 and 1,007,578 |
+| `stale_tags` | 6.6 | 8.7 | 201 | 110 | 8 and 95,840 |
+| `gaps` | 104 | 105 | 1,054 | 520 | 12 and 286,308 |
+| `hourly_rollup` | 100 | 146 | 184 | 1,281 | 9,576 and 9,576 |
+| `hourly_load_by_kind` | 140 | 139 | 2,816 | 529 | 96 and 1,150,388 |
+| `bad_quality_share` | 68 | 77 | 76 | 292 | 4 and 4 |
+| `tags_reporting` | 55 | 65 | 661 | 109 | 4 and 574,308 |
+| `top_20_of_the_fleet` | 76 | 78 | 78 | 176 | 80 and 800 |
+| `top_3_transformers_of_each_site` | 40 | 42 | 1,244 | 147 | 12 and 574,388 |
+| `percentiles` | 171 | 184 | 1,040 | 472 | 800 and 574,308 |
+| `time_weighted_average` | 95 | 100 | 2,687 | 280 | 40 and 1,152,040 |
+| `over_the_limit` | 61 | 75 | 1,308 | 109 | 104 and 575,108 |
+| `sequence_of_events` | 2.0 | 4.8 | 21 | 14.7 | 82 and 882 |
+| `readings_around_each_trip` | 2.5 | 4.9 | 11,244 | 350 | 180 and 4,030,326 |
+| `frequency_nadir_of_each_site` | 6.3 | 8.7 | 517 | 22 | 4 and 240,084 |
+| `ignition_trend_across_months` | 11.2 | 23 | 1,842 | 36 | 3,456 and 691,204 |
+| `ignition_hourly` | 143 | 101 | 889 | 943 | 288 and 691,200 |
+| `extract_half_a_day` | 243 | 1,120 | 956 | 1,334 | 574,308 and 574,308 |
+
+**The extract misses its target of three times the floor.** One process decodes, stores and writes every row, at 1.05 µs each, while the floor has four. In a profile, 45% was PostgreSQL itself, with the output of floats and timestamps on top,
+30% was libpq and the C library, since libpq makes a result for each row, 12% the kernel, and 10% the wrapper. I made no attempt on it: only a relay of the mirrors' own output gets past the first share.
+The table makes the extract look slower than in 0.5.1, but there the hub always runs straight after the floor. When the two hubs changed places, it took 888 ms against 932, and 607 ms of processor time against 632.
+
+With the 4 historians listed 50 times each, the latest value of a named tag at all 200 took 35 to 45 ms as a median, of which the hub computed for 14 ms. That includes the mirrors' own time.
+
 ## The cost of each statement
 
-[Performance](../docs/performance.md#the-hub) has the current figures. These are from `scripts/bench-everyday --tags 200` on PostgreSQL 15, with a load average of 55 to 85 on 32 cores.
+[Performance](../docs/performance.md#the-hub) has the current figures. These are from `scripts/bench-everyday --tags 200` on PostgreSQL 15, with a load average of 55 to 130 on 32 cores.
 
 | Change | The 26, as a geometric mean of the ratio to the floor | A point look-up, ms | Its processor time on the hub and the mirror, µs |
 |---|---|---|---|
 | The rule | 1.74 | 1.38 | 451, 975 |
-| Checks that have passed are skipped, and the fixed statements are prepared | 1.51 | 0.72 | 330, 289 |
+| Checks that have passed are skipped | Not run | 0.84 | 357, 422 |
+| The fixed statements are prepared too | 1.51 | 0.72 | 330, 289 |
 
 The same look-up takes a mirror about 110 µs when it is asked directly. Most of the rest went into planning the queries of the catalogs that compare the plant's definitions with the hub's.
 A mirror's session now shows the count of invalidation messages that it has had, and skips them while that stays the same. The count is read before the check's snapshot, so a change can only cause a check too many.
 
 - A guard that fails the pipeline would spare sending the check's text. But a plant that makes a temporary table every second would then cost a second round trip each time.
 - The checks of columns and collations stay, since they must run under the table's lock.
-- The two changes were made together, so I do not know each one's own gain.
 
 ## What failed, and wrong guesses
 
@@ -79,8 +120,9 @@ A mirror's session now shows the count of invalidation messages that it has had,
 - `COLLATE "C"` on both sides of every comparison of texts, as plain scans have it, would keep a join on a tag's name from its index. Only a column with a collation of its own gets it.
 - `OFFSET 0` no longer keeps work on the hub. One test relied on that.
 
-Generated queries found five faults in the first version, in about 25,000 queries. All gave errors, and none a wrong answer:
+Generated queries found five faults in the first version, in over 18,000 queries. All five gave errors:
 an empty list after `DISTINCT` or `DISTINCT ON`, a key of `DISTINCT` that only the hub computes, a subquery in a key that was written twice under other aliases, arms of `UNION ALL` with unequal widths, and a `varchar` that stood for the historian.
+They missed two wrong answers, which queries written by hand then showed. Both were in the order of a subquery's rows, which a comparison of sets of rows cannot see.
 
 About 260 queries written by hand found what the generator could not, since it compares rows without their order, and its expressions never fail:
 
