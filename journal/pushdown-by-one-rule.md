@@ -122,7 +122,6 @@ A mirror's session now shows the count of invalidation messages that it has had,
 
 Generated queries found five faults in the first version, in over 18,000 queries. All five gave errors:
 an empty list after `DISTINCT` or `DISTINCT ON`, a key of `DISTINCT` that only the hub computes, a subquery in a key that was written twice under other aliases, arms of `UNION ALL` with unequal widths, and a `varchar` that stood for the historian.
-They missed two wrong answers, which queries written by hand then showed. Both were in the order of a subquery's rows, which a comparison of sets of rows cannot see.
 
 About 260 queries written by hand found what the generator could not, since it compares rows without their order, and its expressions never fail:
 
