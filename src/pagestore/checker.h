@@ -22,6 +22,8 @@ class WitnessWal {
   virtual Lsn Given() = 0;
   // The same by the standby's own files.
   virtual Lsn Held() = 0;
+  // Whether the standby has had WAL since the machine last started.
+  virtual bool RanInThisBoot() = 0;
   // As in WalFeed.
   virtual Result<> Sync() = 0;
   virtual bool Awaits() = 0;

@@ -45,6 +45,9 @@ Result<> DirectoryGuard::Clear(const std::set<PageAlarm>& alarms, const OnProgre
   const bool doubts_waypoint = resumption_ || options_.waypoint_distance == 0 || !quarantine_.saved().empty();
   waypoint_ = doubts_waypoint ? std::nullopt : Waypoint::Read(RealDisk(), options_.pgdata);
   Result<StartFacts> facts = GatherFacts(alarms);
+  // PostgreSQL syncs nothing at a start if it was shut down, as it may have been with its files unsynced.
+  owes_sync_ |= RealDisk().Exists(options_.pgdata / kWaypointPath) ||
+                (facts && facts->stand_in && facts->stand_in->version == StandInHeader::kUnsyncedVersion);
   if (const auto plan = facts ? PlanStart(*facts) : Fail(facts.error()); plan && plan->stand_in != 0) {
     Result<> prepared = PrepareStart(*facts, *plan, alarms, progress, stop);
     waypoint_.reset();
@@ -74,6 +77,7 @@ Result<StartFacts> DirectoryGuard::GatherFacts(const std::set<PageAlarm>& alarms
       .control = control,
       .stand_in = ReadStandIn(options_.pgdata, control),
       .waypoint = waypoint_ ? std::optional(waypoint_->header) : std::nullopt,
+      .same_boot = wal_.RanInThisBoot(),
       .images_to = waypoint_ ? waypoint_->journals.logged_to() : 0,
       .segment_bytes = options_.layout.segment_bytes,
       .wal_given = wal_.Given(),
@@ -88,31 +92,39 @@ Result<StartFacts> DirectoryGuard::GatherFacts(const std::set<PageAlarm>& alarms
 
 // Replay will not write again what came before the stand-in. So each page is verified as it is read, and
 // the files that have no such pages are checked now, whatever their stamps.
-Result<> DirectoryGuard::PublishAtStandIn(const FileStamps& files, const ControlFile& control) {
+// A killed mirror has no stamps of the standby's last writes, which all came before that of the stand-in.
+Result<FileStamps> DirectoryGuard::PublishAtStandIn(const FileStamps& files, const ControlFile& control) {
   const Lsn stand_in = manifest().stand_in();
   if (manifest().position() < stand_in) return FailDamaged("the spool lacks WAL that it had replayed");
+  const uint64_t stopped_ns = TRY(ReadStamp(options_.pgdata / kStandInPath)).value_or(kAbsentFile).changed_ns;
+  FileStamps unchecked = files;
   for (const auto& [path, stamp] : files) {
     const Expectation* expected = manifest().Find(path);
-    if (expected != nullptr && expected->written_at <= control.redo) continue;
+    if (expected != nullptr && expected->written_at <= notes_.settled) continue;
     if (!HasLengthAt(manifest(), stand_in, path, stamp)) return FailDamaged(path + " has the wrong length");
-    if (expected != nullptr && (stamp == kAbsentFile || FileName::Of(path).kind != FileName::kPages))
+    if (expected == nullptr) continue;
+    const auto known = notes_.stamps.find(path);
+    if (stamp == kAbsentFile || FileName::Of(path).kind != FileName::kPages) {
       notes_.stamps.erase(path);
+    } else if (stamp.changed_ns <= stopped_ns &&
+               (known == notes_.stamps.end() || known->second.inode == stamp.inode)) {
+      notes_.stamps[path] = stamp;
+      unchecked.erase(path);
+    }
   }
   TRY(SharePageMap(files, control));
-  return publisher().Publish(manifest());
+  TRY(publisher().Publish(manifest()));
+  return unchecked;
 }
 
 // Nothing that this writes can harm a start from the plant's checkpoint, since each page was once as it is
 // made.
 Result<> DirectoryGuard::RestoreWaypoint(const ControlFile& control, const StartPlan& plan) {
   const Instant began = Now();
-  TRY(wal_.Sync());
-  TRY(waypoint_->journals.ContinueAt(plan.restore_to));
   const EffectReader names(options_.version / 10000, control.catalog_version);
   const size_t pages =
       TRY(waypoint_->RestorePages(RealDisk(), options_.pgdata, names, plan.restore_to, publisher().shared()));
-  waypoints().Continue(plan.stand_in, plan.restore_to);
-  waypoints().resumes = waypoints().owes_sync = true;
+  waypoints().resumes = true;
   spdlog::info("put {} pages back as they were at the waypoint {}, in {}", pages, FormatLsn(plan.stand_in),
                FormatSeconds(Seconds(Now() - began)));
   return {};
@@ -182,8 +194,8 @@ Result<> DirectoryGuard::PrepareStart(const StartFacts& facts, const StartPlan& 
   const ControlFile& control = facts.control;
   const bool at_stand_in = plan.kind == StartPlan::kAtStandIn;
   const bool at_waypoint = plan.kind == StartPlan::kAtWaypoint;
-  // Any other start changes pages, and keeps no images for it.
-  if (!at_waypoint) TRY(Waypoint::Remove(RealDisk(), options_.pgdata));
+  // Otherwise replay would change pages, and keep no images for it.
+  if (plan.keeps_waypoint_from == 0) TRY(Waypoint::Remove(RealDisk(), options_.pgdata));
   if (!at_stand_in) TRY(RealDisk().Remove(options_.pgdata / kStandInPath));
   // Last of all, so that a crash while pages were getting theirs left a directory that any release can start.
   if (!control.has_checksums) TRY(DeclareChecksums(options_.pgdata));
@@ -193,13 +205,13 @@ Result<> DirectoryGuard::PrepareStart(const StartFacts& facts, const StartPlan& 
   if (plan.trace_to) TRY(checker().CatchUpTo(*plan.trace_to, stop));
   if (at_stand_in) manifest().ForgetUndo(plan.stand_in);
   const FileStamps files = TRY(ListFiles());
-  if (at_stand_in) TRY(PublishAtStandIn(files, control));
+  const FileStamps unchecked = at_stand_in ? TRY(PublishAtStandIn(files, control)) : files;
   on_trial_ = plan.kind == StartPlan::kTrial;
   if (plan.checks_last_damage) TRY(CheckLastDamage(files, stop));
 
   std::set<std::string> doubted = refused_;
   for (const PageAlarm& alarm : alarms) doubted.insert(alarm.path);
-  const FilesToCheck chosen = ChooseFilesToCheck(plan, files, notes_, manifest(), doubted);
+  const FilesToCheck chosen = ChooseFilesToCheck(plan, unchecked, notes_, manifest(), doubted);
   for (const std::string& path : chosen.void_stamps) notes_.stamps.erase(path);
   deferred_ = chosen.beside_replay;
   TRY(CheckStopped(chosen, plan, progress, stop));
@@ -222,7 +234,7 @@ Result<> DirectoryGuard::PrepareStart(const StartFacts& facts, const StartPlan& 
   OweUnverifiedCopies();
   if (plan.redo_moved) TRY(SyncControlFile(options_.pgdata));
   notes_.settled = control.redo;
-  if (chosen.trusted == 0 && !plan.too_early && !deferred_) {
+  if (chosen.trusted == 0 && unchecked.size() == files.size() && !plan.too_early && !deferred_) {
     notes_.scrub_after.clear();
     notes_.scrub_began = notes_.scrub_ended = WallNow();
   }
@@ -233,9 +245,17 @@ Result<> DirectoryGuard::PrepareStart(const StartFacts& facts, const StartPlan& 
   if (!at_stand_in) TRY(PublishAtRedo(chosen.now.empty() ? files : TRY(ListFiles()), control, plan));
   waypoints().distance = options_.waypoint_distance;
   waypoints().earliest = open_from_;
-  if (!at_waypoint) return {};
-  resumption_ = {facts.settled, files};
-  return RestoreWaypoint(control, plan);
+  if (plan.keeps_waypoint_from != 0) {
+    TRY(wal_.Sync());
+    TRY(waypoint_->journals.ContinueAt(plan.keeps_waypoint_from));
+    waypoints().Continue(waypoint_->header.position, plan.keeps_waypoint_from);
+  }
+  if (at_waypoint) {
+    resumption_ = {facts.settled, files};
+    TRY(RestoreWaypoint(control, plan));
+  }
+  waypoints().owes_sync = std::exchange(owes_sync_, false);
+  return {};
 }
 
 Result<> DirectoryGuard::CheckStopped(const FilesToCheck& chosen, const StartPlan& plan,

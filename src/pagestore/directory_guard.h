@@ -100,7 +100,8 @@ class DirectoryGuard {
   Result<> PrepareStart(const StartFacts& facts, const StartPlan& plan, const std::set<PageAlarm>& alarms,
                         const OnProgress& progress, const std::stop_token& stop);
   Result<> ForgetLastStart(const ControlFile& control, const StartPlan& plan);
-  Result<> PublishAtStandIn(const FileStamps& files, const ControlFile& control);
+  // Returns the files that may still need a check.
+  Result<FileStamps> PublishAtStandIn(const FileStamps& files, const ControlFile& control);
   Result<> CheckStopped(const FilesToCheck& chosen, const StartPlan& plan, const OnProgress& progress,
                         const std::stop_token& stop);
   Result<> PublishAtRedo(const FileStamps& files, const ControlFile& control, const StartPlan& plan);
@@ -153,6 +154,7 @@ class DirectoryGuard {
   // Files that a start could not check yet. Their stamps are kept out of the notes, so that the next does.
   FileStamps owed_;
   std::optional<FileStamps> deferred_;  // Files that this start checks beside replay, and has yet to.
+  bool owes_sync_ = false;              // As in WaypointBoard, until a start has been prepared.
   std::optional<Waypoint> waypoint_;    // From GatherFacts() until the start.
   // A start at a waypoint, until replay has got as far as readers need. If it ends sooner, the next uses
   // none.

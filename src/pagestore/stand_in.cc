@@ -15,7 +15,8 @@ constexpr const char* kNextUndoPath = "pg_wal/pgdiode.next-undo";
 std::optional<StandInHeader> ParseStandIn(ByteView bytes, const ControlFile& control) {
   if (bytes.size() < sizeof(StandInHeader) || control.within_copy) return std::nullopt;
   const auto header = LoadNative<StandInHeader>(bytes, 0);
-  if (header.crc != Crc32c(bytes.subspan(sizeof header.crc)) || header.version != StandInHeader::kVersion ||
+  if (header.crc != Crc32c(bytes.subspan(sizeof header.crc)) ||
+      (header.version != StandInHeader::kVersion && header.version != StandInHeader::kUnsyncedVersion) ||
       header.control_crc != control.crc || header.position != control.reach)
     return std::nullopt;
   return header;

@@ -11,8 +11,9 @@ inline constexpr const char* kStandInPath = "pg_wal/pgdiode.stand-in";
 
 // In the machine's byte order. The rest of the file is the extension's own.
 struct StandInHeader {
-  // Raise it with any change to the file. A start ignores a file of another version.
-  static constexpr uint32_t kVersion = 1;
+  // Raise them with any change to the file. A start ignores a file of another version. With the second, the
+  // standby has not synced its files, so it counts only until the machine restarts.
+  static constexpr uint32_t kVersion = 1, kUnsyncedVersion = 2;
 
   uint32_t crc;  // CRC-32C of all the file's later bytes.
   uint32_t version;

@@ -15,7 +15,8 @@ bool NeedsTrial(const StartFacts& facts) {
 
 // The standby streams whole segments, so a shorter way saves nothing.
 bool MayUseStandIn(const StartFacts& facts) {
-  return facts.stand_in && facts.stand_in->position >= facts.undo_from &&
+  return facts.stand_in && (facts.stand_in->version != StandInHeader::kUnsyncedVersion || facts.same_boot) &&
+         facts.stand_in->position >= facts.undo_from &&
          facts.stand_in->last_record >= facts.control.redo + facts.segment_bytes;
 }
 
@@ -68,9 +69,10 @@ Result<StartPlan> PlanStart(const StartFacts& facts) {
   plan.checks_last_damage = facts.last_damage_at && plan.kind != StartPlan::kTrial;
   if (plan.kind == StartPlan::kAtStandIn) {
     plan.trace_to = plan.stand_in = facts.stand_in->position;
+    if (facts.waypoint && facts.images_to >= plan.stand_in) plan.keeps_waypoint_from = plan.stand_in;
   } else if (plan.kind == StartPlan::kAtWaypoint) {
     plan.stand_in = facts.waypoint->position;
-    plan.restore_to = RestoreTo(facts);
+    plan.keeps_waypoint_from = plan.restore_to = RestoreTo(facts);
     if (facts.traced_to < plan.stand_in) plan.trace_to = plan.stand_in;  // For the prepared transactions.
   } else if (plan.redo_moved && plan.kind != StartPlan::kCheckBesideReplay) {
     plan.trace_to = std::numeric_limits<Lsn>::max();

@@ -18,6 +18,7 @@ struct StartFacts {
   ControlFile control;
   std::optional<StandInHeader> stand_in;   // If the standby left a sound one with that pg_control.
   std::optional<WaypointHeader> waypoint;  // If it left a sound one.
+  bool same_boot = false;                  // The machine has not restarted since the standby ran.
   Lsn images_to = 0;                       // How far that one's journals reach.
   Lsn segment_bytes = 0;                   // Of the WAL.
   Lsn wal_given = 0;                       // As in WitnessWal.
@@ -46,6 +47,8 @@ struct StartPlan {
   Lsn stand_in = 0;  // Where replay resumes, with kAtStandIn or kAtWaypoint.
   // With kAtWaypoint, the images of the records up to here are restored, and the tags are as of here.
   Lsn restore_to = 0;
+  // Where the images for the waypoint go on, or 0 if it must be removed.
+  Lsn keeps_waypoint_from = 0;
   // How far the manifest must follow the WAL before the files are listed. Nothing if it need not move.
   std::optional<Lsn> trace_to;
   // There was a restartpoint that the mirror did not see, and the files may never have had it.

@@ -63,6 +63,18 @@ TEST(StartPlanTest, AWaypointIsUsedOnlyIfNothingSpeaksAgainstIt) {
   EXPECT_FALSE(is_used([](auto& f) { f.stand_in = Stopped().stand_in; }));
 }
 
+TEST(StartPlanTest, AnUnsyncedStandInCountsUntilTheMachineRestartsAndKeepsTheWaypoint) {
+  StartFacts facts = AfterAWaypoint();
+  facts.stand_in = Stopped().stand_in;
+  facts.stand_in->version = StandInHeader::kUnsyncedVersion;
+  EXPECT_EQ(PlanStart(facts).value().kind, StartPlan::kAtWaypoint);
+  facts.same_boot = true;
+  EXPECT_EQ(PlanStart(facts).value().kind, StartPlan::kAtStandIn);
+  EXPECT_EQ(PlanStart(facts).value().keeps_waypoint_from, 0);
+  facts.images_to = facts.stand_in->position;
+  EXPECT_EQ(PlanStart(facts).value().keeps_waypoint_from, facts.stand_in->position);
+}
+
 TEST(StartPlanTest, PagesAreRestoredAsFarAsBothTheJournalsAndTheWalReach) {
   StartFacts facts = AfterAWaypoint();
   facts.control.reach = 1700;

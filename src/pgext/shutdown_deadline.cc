@@ -5,6 +5,7 @@
 
 #include "pgext/compat/server.h"
 #include "pgext/shared/shim.h"
+#include "pgext/shared/stopping.h"
 
 namespace pgdiode {
 

@@ -16,7 +16,7 @@ namespace pgdiode {
 namespace {
 
 // The startup process writes this with a header of version 0. The checkpointer, which outlives it, completes
-// the header once all is on the disk.
+// the header once all is in the files.
 struct StandInFile {
   StandInHeader header;
   XLogRecPtr least_redo;  // As `last_unskippable`.
@@ -62,9 +62,10 @@ File* ReadWholeFile(const char* path, size_t& size) {
   return whole ? static_cast<File*>(bytes) : nullptr;
 }
 
-// The file is not synced. If it is lost or torn, the next start only replays more.
-void WriteStandInFile(int flags, const void* bytes, ssize_t size) {
-  const int file = open(kStandInPath, flags | O_WRONLY | O_CLOEXEC, S_IRUSR | S_IWUSR);
+int OpenStandInFile(int flags) { return open(kStandInPath, flags | O_WRONLY | O_CLOEXEC, S_IRUSR | S_IWUSR); }
+
+// It closes the file, and does not sync it. If that is lost or torn, the next start only replays more.
+void WriteStandInFile(int file, const void* bytes, ssize_t size) {
   if (file < 0 || write(file, bytes, size) != size) {
     ereport(LOG, errmsg_internal("could not write \"%s\": %m", kStandInPath));
     unlink(kStandInPath);
@@ -79,6 +80,7 @@ XLogRecPtr StartOfRecordBefore(XLogRecPtr position) {
 
 void DraftStandIn(int /*code*/, Datum /*argument*/) {
   constexpr uint32 kMostSearchedXids = 20'000'000;
+  NoteStopForWaypoints();
   if (!ReplayCanBeResumed()) return;
   const XLogRecPtr position = GetXLogReplayRecPtr(nullptr);
   const StandInFile draft{.header = {.last_record = StartOfRecordBefore(position), .position = position},
@@ -88,14 +90,7 @@ void DraftStandIn(int /*code*/, Datum /*argument*/) {
   initStringInfo(&bytes);
   appendBinaryStringInfo(&bytes, reinterpret_cast<const char*>(&draft), offsetof(StandInFile, state));
   if (AppendReplayState(&bytes, kMostSearchedXids))
-    WriteStandInFile(O_CREAT | O_TRUNC, bytes.data, bytes.len);
-}
-
-void FlushReplayedChanges() {
-  SyncWhatIsOwed();
-  WriteReplayedLogs();
-  CheckPointBuffers(CHECKPOINT_IS_SHUTDOWN | kCheckpointFast);
-  ProcessSyncRequests();
+    WriteStandInFile(OpenStandInFile(O_CREAT | O_TRUNC), bytes.data, bytes.len);
 }
 
 void CompleteStandIn(int code, Datum /*argument*/) {
@@ -106,22 +101,18 @@ void CompleteStandIn(int code, Datum /*argument*/) {
       control.state != DB_SHUTDOWNED_IN_RECOVERY || control.checkPointCopy.redo < file->least_redo)
     return;
   XLogFlush(file->header.position);  // In recovery, it advances minRecoveryPoint.
-  FlushReplayedChanges();
-  file->header.version = StandInHeader::kVersion;
+  // The page cache outlives a stop, and the waypoint covers a power cut.
+  const bool syncs = !HasWaypointAtStop();
+  // Opening it waits for the mirror's own writes, or without a mirror syncs the whole disk.
+  const int opened_early = syncs ? -1 : OpenStandInFile(0);
+  WriteReplayedLogs();
+  CheckPointBuffers(CHECKPOINT_IS_SHUTDOWN | kCheckpointFast);
+  if (syncs) SyncWhatIsOwed();
+  if (syncs) ProcessSyncRequests();
+  file->header.version = syncs ? StandInHeader::kVersion : StandInHeader::kUnsyncedVersion;
   file->header.control_crc = ReadPgControl().crc;
   file->header.crc = ChecksumOf(*file, size);
-  WriteStandInFile(0, &file->header, sizeof file->header);
-}
-
-// Replay dirties more buffers meanwhile, so a long pass is followed by another.
-void FlushAheadOfStop() {
-  constexpr int kMostPasses = 3;
-  constexpr int kShortPassMs = 300;
-  for (int pass = 0; pass < kMostPasses; ++pass) {
-    const TimestampTz began = GetCurrentTimestamp();
-    FlushReplayedChanges();
-    if (!TimestampDifferenceExceeds(began, GetCurrentTimestamp(), kShortPassMs)) return;
-  }
+  WriteStandInFile(syncs ? OpenStandInFile(0) : opened_early, &file->header, sizeof file->header);
 }
 
 // As XLogBeginRead(), which would also discard the current record while PostgreSQL still needs it.
@@ -166,21 +157,10 @@ TimestampTz LastReplayedCommitTime() {
   return time == 0 && BoardOfMirror() != nullptr ? BoardOfMirror()->commit_before_stand_in.load() : time;
 }
 
-bool TendStandIn() {
-  using State = FlushRequest::State;
-  if (MyBackendType != B_CHECKPOINTER || BoardOfMirror() == nullptr) return false;
-  FlushRequest& request = BoardOfMirror()->flush;
-  if (request.checkpointer.exchange(MyProcPid) != MyProcPid) before_shmem_exit(CompleteStandIn, 0);
-  if (request.state == State::kAsked) {
-    request.state = State::kHurried;
-    RequestCheckpoint(kCheckpointFast);  // A restartpoint that is under way then ends without pauses.
-    return true;
-  }
-  if (request.state != State::kHurried || *my_wait_event_info != WAIT_EVENT_CHECKPOINTER_MAIN) return false;
-  request.state = State::kBegun;
-  FlushAheadOfStop();
-  request.state = State::kDone;
-  return true;
+void PrepareForStop() {
+  static bool prepared = false;
+  if (MyBackendType == B_CHECKPOINTER && BoardOfMirror() != nullptr && !std::exchange(prepared, true))
+    before_shmem_exit(CompleteStandIn, 0);
 }
 
 void NoteServerRecord(XLogReaderState* reader) {

@@ -10,9 +10,8 @@ namespace pgdiode {
 // As GetLatestXTime(), but it knows the last commit before a stand-in too.
 TimestampTz LastReplayedCommitTime();
 
-// Call before any process waits. The checkpointer also writes its buffers here, when the mirror asks for that
-// ahead of a stop. Returns whether it has waited in the caller's place.
-bool TendStandIn();
+// Call before any process waits. The checkpointer will then complete the stand-in as it exits.
+void PrepareForStop();
 
 // Call before each record of RM_XLOG_ID or RM_DBASE_ID is replayed.
 void NoteServerRecord(XLogReaderState* reader);

@@ -32,6 +32,7 @@ struct WaypointDraft {
   // Replay fills in the rest and then sets it. The checkpointer clears it once it is done with them.
   std::atomic<bool> pending;
   std::atomic<pid_t> checkpointer;
+  std::atomic<bool> stopping;
   TimestampTz due_at;
   Epoch epoch;
   size_t size;
@@ -136,7 +137,7 @@ bool WriteColdPages(WaypointBoard& board, XLogRecPtr waypoint) {
   TimestampTz synced_at = GetCurrentTimestamp();
   bool wrote = false;
   for (size_t at = 0; at < dirty.size(); ++at) {
-    if (board.state.load() != waypoint_draft->epoch) return false;
+    if (board.state.load() != waypoint_draft->epoch || waypoint_draft->stopping) return false;
     if (at % 1000 == 0) AbsorbSyncRequests();
     const DirtyBuffer& page = dirty[at];
     const bool bridges = std::exchange(wrote, false) && LeadsToColdPage(dirty.subspan(at - 1), waypoint);
@@ -228,6 +229,16 @@ void GiveUpWaypoint() {
     ereport(FATAL, errcode_for_file_access(), errmsg_internal("could not remove \"%s\": %m", kWaypointPath));
 }
 
+void NoteStopForWaypoints() {
+  if (WaypointsOfMirror() != nullptr) waypoint_draft->stopping = true;
+}
+
+bool HasWaypointAtStop() {
+  const WaypointBoard* const board = WaypointsOfMirror();
+  return board != nullptr && board->needed_from != 0 &&
+         (board->state.load().phase == Epoch::kLogging || MirrorHasDied());
+}
+
 bool TendWaypoint() {
   static bool completing = false;
   WaypointBoard* const board = WaypointsOfMirror();
@@ -239,7 +250,8 @@ bool TendWaypoint() {
   const bool works = IsDraftDue();
   if (works) {
     // If it is set, an error has ended the last call.
-    if (std::exchange(completing, true) || !Complete(*board)) board->Break(waypoint_draft->epoch);
+    if (std::exchange(completing, true) || (!Complete(*board) && !waypoint_draft->stopping))
+      board->Break(waypoint_draft->epoch);
     completing = false;
     waypoint_draft->pending = false;
   }

@@ -27,6 +27,12 @@ void DraftWaypointIfDue(XLogReaderState* reader);
 // Call before a record that no waypoint may be replayed across.
 void GiveUpWaypoint();
 
+// Call as it exits. A draft is then left as it is.
+void NoteStopForWaypoints();
+
+// Whether a power cut would find one, or would have until the mirror died.
+bool HasWaypointAtStop();
+
 // Call before any process waits. Returns whether the checkpointer has worked in place of waiting.
 bool TendWaypoint();
 

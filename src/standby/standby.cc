@@ -20,7 +20,6 @@
 #include "standby/process/sandbox.h"
 #include "standby/readers/fitness.h"
 #include "standby/running_server.h"
-#include "standby/storage/flush_before_stop.h"
 
 namespace pgdiode {
 namespace {
@@ -271,7 +270,6 @@ class SupervisedStandby final : public Standby {
                      const std::stop_token& stop) {
     TRY(running.StartFeeding());
     Supervisor::Actions actions;
-    FlushBeforeStop flush(storage.board().flush);
     while (!stop.stop_requested()) {
       NoteFastReplay(directory_.bulletin().page());
       TRY(storage.Check());
@@ -307,17 +305,12 @@ class SupervisedStandby final : public Standby {
         if (!actions.stop) shared.adopted = running.inventory().checked();
       });
 
-      const auto is_planned = [](const RestartCause& cause) {
-        return cause.urgency == RestartCause::kPlanned;
-      };
-      const bool unhurried = status.open && std::ranges::all_of(state.causes, is_planned);
-      if (actions.stop && (!unhurried || flush.Done())) {
+      if (actions.stop) {
         spdlog::warn("restarting the standby: {}", actions.reason);
         return actions.stop == Supervisor::Shutdown::kImmediate ? SIGQUIT : SIGINT;
       }
       wake_.Wait(seen, Now() + running.interval(), stop);
     }
-    while (status_.Get().open && !abandoned_ && !server.Ended() && !flush.Done()) Sleep(2ms, {});
     return SIGINT;
   }
 

@@ -89,7 +89,7 @@ def _strike_mirror(mirror: Mirror, disk: VolatileDisk, plan: Plan, seed: int) ->
             mirror.stop()
         elif event == "kills":
             mirror.kill_alone()
-        else:
+        if event == "power cuts" or chance.random() < 1 / 4:  # A stop need not have synced anything.
             counts += disk.cut_power(tearing)
         mirror.start()
     return counts

@@ -16,7 +16,6 @@
 #include "pgext/shared/lock_loan.h"
 #include "pgext/shared/rebuild_list.h"
 #include "pgext/shared/restartpoints.h"
-#include "pgext/shared/stopping.h"
 
 namespace pgdiode {
 
@@ -62,7 +61,6 @@ struct StandbyBoard {
   RebuildList rebuilds;
   LockLoan loan;
   RestartpointRequest restartpoint;
-  FlushRequest flush;
 };
 
 // Waits while `word` is `value`, in any process, for less than a second.

@@ -43,4 +43,6 @@ Lsn WalTap::Given() {
 
 Lsn WalTap::Held() { return EndOfStandby(pgdata_); }
 
+bool WalTap::RanInThisBoot() { return GivenInThisBoot(pgdata_) != 0; }
+
 }  // namespace pgdiode

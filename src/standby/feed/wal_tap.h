@@ -28,6 +28,7 @@ class WalTap final : public WalFeed, public WitnessWal {
   Result<Bytes> ReadAt(Lsn from, const std::stop_token& stop) override;
   Lsn Given() override;
   Lsn Held() override;
+  bool RanInThisBoot() override;
 
  private:
   struct Kept {

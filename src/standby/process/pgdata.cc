@@ -33,14 +33,17 @@ Result<> NoteGiven(const Path& pgdata, Lsn given) {
   return TRY(RealDisk().Open(pgdata / kGiven, Disk::Mode::kWrite))->Write(0, AsBytes(GivenText(given)));
 }
 
-Lsn EndOfStandby(const Path& pgdata) {
+Lsn GivenInThisBoot(const Path& pgdata) {
   const std::string note = RealDisk().ReadFile(pgdata / kGiven).value_or("");
   Lsn given = 0;
   std::istringstream(note) >> given;
+  return note.starts_with(GivenText(given)) ? given : 0;
+}
+
+Lsn EndOfStandby(const Path& pgdata) {
   // PostgreSQL counts the padding after a record, which may not have been given.
   const Lsn in_files = ReadControlField(pgdata, ControlField::kMinRecoveryPoint);
-  return std::max(note.starts_with(GivenText(given)) ? given : 0,
-                  in_files - std::min<Lsn>(in_files, sizeof(Lsn) - 1));
+  return std::max(GivenInThisBoot(pgdata), in_files - std::min<Lsn>(in_files, sizeof(Lsn) - 1));
 }
 
 }  // namespace pgdiode

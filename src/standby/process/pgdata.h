@@ -14,6 +14,9 @@ Lsn RestartPoint(const Path& pgdata);
 // after that the mirror itself may have lost the last of it.
 Result<> NoteGiven(const Path& pgdata, Lsn given);
 
+// That position, or 0 if the note does not count.
+Lsn GivenInThisBoot(const Path& pgdata);
+
 // How far a standby's data files reach, or that note. It never passes what the standby was given.
 Lsn EndOfStandby(const Path& pgdata);
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import struct
 
 import psycopg
@@ -101,6 +102,47 @@ def test_a_hot_page_is_not_written_and_no_reader_gets_it_as_the_disk_has_it(star
         assert start_and_resume(mirror)
         assert mirror.sql("SELECT count(*) FROM t") == primary.sql("SELECT count(*) FROM t")
     assert FROM_CHECKPOINT not in mirror.log()
+
+
+def test_a_stop_syncs_no_page_and_a_power_cut_loses_nothing_by_that(start):
+    h = start()
+    primary, mirror = h.primary, h.mirrors[0]
+    primary.sql("CREATE TABLE t AS SELECT 0 n FROM generate_series(1, 20000)")
+
+    def change():
+        pass_waypoint(h, mirror)
+        primary.sql("UPDATE t SET n = n + 1 WHERE ctid < '(20,0)' OR n > 0")
+        h.sync()
+
+    def restart(stop):
+        stop()
+        before = mirror.log().count("resumes at the stand-in")
+        start_and_resume(mirror)
+        assert mirror.log().count("resumes at the stand-in") > before
+
+    with volatile(mirror) as disk:
+        change()
+        mirror.stop()
+        stand_in = pgdata(mirror) / "pg_wal/pgdiode.stand-in"
+        unsynced = stand_in.read_bytes()
+        assert unsynced[4] == 2
+        disk.cut_power(random.Random(1))
+        stand_in.write_bytes(unsynced)  # It may well reach the disk before the pages do.
+        assert start_and_resume(mirror)
+        assert_mirrored(h)
+
+        change()
+        restart(mirror.stop)
+        assert cut_power(disk, mirror)
+        assert_mirrored(h)
+
+        for stop in (mirror.stop, mirror.kill_alone):
+            change()
+            restart(stop)
+            pass_waypoint(h, mirror)  # It must sync what the last start wrote.
+            assert cut_power(disk, mirror)
+            assert_mirrored(h)
+    assert FROM_CHECKPOINT not in mirror.log() and builds(mirror) == 1
 
 
 def test_any_doubt_has_it_replay_from_the_plants_checkpoint(start):
