@@ -30,6 +30,7 @@ BOOT = """
 for group in "${@:3}"; do echo $$ >"$group/cgroup.procs"; done
 mount -t tmpfs tmpfs /run && mount -t tmpfs tmpfs "$1" && cd "$1" && mkdir upper work root
 mount -t overlay overlay -o lowerdir=/,upperdir=upper,workdir=work root
+mkdir -p root/etc/sudoers.d && echo "Defaults env_keep += PGDIODE_MACHINE" >root/etc/sudoers.d/machine
 exec systemd-nspawn --quiet --boot --directory=root --private-network --register=no --keep-unit \\
   --link-journal=no --console=passive --machine="pgdiode-test-$$" --bind-ro="$2:/mnt" \\
   --system-call-filter='landlock_create_ruleset landlock_add_rule landlock_restrict_self' \\
