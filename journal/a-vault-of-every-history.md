@@ -68,4 +68,7 @@ It now goes on from the receivers as soon as it has all of the halted database's
 The halt alone is not enough to go by. After a restart, the old database opens about 0.1 s before the mirror has found the fork again, and would have begun a period of the old history.
 So a database begins no period while some period already holds its last byte.
 
+At first it took only the plant's present run while that was heard, lest the abandoned history continue the period. But an import is a run of its own, so a gap in the new history stopped the vault for good, with no warning.
+It now passes over only those runs that ended before the period began, and warns of the gap, since the mirror speaks only of the fork.
+
 At a gap the vault still waits for its mirror. An import can fill a gap, and only the last period can grow, so a period that began beyond the gap would cost the gap's moments and a whole database.

@@ -162,9 +162,28 @@ Result<bool> VaultRecorder::FollowPlant(const Outlook& outlook, const vault::Kee
   TRY(Written(writer_->Sync(now)));
   if (grew) return true;
   const std::optional<Beginning> beginning = TRY(FindCopy(outlook, 0, 0));
-  if (!beginning || ((IsOnItsWay(outlook) || !HasAllThatIsHeld(outlook)) && !GivesUp(outlook))) return false;
+  if (!beginning) {
+    TRY(CheckForGap(outlook));
+    return false;
+  }
+  if ((IsOnItsWay(outlook) || !HasAllThatIsHeld(outlook)) && !GivesUp(outlook)) return false;
   TRY(BeginPeriod(beginning, now, kAfterGapOrFork));
   return true;
+}
+
+// A mirror that is halted at a fork does not tell of a gap in the new history.
+Result<> VaultRecorder::CheckForGap(const Outlook& outlook) {
+  const RunSummary* log = outlook.heard ? outlook.catalog.Find(outlook.heard->beacon.run) : nullptr;
+  if (log == nullptr) return {};
+  const Intervals later = log->held - Interval(0, writer_->end());
+  if (later.empty() || Holds(later, writer_->end()) || !GivesUp(outlook)) return {};
+  const std::string from = FormatLsn(writer_->end());
+  const std::string to = FormatLsn(later.begin()->lower());
+  return Fail(
+      fmt::format("WAL from {} to {} is missing", from, to),
+      fmt::format("bring it across with `pgdiode export --from {} --to {}` and `pgdiode import`, or run "
+                  "`pgdiode resend --copy` on the plant",
+                  from, to));
 }
 
 // A receiver that has the period's last byte would have any later one.
@@ -227,9 +246,14 @@ Result<bool> VaultRecorder::ExtendByAnyRun(const Outlook& outlook, const vault::
   std::vector<RunSummary> runs = outlook.catalog.runs;
   std::ranges::sort(
       runs, {}, [&](const RunSummary& run) { return std::pair(run.run != writer_->run(), run.facts.time); });
+  // While the period's run goes on, an import may fill a gap in it, but no history that the plant has left.
+  const bool goes_on = ahead_ && outlook.heard && outlook.heard->beacon.run == writer_->run();
   for (const RunSummary& run : runs) {
+    if (goes_on && run.run != writer_->run() &&
+        (!Holds(run.held, writer_->end()) ||
+         run.facts.time < TimeOfFirstFrame(writer_->period()).value_or(WallTime::max())))
+      continue;
     if (TRY(Extend(outlook, run.run, now))) return true;
-    if (ahead_ && outlook.heard && outlook.heard->beacon.run == writer_->run()) break;  // It has not ended.
   }
   return false;
 }

@@ -55,6 +55,7 @@ class VaultRecorder {
                        std::string_view why);
   Result<bool> Copy(const Outlook& outlook, const vault::KeeperTime& now);
   void NoteQuiet(const Outlook& outlook, const vault::KeeperTime& now);
+  Result<> CheckForGap(const Outlook& outlook);
   // Whether no receiver that is silent can have more of the period.
   bool HasAllThatIsHeld(const Outlook& outlook) const;
   // Whether the sender may yet give the receivers more of the WAL that follows the period.

@@ -1,10 +1,19 @@
 """A vault has the moments of every history, from its first to its last."""
 
-from kits.vaults import periods, spans, store_wal_after_a_backup, verify, wait_until_stored
+from kits.outages import MISSING, export
+from kits.vaults import (
+    fork,
+    periods,
+    spans,
+    store_wal_after_a_backup,
+    verify,
+    wait_for_warning,
+    wait_until_stored,
+)
 from restore_tools import KEEPS_PAST, now, past_answer, restored_answers, wait_until_kept
 from small_labs import FOR_READERS, bring_up
 from steps import lsn_number, noise, serving
-from story import LOSSLESS, commit, send_a_copy, wait_for_cause
+from story import LOSSLESS, commit, send_a_copy, wait_for_cause, wait_until_sent, write
 
 from lab import copies, plant, wait_for
 from lab.disk import Snapshot
@@ -110,6 +119,31 @@ def test_a_mirror_that_is_halted_at_a_fork_stores_the_new_history(start_lab):
     assert len(periods(mirror)) == 3 and stored in spans(mirror)[-1]
     assert past_answer(h, last, COUNT) == h.primary.value(COUNT) - 1
     assert verify(lab, mirror.home / "data/vault") == []
+
+
+def test_an_import_fills_a_gap_in_the_new_history_of_a_halted_mirror(start_lab):
+    config = {**KEEPS_PAST, "sender": {"spool.quota_mb": 32}}
+    lab = start_lab(commit, config=config, primary_settings={"wal_keep_size": "1GB"}, diode_args=LOSSLESS)
+    h, mirror, moments = lab.historian, lab.historian.mirrors[0], {}
+    fork(h, store_wal_after_a_backup(h)[1])
+    wait_for(lambda: sum(period["signed_copies"] for period in periods(mirror)) > 1, "the copy", 120, 0.5)
+    h.proxy.cut()
+    note(h, moments)
+    for _ in range(12):
+        write(h, 4)
+        wait_until_sent(h)
+    h.sender.wait_until(lambda status: status["spool"]["bytes"] <= 30 << 20, "hold its quota")
+    h.proxy.mend()
+    note(h, moments)
+
+    wait_for_warning(mirror, "pgdiode export --from")
+    start = wait_for(lambda: MISSING.search(str(mirror.status()["warnings"])), "the range")[1]
+    # Late repair can split the gap.
+    h.receivers[0].run("import", export(h, ["--from", start, "--to", h.primary.lsn()]))
+    wait_until_stored(h)
+    wait_for_warning(mirror, "is missing", given=False)
+    assert {moment: past_answer(h, moment, COUNT) for moment in moments} == moments
+    assert len(periods(mirror)) == 2
 
 
 def test_no_moment_is_listed_that_needs_a_patch_of_another_history(start_lab):
