@@ -1,5 +1,7 @@
 """A vault has the moments of every history, from its first to its last."""
 
+import time
+
 from kits.outages import MISSING, export
 from kits.vaults import (
     fork,
@@ -13,7 +15,7 @@ from kits.vaults import (
 from restore_tools import KEEPS_PAST, now, past_answer, restored_answers, wait_until_kept
 from small_labs import FOR_READERS, bring_up
 from steps import lsn_number, noise, serving
-from story import LOSSLESS, commit, send_a_copy, wait_for_cause, wait_until_sent, write
+from story import LOSSLESS, commit, outlast, send_a_copy, wait_for_cause
 
 from lab import copies, plant, wait_for
 from lab.disk import Snapshot
@@ -129,10 +131,9 @@ def test_an_import_fills_a_gap_in_the_new_history_of_a_halted_mirror(start_lab):
     wait_for(lambda: sum(period["signed_copies"] for period in periods(mirror)) > 1, "the copy", 120, 0.5)
     h.proxy.cut()
     note(h, moments)
-    for _ in range(12):
-        write(h, 4)
-        wait_until_sent(h)
+    outlast(h, 48)
     h.sender.wait_until(lambda status: status["spool"]["bytes"] <= 30 << 20, "hold its quota")
+    time.sleep(6)  # Repair that was encoded before its segment was evicted would close the gap.
     h.proxy.mend()
     note(h, moments)
 
