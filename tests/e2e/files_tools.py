@@ -11,6 +11,7 @@ from pathlib import Path
 import psycopg
 
 from lab import LabError, wait_for
+from lab.daemon import identify
 from lab.historian import Historian
 from lab.node import Mirror
 from lab.sql import Database, Row
@@ -104,16 +105,10 @@ def settle(historian: Historian, harmed: Mirror | None = None) -> None:
 
 def kill(mirror: Mirror) -> None:
     """As `Mirror.kill`, but returns only once its standby has died with it."""
-    processes = mirror.processes()
+    # A busy machine gives an id to another process within seconds.
+    living = {process.pid: name for process in mirror.processes() if (name := identify(process.pid))}
     mirror.kill()
-    for process in processes:
-        wait_for(lambda: not _runs(process.pid), "the standby to die")
-
-
-def _runs(pid: int) -> bool:
-    with contextlib.suppress(OSError):
-        return ") Z " not in Path(f"/proc/{pid}/stat").read_text()
-    return False
+    wait_for(lambda: all(identify(pid) != name for pid, name in living.items()), "the standby to die")
 
 
 def overwrite(path: Path, offset: int, data: bytes) -> None:

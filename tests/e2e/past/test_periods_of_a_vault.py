@@ -143,6 +143,10 @@ def test_an_import_fills_a_gap_in_the_new_history_of_a_halted_mirror(start_lab):
     h.receivers[0].run("import", export(h, ["--from", start, "--to", h.primary.lsn()]))
     wait_until_stored(h)
     wait_for_warning(mirror, "is missing", given=False)
+    # An export has no settings, and a running sender repeats them only once a minute.
+    h.sender.stop()
+    h.sender.start()
+    wait_until_stored(h)
     assert {moment: past_answer(h, moment, COUNT) for moment in moments} == moments
     assert len(periods(mirror)) == 2
 

@@ -250,4 +250,6 @@ def test_a_killed_mirrors_standby_gives_up_a_shutdown_that_hangs(lab):
     standby = mirror.processes()[1:]
     mirror.process_titled("checkpointer").send_signal(signal.SIGSTOP)
     mirror.kill_alone()
-    wait_for(lambda: not any(identify(process.pid) for process in standby), "the standby to end", PATIENCE)
+    wait_for(
+        lambda: not any(p.is_running() and identify(p.pid) for p in standby), "the standby to end", PATIENCE
+    )
