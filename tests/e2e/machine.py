@@ -38,9 +38,11 @@ exec systemd-nspawn --quiet --boot --directory=root --private-network --register
 """
 
 
-def code_blocks(page):
-    """The language and text of each fenced block in a page of the manual."""
-    return re.findall(r"^```(\w+)\n(.*?)^```", (CHECKOUT / "docs" / page).read_text(), re.M | re.S)
+def code_blocks(page, heading=""):
+    """The language and text of each fenced block in a page of the manual, from `heading` on."""
+    text = (CHECKOUT / "docs" / page).read_text()
+    start = text.index(heading)
+    return re.findall(r"^```(\w+)\n(.*?)^```", text[start:], re.M | re.S)
 
 
 def package_media(directory, kind="deb"):

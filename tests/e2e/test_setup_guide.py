@@ -122,7 +122,7 @@ def test_the_guide_leads_from_the_package_to_a_mirror(machine):
         machine.run(f"grep -w {port} /usr/share/pgdiode/examples/fleet.toml")
         assert "north" in machine.attempt(f"pgdiode status http://10.0.0.2:{port}").stdout
 
-    assert "north | live" in " ".join(follow(machine, code_blocks("hub.md")).split())
+    assert "north | live" in " ".join(follow(machine, code_blocks("hub.md", "## Set one up")).split())
     machine.run("systemctl reload pgdiode-hub")
 
     manual = machine.run("dpkg --fsys-tarfile pgdiode_*.deb | tar -xO --wildcards '*.1.gz' | man -l -")

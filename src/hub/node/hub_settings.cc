@@ -98,7 +98,8 @@ const SettingList& MappingSettingList() {
       {"for", Words{}, Unset{"everybody"}, "People and groups"},
       {"historians", Words{}, Unset{"all"}, "Where it applies"},
       {"direct", setting::Flag{}, Unset{"`false`"},
-       "These people may also run any SQL as that role, in [a routed session](routes.md)"},
+       "These people may also run any SQL as that role, in [a routed session](routes.md) or by "
+       "[`pgdiode.each()`](hub.md#run-any-query-on-every-plant)"},
   };
   return settings;
 }

@@ -305,7 +305,8 @@ Result<> KeepUntilFailure(KeptVault& vault, std::mt19937_64& random, size_t& syn
 
 TEST(VaultFaultTest, KillsPowerCutsAndFailedSyncsLoseNothingThatWasStored) {
   size_t expired = 0;
-  for (uint64_t seed = 1; seed <= 25; ++seed) {
+  // A seed does not fix the whole course, so a few more may be needed until enough vaults have expired files.
+  for (uint64_t seed = 1; seed <= 25 || (expired <= 15 && seed <= 40); ++seed) {
     std::mt19937_64 random(seed);
     KeptVault vault(seed);
     size_t synced = 1;
