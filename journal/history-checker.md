@@ -106,7 +106,7 @@ Each run was made once, beside other tests on one overloaded machine of 32 cores
 | 7107 | 15, `--audit-mirrors 1` | 174 | 22,495 | 53,404 | 0.41 s | 48 s | |
 | 9070 | 15, `--faults 10 --upheavals lost_wal --set sender.copy.patch_from_mb=1 --set sender.copy.every_hours=` | 18 | 1,645 | 3,172 | 0.35 s | 29 s | **answers** |
 
-Both broken verdicts are one [known issue](../docs/known-issues.md): a mirror gave no answer for 3.0 or 3.1 s as it was reseeded, where 3 s are allowed.
+Both broken verdicts are one [known issue](../docs/limits.md#faults-that-cost-time-or-a-retry): a mirror gave no answer for 3.0 or 3.1 s as it was reseeded, where 3 s are allowed.
 A mirror is closed while it switches databases or [applies a patch](../docs/failures.md#skip-the-gap-with-a-reseed), so a busier machine misses that limit more often.
 
 ### An hour's soak
@@ -117,7 +117,7 @@ It broke *freshest* in two of 25,708 sessions. [The cause](bugs/the-balancer-kep
 ### Twelve first copies
 
 `scripts/chaos --first-copies 6` with seeds 31000 and 31006, at `293e402`, on a machine at a load of up to 200. No read was wrong, and no mirror found damage or was rebuilt.
-Six broke *no false alarm* by [a warning](../docs/known-issues.md): three that replay waits for a restartpoint, and three that a reader is refused in some databases until replay catches up. Those six were not followed to their end.
+Six broke *no false alarm* by [a warning](../docs/limits.md#faults-that-cost-time-or-a-retry): three that replay waits for a restartpoint, and three that a reader is refused in some databases until replay catches up. Those six were not followed to their end.
 
 ### Power cuts
 
