@@ -52,11 +52,50 @@ It ran in the extension alone, with no mirror, page map or readers, on PostgreSQ
 
 The price of never waiting is that a load with far more hot pages than the ring holds, such as a million leaves, gets no waypoint. A ring that spills unpacked pages to the disk would be the next thing to try.
 
+## A stop
+
+| Option, in the prototype | Result |
+|---|---|
+| A last waypoint, with all dirty pages in the journal | It lost: 1.7 to 5.8 s to stop on the capped disk, and 1.1 to 1.7 s to open. One core packs 54,000 to 90,000 pages |
+| **Write them to the page cache, and sync none** | Chosen: current 1.1 to 1.5 s after the signal, on an uncapped disk |
+| Adopt a living standby | Not built. It covers only kills, and every guard would need a second way to start |
+
+The stand-in is bound to the machine's boot, but not to the mount, whose identity changes with each mount namespace. A disk that fails and is mounted again in one boot is left to the page checks.
+
+## The whole mirror
+
+`scripts/bench-restarts --beside 0.5.1 --seconds 45 --retain-seconds 15`, with PostgreSQL 15.20, an uncapped disk and 32 cores at a load average of 60 to 117 from other work. Both mirrors followed one plant, and were struck together.
+Each event came 1.7 to 2.4 GB of WAL after the checkpoint. The time of 0.5.1 grows with that distance.
+
+| Seconds closed | This design | 0.5.1 |
+|---|---|---|
+| All processes killed, and the page cache emptied | 6.1, 3.3, 3.0 | 12.2, 23.0, 12.4 |
+| A crash of PostgreSQL | 1.8 | 10.9 |
+| `kill -9` of pgdiode | 3.5 | 6.3 |
+| A stop and a start | 1.6 | 1.5 |
+
+Redo began 0.8 and 1.0 s after the mirror did, in two starts after a power cut. A stop gains nothing on this disk, where the old flush was quick.
+
+In those 45 s the standby wrote 1.1 to 2.1 GB of pages, and that of 0.5.1 only 0.3 to 0.8 GB. Readings were dropped after 15 s, so 0.5.1 never wrote many of them, and it made no restartpoint.
+The cost with readings that are kept, in bytes, requests and lag, has been measured only in the prototype.
+
 ## What the soak found
+
+After the first fix below, 600 power cuts passed, 120 on each of 14 to 18. They tore 431,000 pages, 442 starts used a waypoint, and all 74,577 answers were right. With the stop that syncs no page, 162 more events passed on 14 and 18.
 
 - A start whose first draft came before its first image made no journal for that stretch, so the next start saw a gap and ignored all later images. That happened once in about 300 power cuts.
   The page map refused the page, and the mirror replayed from the plant's checkpoint, so no answer was wrong.
 - The first model of the disk lost writes that had been synced. PostgreSQL overwrites its environment, and the library had kept a pointer into it.
+
+Each rule was then left out in turn:
+
+| Without | What failed |
+|---|---|
+| The barrier; the sync of files; the writing of SLRUs; images after a start | The soak, within 36 events |
+| The sync that a start owes; the check of the boot; voiding before a record of a database or a tablespace; removing the waypoint at another start | `test_pg_waypoints.py` |
+| Advancing `minRecoveryPoint` | **Nothing.** Writing `pg_xact` advances it too, nearly always. So the plan refuses a waypoint that `minRecoveryPoint` does not cover, and a unit test has that case |
+| Always writing visibility maps; holding back the undo log | **Nothing.** By the argument, they cost a false alarm or a slow start, and no answer |
+| Acting on a wrong length | **Nothing**, since the whole file was then checked. A unit test has the lengths |
 
 ## Wrong guesses
 
