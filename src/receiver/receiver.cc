@@ -7,6 +7,7 @@ namespace {
 
 constexpr const char* kStateName = "state";
 constexpr const char* kFindingsName = "findings";
+constexpr const char* kImportingName = "importing";
 constexpr Duration kSweepInterval = 1s;
 constexpr size_t kMaxWanted = 8;
 constexpr Duration kFibreSilence = 1s;
@@ -40,6 +41,9 @@ Result<std::unique_ptr<Receiver>> Receiver::Open(Disk& disk, const ReceiverSetti
   ByteReader in(findings);
   if (!findings.empty()) receiver->beacons_.RestoreFindings(in);
   TRY(receiver->LoadRoll(in));
+  const Bytes importing = TRY(LoadState(disk, settings.data_dir / kImportingName)).value_or(Bytes());
+  for (ByteReader runs(importing); runs.rest().size() >= sizeof(RunId);)
+    receiver->importing_.insert(runs.U64());
   // What it has borrowed stays until the sender is heard.
   if (const uint64_t held = receiver->spool_->bytes() + receiver->ScratchBytes(); held > settings.quota)
     receiver->wanted_quota_ = held + held / 8;
@@ -633,15 +637,30 @@ void Receiver::NoteImport(const Interval& wal, Instant now) {
 void Receiver::BeginCopyImport(const std::vector<RunId>& passes, Lsn log_start, Instant now) {
   retention_.NoteImportedCopy(passes);
   NoteImport(Interval(log_start, log_start + 1), now);
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   takers_.ForgetFetches();
   for (const RunId pass : passes) importing_.erase(pass);
   importing_.insert(passes.back());
+  lock.unlock();
+  SaveImporting();
 }
 
 void Receiver::EndCopyImport(RunId last_pass) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   importing_.erase(last_pass);
+  lock.unlock();
+  SaveImporting();
+}
+
+// The next disk may come days later, and mirrors give up a copy that is not known to be arriving.
+void Receiver::SaveImporting() {
+  const std::lock_guard saving(save_mutex_);
+  Bytes runs;
+  std::unique_lock lock(mutex_);
+  for (const RunId run : importing_) ByteWriter(runs).U64(run);
+  lock.unlock();
+  if (auto saved = SaveState(disk_, settings_.data_dir / kImportingName, runs); !saved)
+    NoteDiskError(saved.error());
 }
 
 std::map<std::string, CopyTakers::Taker> Receiver::Takers() const {

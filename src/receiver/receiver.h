@@ -154,6 +154,7 @@ class Receiver {
   void GiveUpHoles(Instant now);
   void NoteDiskError(const Error& error);
   Bytes EncodeState() const;
+  void SaveImporting();
   void Save();
   bool SaveFindings();  // False if the disk fails.
   Result<> LoadRoll(ByteReader& old_findings);

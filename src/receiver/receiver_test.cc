@@ -180,6 +180,16 @@ TEST_F(ReceiverTest, ASpoolWhoseRollIsDamagedIsNotTakenForThatOfAnEarlierRelease
   EXPECT_TRUE(reopened().Vouched(1));
 }
 
+TEST_F(ReceiverTest, ACopyWhoseNextDiskIsToComeIsStillArrivingAfterAPowerCut) {
+  receiver->BeginCopyImport({7, 8}, 0, now);
+  disk.CutPower();
+  Restart();
+  EXPECT_EQ(receiver->Describe({}, now).importing, std::set<RunId>{8});
+  receiver->EndCopyImport(8);
+  Restart();
+  EXPECT_TRUE(receiver->Describe({}, now).importing.empty());
+}
+
 TEST_F(ReceiverTest, BeaconOrderAndWhatMirrorsHaveShownOutliveAPowerCutButNotAsAWitness) {
   Send(TestBeacon(1, 5));
   State(*receiver, {kNoon, kSystem, 123});
