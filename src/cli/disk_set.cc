@@ -110,8 +110,20 @@ Error DiskSet::Missing(RunId run, uint64_t position) const {
   const uint32_t disk = last().DiskOf(run, position);
   const std::string name = fmt::format("disk {} of base copy {}", disk, FormatRun(last().copy));
   const auto part = std::ranges::find(parts_, disk, [](const Part& any) { return any.label.disk; });
-  if (part == parts_.end())
+  if (part == parts_.end()) {
+    // An export goes back to an earlier disk if room has been made on it.
+    const Part& first = parts_.front();
+    const Path directory = first.path.parent_path();
+    if (first.label.disk < disk && directory == parts_.back().path.parent_path()) {
+      return {
+          name + " is missing",
+          fmt::format("{} holds disks {} and {}. Give all the disks at once, or each one's files in their "
+                      "order, as in {}",
+                      directory.string(), first.label.disk, last().disk,
+                      (directory / fmt::format("*-disk{}-*", first.label.disk)).string())};
+    }
     return {name + " is missing", "import the disks in order from that one on, or all at once"};
+  }
   return {fmt::format("{}, in {}, is damaged: a file is missing or cut short", name,
                       part->path.parent_path().string()),
           kCopyAgain};

@@ -50,6 +50,14 @@ TEST_F(DiskSetTest, AMissingDiskOrFileIsNamed) {
   EXPECT_THAT(Open({"a", "keys"}).error().message, HasSubstr("keys"));
 }
 
+TEST_F(DiskSetTest, ADiskThatTheExportWentBackToIsTakenByItsFiles) {
+  const Path moved = site.path() / "a" / last.filename();
+  ASSERT_TRUE(RealDisk().Rename(last, moved));
+  EXPECT_THAT(Open({"a"}).error().hint, AllOf(HasSubstr("holds disks 1 and 3"), HasSubstr("a/*-disk1-*")));
+  EXPECT_EQ(Open({moved})->last().disk, 3);
+  EXPECT_TRUE(Open({"a", "b"})->offer().runs.back().CompleteCopy());
+}
+
 TEST_F(DiskSetTest, ADamagedDiskIsNamed) {
   Damage(middle);
   EXPECT_THAT(Open({"b"})->Read({3, 1000}).error().message, AllOf(HasSubstr("disk 2 of"), HasSubstr(middle)));

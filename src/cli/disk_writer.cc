@@ -38,7 +38,7 @@ DiskWriter::DiskWriter(const NodeConfig& sender, std::vector<Path> directories, 
     const uint64_t disk = DiskId(directory);
     std::error_code unknown;
     const bool own = disk == DiskId("/") || disk == DiskId(data_dir_);
-    kept_free_[directory] = std::max(kKeptFree, own ? space(directory, unknown).available / 2 : 0);
+    mounts_[directory] = {disk, std::max(kKeptFree, own ? space(directory, unknown).available / 2 : 0)};
   }
 }
 
@@ -62,7 +62,8 @@ Result<std::unique_ptr<DiskWriter>> DiskWriter::Open(const NodeConfig& sender, s
 uint64_t DiskWriter::RoomOn(const Path& directory) const {
   std::error_code error;
   const uint64_t free = space(directory, error).available;
-  const uint64_t kept = kept_free_.at(directory);
+  const auto [disk, kept] = mounts_.at(directory);
+  if (DiskId(directory) != disk) return 0;  // It has been unmounted, which bares the plant's own.
   return error || free < kept + kLeastPartBytes ? 0 : free - kept;
 }
 

@@ -37,6 +37,10 @@ class DiskWriter {
   const std::map<uint32_t, Path>& used() const { return used_; }
 
  private:
+  struct Mount {
+    uint64_t disk = 0;
+    uint64_t kept_free = 0;
+  };
   struct Part {
     std::shared_ptr<Fd> file;
     Path path;  // Once it has been ended.
@@ -62,7 +66,7 @@ class DiskWriter {
   const std::vector<Path> directories_;
   const Secret key_;
   const OnDurable on_durable_;
-  std::map<Path, uint64_t> kept_free_;
+  std::map<Path, Mount> mounts_;
   DiskLabel label_;
   std::map<uint32_t, Path> used_;
   std::optional<Part> part_;

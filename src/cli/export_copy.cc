@@ -19,7 +19,7 @@ class CopyExport {
 
   Result<> Run(const std::vector<Path>& directories, bool afresh) {
     disks_ = TRY(DiskWriter::Open(config_, directories, std::bind_front(&CopyExport::TellDurable, this)));
-    if (!disks_->HasRoom()) return Full(directories);
+    if (!disks_->HasRoom()) return Full(directories, "");
     const RunId begun = afresh ? 0 : disks_->label().copy;
     sender_.emplace(TRY(CommandStream::Begin(config_.data_dir, fmt::format("{} {}", kExportCommand, begun))));
     for (;;) {
@@ -30,7 +30,7 @@ class CopyExport {
         TRY(disks_->SyncSoon());
         Show(ByteReader(message->bytes));
       } else if (!TRY(Write(message->bytes))) {
-        return Full(directories);
+        return Full(directories, afresh && !disks_->used().empty() ? ", without --afresh" : "");
       }
     }
   }
@@ -86,12 +86,13 @@ class CopyExport {
     return added;
   }
 
-  static Result<> Full(const std::vector<Path>& directories) {
+  static Result<> Full(const std::vector<Path>& directories, std::string_view how) {
     std::vector<std::string> names(directories.begin(), directories.end());
     return Fail(fmt::format("there is no more room in {}, so the base copy is not complete",
                             fmt::join(names, " or ")),
-                "keep what has been written, mount another disk, and run this again with that. Of the "
-                "plant's own disk, it takes only half of the free space");
+                fmt::format("keep what has been written, mount another disk, and run this again with that{}. "
+                            "Of the plant's own disk, it takes only half of the free space",
+                            how));
   }
 
   Result<> Report() {

@@ -126,7 +126,7 @@ class CopyRunner {
     });
     const Error waiting{"the base copy on disks is unfinished, and none crosses the link meanwhile",
                         "run `pgdiode export --copy` again, or `pgdiode resend --copy` to use the link"};
-    sender_.troubles().Set("export", unfinished ? waiting.Text() : "");
+    sender_.troubles().Set(CourierDesk::kTrouble, unfinished ? waiting.Text() : "");
     if (courier_) {
       const Result<bool> ready = sender_.TurnToDisks(resumes_);
       if (!ready) Dismiss(Fail(ready.error()));

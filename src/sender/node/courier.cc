@@ -97,6 +97,7 @@ void CourierDesk::Admit(Sender& sender, GivenCommand command) {
   const std::lock_guard lock(mutex_);
   if (courier_ && !courier_->gone())
     return command.Answer(Fail("another `pgdiode export --copy` is running", "wait for it, or stop it"));
+  sender.troubles().Set(kTrouble, "");  // The command would show the advice to run it.
   courier_ = std::make_shared<Courier>(sender, CommandStream(std::move(command.giver)), resumes);
   std::exchange(arrival_, {}).request_stop();
 }

@@ -57,6 +57,8 @@ class Courier final : public CopyCarrier {
 // Where a command's courier waits for the thread that takes copies. Thread-safe.
 class CourierDesk {
  public:
+  static constexpr const char* kTrouble = "export";  // Is set while an unfinished copy has no courier.
+
   void Admit(Sender& sender, GivenCommand command);
   // The one that is still there, if any, and a token that is stopped when another comes.
   std::pair<std::shared_ptr<Courier>, std::stop_token> Look();

@@ -4,6 +4,7 @@ import contextlib
 import re
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 from kits.damage import lose_wal
 from kits.exports import gap_of, said, stream
@@ -127,3 +128,24 @@ def test_a_reseed_from_disks_that_come_after_the_receiver_has_evicted_their_wal(
     shutil.copy(earlier / "sound", part)
     assert "Imported all" in receiver.run("import", second, first).stdout
     assert_mirrored(h)
+
+
+def test_an_export_does_not_write_where_a_disk_was_mounted_when_it_began(disks, new_lab):
+    lab = new_lab(FOR_COPIES, mirrors=0)
+    h = lab.historian
+    first, bared = disks.ext4(16), mount(disks, 40)
+    first.path.chmod(0o1777)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=40m,mode=1777", "disk", bared], check=True)
+    write(h, 16)
+    bring_up(lab)
+    with ThreadPoolExecutor() as pool:
+        first.freeze()  # The command stops at its first file.
+        try:
+            outs = ["--out", first.path, "--out", bared]
+            export = pool.submit(refusal, h.sender, "export", "--copy", "--afresh", *outs)
+            wait_for(lambda: "exporting base copy" in h.sender.log(), "the export to begin")
+            subprocess.run(["umount", bared], check=True)
+        finally:
+            first.thaw()
+        assert re.search("no more room.*without --afresh", export.result(), re.DOTALL)
+    assert parts(bared) == []
