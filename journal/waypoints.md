@@ -49,6 +49,7 @@ It ran in the extension alone, with no mirror, page map or readers, on PostgreSQ
 | Pages of visibility maps | Left out if hot | Always written. The mirror would otherwise find a bit that a skipped record has cleared |
 | Which pages need no image | 8 MB of entries, one for each page | A bitmap for each 256 pages, which stays in the processor's cache |
 | PostgreSQL's sync of all files after a crash | Before replay | Before the first waypoint or restartpoint. It would have waited for the restored pages |
+| A checkpoint before the waypoint whose restartpoint the crash has interrupted | Wait for the plant's next one, which seemed to cost only WAL | The start replays that record. Without it a patch was refused, and at a gap no next checkpoint comes. Using no waypoint until the restartpoint ends would have slowed each crash in the half minute after a checkpoint, so PostgreSQL 14 still waits |
 
 The price of never waiting is that a load with far more hot pages than the ring holds, such as a million leaves, gets no waypoint. A ring that spills unpacked pages to the disk would be the next thing to try.
 

@@ -19,7 +19,7 @@ inline constexpr const char* kWaypointDraftPath = "pg_wal/pgdiode.waypoint.new";
 // The start of that file, in the machine's byte order. The rest is the extension's own.
 struct WaypointHeader {
   // Raise it with any change to the file or the journals. A start ignores a file of another version.
-  static constexpr uint32_t kVersion = 1;
+  static constexpr uint32_t kVersion = 2;
 
   uint32_t crc;  // CRC-32C of all the file's later bytes.
   uint32_t version;

@@ -28,6 +28,7 @@ static_assert(offsetof(StandInFile, state) + sizeof(ReplayState) == sizeof(Stand
 // These are the startup process's.
 XLogReaderState* replay_reader = nullptr;  // Once this start has no more to skip.
 XLogRecPtr last_unskippable = 0;           // The start of the last record whose effect no stand-in holds.
+CheckpointRecord last_checkpoint;
 bool replay_failed = false;
 // The stand-in or waypoint at which replay resumes. It has a `state` until replay has got there.
 struct {
@@ -148,6 +149,24 @@ void LoadWaypoint(XLogRecPtr approved) {
       loaded->header.position != approved)
     ereport(FATAL, errmsg_internal("the waypoint has changed since the mirror checked it"));
   resumption = {"waypoint", loaded->header.last_record, approved, loaded->last_commit, &loaded->state};
+  last_checkpoint = loaded->last_checkpoint;
+}
+
+// A crash may have come before its restartpoint, which a patch or a sibling's repair can need. PostgreSQL
+// makes one only at a checkpoint that it has replayed. That moves no counter back.
+void ReplaySkippedCheckpoint([[maybe_unused]] const XLogReaderState& reader) {
+#if PG_VERSION_NUM >= 150000  // 14 takes the record's position from variables that we cannot reach.
+  if (last_checkpoint.content.redo <= GetRedoRecPtr()) return;
+  DecodedXLogRecord record{};
+  record.header.xl_rmid = RM_XLOG_ID;
+  record.header.xl_info = XLOG_CHECKPOINT_ONLINE;
+  record.main_data = reinterpret_cast<char*>(&last_checkpoint.content);
+  record.main_data_len = sizeof last_checkpoint.content;
+  record.max_block_id = -1;
+  XLogReaderState there = reader;
+  there.record = &record, there.ReadRecPtr = last_checkpoint.start, there.EndRecPtr = last_checkpoint.end;
+  xlog_redo(&there);
+#endif
 }
 
 }  // namespace
@@ -167,6 +186,8 @@ void NoteServerRecord(XLogReaderState* reader) {
   if (XLogRecGetRmid(reader) == RM_XLOG_ID) {
     switch (KindOf(reader)) {
       case XLOG_CHECKPOINT_ONLINE:
+        last_checkpoint = {reader->ReadRecPtr, reader->EndRecPtr, *DataOf<CheckPoint>(reader)};
+        return;
       case XLOG_NOOP:
       case XLOG_NEXTOID:
       case XLOG_SWITCH:
@@ -190,6 +211,8 @@ void NoteServerRecord(XLogReaderState* reader) {
 }
 
 XLogRecPtr LastUnskippableRecord() { return last_unskippable; }
+
+const CheckpointRecord& LastOnlineCheckpoint() { return last_checkpoint; }
 
 bool ReplayCanBeResumed() {
   return !replay_failed && reachedConsistency && standbyState == STANDBY_SNAPSHOT_READY;
@@ -233,6 +256,7 @@ bool SkipsRecord(XLogReaderState* reader) {
   if (reader->EndRecPtr != resumption.position)
     ereport(FATAL, errmsg_internal("no record ends at the %s", resumption.name));
   RestoreTransactions(*std::exchange(resumption.state, nullptr));
+  ReplaySkippedCheckpoint(*reader);
   BoardOfMirror()->commit_before_stand_in = resumption.last_commit;
   ereport(
       LOG,

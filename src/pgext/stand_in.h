@@ -7,6 +7,11 @@
 
 namespace pgdiode {
 
+struct CheckpointRecord {
+  XLogRecPtr start, end;  // 0 if there is none.
+  CheckPoint content;
+};
+
 // As GetLatestXTime(), but it knows the last commit before a stand-in too.
 TimestampTz LastReplayedCommitTime();
 
@@ -17,6 +22,8 @@ void PrepareForStop();
 void NoteServerRecord(XLogReaderState* reader);
 // The start of the last of those whose effect no stand-in holds, or 0.
 XLogRecPtr LastUnskippableRecord();
+// The last of the plant's checkpoints that this start has replayed or skipped, unless it was a shutdown's.
+const CheckpointRecord& LastOnlineCheckpoint();
 // Whether the startup process has a state that a later start could take over.
 bool ReplayCanBeResumed();
 // The parts of CheckPointGuts() that write what replay has changed, but for the buffers. They sync only a

@@ -12,7 +12,6 @@
 
 #include "pgext/prior_images.h"
 #include "pgext/shared/shim.h"
-#include "pgext/stand_in.h"
 
 namespace pgdiode {
 namespace {
@@ -68,6 +67,7 @@ void Draft(WaypointBoard& board, XLogReaderState* reader, Epoch epoch, Timestamp
                                      .last_record = reader->ReadRecPtr,
                                      .position = reader->EndRecPtr,
                                      .least_redo = LastUnskippableRecord()},
+                          .last_checkpoint = LastOnlineCheckpoint(),
                           .last_commit = DataOf<xl_xact_commit>(reader)->xact_time};
   StringInfoData bytes;
   initStringInfo(&bytes);

@@ -5,11 +5,13 @@
 
 #include "pagestore/waypoint_board.h"
 #include "pgext/replay_state.h"
+#include "pgext/stand_in.h"
 
 namespace pgdiode {
 
 struct WaypointFile {
   WaypointHeader header;
+  CheckpointRecord last_checkpoint;
   TimestampTz last_commit;
   ReplayState state;
 };

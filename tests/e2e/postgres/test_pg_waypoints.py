@@ -7,7 +7,19 @@ import struct
 
 import psycopg
 import pytest
-from files_tools import DAMAGE, PAGE, builds, file_of, flip, kill, overwrite, pgdata, repairs, settle
+from files_tools import (
+    DAMAGE,
+    PAGE,
+    as_superuser,
+    builds,
+    file_of,
+    flip,
+    kill,
+    overwrite,
+    pgdata,
+    repairs,
+    settle,
+)
 from kits.waypoints import OFTEN, RESUMED, cut_power, pass_waypoint, start_and_resume, waypoint_of
 from plant_tools import PATIENCE, assert_mirrored, wait_for_answer
 from steps import filler, lsn_number
@@ -39,9 +51,9 @@ def volatile(mirror):
         yield disk
 
 
-def min_recovery_point(h, mirror):
+def position_in_control_file(h, mirror, name):
     report = mirror.site.run([h.primary.bin_dir / "pg_controldata", pgdata(mirror).resolve()]).stdout
-    return lsn_number(report.partition("Minimum recovery ending location:")[2].split()[0])
+    return lsn_number(report.partition(f"{name} location:")[2].split()[0])
 
 
 @pytest.mark.every_version
@@ -96,7 +108,7 @@ def test_a_hot_page_is_not_written_and_no_reader_gets_it_as_the_disk_has_it(star
                 break
             unfinished.execute("ROLLBACK")
         kill(mirror)
-        assert min_recovery_point(h, mirror) >= waypoint_of(mirror).logged_to
+        assert position_in_control_file(h, mirror, "Minimum recovery ending") >= waypoint_of(mirror).logged_to
         assert struct.unpack_from("II", table.read_bytes())[1] < inserted
         overwrite(table, 0, old)
         assert start_and_resume(mirror)
@@ -143,6 +155,31 @@ def test_a_stop_syncs_no_page_and_a_power_cut_loses_nothing_by_that(start):
             assert cut_power(disk, mirror)
             assert_mirrored(h)
     assert FROM_CHECKPOINT not in mirror.log() and builds(mirror) == 1
+
+
+@pytest.mark.three_versions
+def test_a_checkpoint_that_starts_have_skipped_can_still_become_a_restartpoint(start):
+    """A patch needs that, and so does a sibling that asks for a page."""
+    h = start()
+    primary, mirror = h.primary, h.mirrors[0]
+    if int(primary.value("SHOW server_version_num")) < 150000:
+        pytest.skip("PostgreSQL 14 waits for the plant's next checkpoint")
+    settle(h)
+    primary.sql("CREATE TABLE t AS SELECT 0 n; CHECKPOINT")
+    redo = lsn_number(primary.value("SELECT redo_lsn::text FROM pg_control_checkpoint()"))
+    for _ in range(2):
+        primary.sql("INSERT INTO t VALUES (1)")
+        pass_waypoint(h, mirror)
+        kill(mirror)
+        assert start_and_resume(mirror)
+    as_superuser(h, mirror, "CHECKPOINT")
+    assert position_in_control_file(h, mirror, "Latest checkpoint's REDO") == redo
+
+    kill(mirror)
+    (pgdata(mirror) / "pg_wal/pgdiode.waypoint").unlink()
+    start_and_resume(mirror)
+    assert_mirrored(h)
+    assert builds(mirror) == 1 and DAMAGE not in mirror.log()
 
 
 def test_any_doubt_has_it_replay_from_the_plants_checkpoint(start):
