@@ -27,8 +27,10 @@ void PeerFollowers::Follow(size_t index, const std::stop_token& stop) {
   Guarded<Result<>> log_stored;
   std::jthread log;
   for (Duration pause{}; Sleep(pause, stop);) {
-    Result<bool> busy = FillFrom(client, source);
-    const bool silent = busy && receiver_.FibreIsSilent(Now());
+    const Result<Catalog> catalog = source.Hear(client.Describe(receiver_.AskPeer(Now())));
+    Result<bool> busy = catalog ? FillFrom(client, *catalog) : Fail(catalog.error());
+    // A hole that cannot be filled must not hold up the live log.
+    const bool silent = catalog && receiver_.FibreIsSilent(Now());
     if (!silent) {
       log = {};
       log_stored.Set({});
@@ -41,14 +43,13 @@ void PeerFollowers::Follow(size_t index, const std::stop_token& stop) {
     if (const Result<> stored = log_stored.Get(); !stored) busy = Fail(stored.error());
     if (!stop.stop_requested()) receiver_.troubles().Note("peer " + peer.Text(), busy);
     // A peer that has just had something for us may soon have more.
-    const Duration longest = silent ? kWithoutFibre : Receiver::kPeerInterval;
+    const Duration longest = silent && busy ? kWithoutFibre : Receiver::kPeerInterval;
     pause = busy.value_or(false) ? 0s : std::clamp<Duration>(2 * pause, 20ms, longest);
   }
 }
 
 // Returns whether there may be more to get at once.
-Result<bool> PeerFollowers::FillFrom(ReceiverClient& client, Upstreams::Source& source) {
-  const Catalog catalog = TRY(source.Hear(client.Describe(receiver_.AskPeer(Now()))));
+Result<bool> PeerFollowers::FillFrom(ReceiverClient& client, const Catalog& catalog) {
   bool busy = false;
   for (FetchRequest request : receiver_.Wanted(catalog, Now(), WallNow())) {
     if (request.wait > 0s || !TakeTurn(request.run)) continue;  // The first is for FollowLog().

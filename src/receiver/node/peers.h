@@ -14,7 +14,7 @@ class PeerFollowers {
 
  private:
   void Follow(size_t index, const std::stop_token& stop);
-  Result<bool> FillFrom(ReceiverClient& client, Upstreams::Source& source);
+  Result<bool> FillFrom(ReceiverClient& client, const Catalog& catalog);
   bool TakeTurn(RunId run);
   void FollowLog(size_t index, Guarded<Result<>>& stored, const std::stop_token& stop);
   Result<> CopyExpressReports(ReceiverClient& client, ExpressRequest& request);

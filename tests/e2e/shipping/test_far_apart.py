@@ -6,7 +6,7 @@ from files_tools import settle
 from kits.clients import one_is_open
 from small_labs import FOR_COPIES, FOR_LINK, FOR_READERS, bring_up
 from steps import serving
-from story import wait_for_copy, write
+from story import commit, wait_for_copy, wait_until_held, write
 
 from lab import wait_for
 from lab.far_line import FarLine
@@ -38,6 +38,24 @@ def test_wal_crosses_each_line_once_and_outlives_a_frozen_receiver(new_lab, clea
         write(h, 1)
         h.sync()
         frozen.resume()
+
+
+def test_a_receiver_follows_the_log_of_a_peer_that_cannot_give_it_a_copy(new_lab):
+    lab = new_lab(FOR_LINK, receivers=2, mirrors=0)
+    h = lab.historian
+    peer, dark = h.receivers
+    dark.configure({"link.listen": None})
+    bring_up(lab)
+    copy = wait_for_copy(h)
+    wait_for(lambda: peer.status()["spool"]["can_seed"], "the copy to arrive")
+    dark.stop()
+    dark.wipe()
+    for segment in peer.data_dir.glob(f"spool/{copy}-*"):
+        segment.chmod(0)
+    dark.start()
+    dark.wait_until(lambda status: "Permission denied" in status["trouble"], "be refused the copy")
+    commit(h)
+    wait_until_held(h, dark)
 
 
 def test_siblings_that_are_far_apart_take_turns(new_lab, cleanup):
