@@ -42,3 +42,6 @@ Only the chosen ones were built. The figures of the others are computed.
   These runs have a checkpoint in 30 or 40 s, which is more than 1% of their commits.
 - After a burst of loss, the line did not fill at once. The suspected cause was a needless change of leader, which dropped the backlog that was on its way. The old leader now stays if its backlog comes first. That gain was not measured alone.
 - Runs of two builds in turn could not be compared on the busy machine: p99 moved between 367 and 622 ms with its load. Both builds behind one sender, at the same time, could.
+- The length of a trial was first kept for all challengers together. One that stalled for 4 s in its trial then kept the others from a silent leader for 8 s, so each now has its own.
+- A takeover was timed with both releases behind one sender, at 110 commits a second, while two of three receivers were frozen, killed, cut off or short of disk. Nearby, the slowest commit took 39 ms, against 46 for 0.5.1.
+  At 80 ms it took 301 ms against 151, and the median was 56 against about 85.

@@ -26,9 +26,10 @@ Lead::Role Lead::Choose(size_t receiver, RunId run, bool overdue, Duration round
     leader = successor;
     return Role::kLead;
   }
-  const bool silent = now - leader.heard_at > 2 * leader.trial_took;
+  const Duration trial_took = leader.trial_took[receiver];
+  const bool silent = now - leader.heard_at > 2 * std::max(trial_took, round_trip + grace);
   if (now < leader.next_trial && !silent) return Role::kWatch;
-  leader.safe_until = successor.safe_until + leader.trial_took;
+  leader.safe_until = successor.safe_until + trial_took;
   return Role::kTry;
 }
 
@@ -75,7 +76,7 @@ void Lead::NoteTrial(size_t receiver, RunId run, uint64_t from, uint64_t end, In
   const Duration took = now - began;
   // It has to win clearly, since a change of leader wastes what is on its way.
   if (end > from && leader.reached < from + (end - from) / 2) leader = {receiver, now, now + 2 * took, end};
-  leader.trial_took = took;
+  leader.trial_took[receiver] = took;
   leader.next_trial = now + kTrialShare * took;
 }
 

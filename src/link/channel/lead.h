@@ -49,8 +49,8 @@ class Lead {
     uint64_t reached = 0;  // The end of its last frames.
     bool storing = false;
     bool backlog = false;
-    Duration queued{};  // The longest lately, as of `heard_at`.
-    Duration trial_took{};
+    Duration queued{};                      // The longest lately, as of `heard_at`.
+    std::map<size_t, Duration> trial_took;  // By challenger, so that a slow one holds back no other.
     Instant next_trial;
 
     Duration Queued(Instant now) const;

@@ -92,5 +92,15 @@ TEST_F(LeadTest, ALeaderThatFreezesInABacklogIsTriedWithoutThePause) {
   EXPECT_EQ(Choose(2), kTry);
 }
 
+TEST_F(LeadTest, AChallengerThatStalledHoldsBackNoOther) {
+  Deliver({.end = 1000, .backlog = true});
+  ASSERT_EQ(Choose(1), kTry);
+  now += 4s;
+  Deliver({.end = 9000, .backlog = true});
+  lead.NoteTrial(1, 1, 1000, 2000, now - 4s, now);
+  now += 250ms;
+  EXPECT_EQ(Choose(2), kTry);
+}
+
 }  // namespace
 }  // namespace pgdiode
