@@ -55,7 +55,7 @@ void PromiseBackfill(const Board& board, std::vector<RunSummary>& runs) {
   }
 }
 
-// The live run claims this WAL too. A mirror would halt if it heard of the eviction before the backfill.
+// A mirror would halt if it heard of the live run's eviction of this WAL before it heard of the backfill.
 Intervals SentAgain(const std::vector<RunSummary>& runs) {
   Intervals wal;
   for (const RunSummary& run : runs) {
@@ -262,10 +262,12 @@ Beacon Sender::Describe(Instant now, WallTime wall) {
     if (turn < runs.size())
       std::tie(beacon.plant->sample.run, beacon.plant->sample.held) =
           std::tie(runs[turn].run, runs[turn].held);
-    // A small spool evicts frames whose later waves have yet to leave.
-    if (beacon.plant->sample.run == board.log_run)
-      beacon.plant->sample.held +=
-          Intervals(Interval(unsent, runs[turn].held.begin()->lower())) + SentAgain(runs);
+    // The live run claims only what it has itself evicted and later waves or a backfill will bring. A
+    // backfill may be of an abandoned history, and mirrors take any hole before its WAL for a loss.
+    if (beacon.plant->sample.run == board.log_run) {
+      const Interval evicted(board.log_start, runs[turn].held.begin()->lower());
+      beacon.plant->sample.held += (SentAgain(runs) + Interval(unsent, UINT64_MAX)) & evicted;
+    }
   }
   const Ledger::Copies& copies = board.ledger.copies;
   const bool paused = copies.resumable && !copies.passes.empty();

@@ -593,6 +593,27 @@ TEST_F(SenderTest, WalThatAFloodEvictsWithNoRepairIsSentAgainFromUpToHalfTheSlot
   }
 }
 
+// A mirror takes every hole in the live run's description for WAL that will never come.
+TEST_F(SenderTest, TheLiveRunClaimsNothingOfABackfillThatARestoreHasLeftAheadOfIt) {
+  InstallAnew("/restored");
+  sender->NotePlant("{}", 0, 100 << 20);
+  const FakePlant::Image image = plant.Snapshot();
+  plant.Fill(8 * kWalSegment);
+  Run(20s);
+  for (int tenth = 0; tenth < 200; ++tenth, Run(100ms)) plant.Fill(80'000, 2000, 1);
+  const RunId backfill = sender->yard().board.Get().backfill_run;
+  plant.Restore(image);
+  Run(5s);
+  const Spool& spool = sender->yard().spool;
+  ASSERT_FALSE(spool.Held(backfill).empty());
+  ASSERT_GT(spool.Held(backfill).begin()->lower(), plant.flushed());
+
+  const RunId live = Describe().run;
+  for (int beacon = 0; Describe().plant.value().sample.run != live; sender->Announce(now, kNoon, {}))
+    ASSERT_LT(++beacon, 100);
+  EXPECT_EQ(Describe().plant->sample.held, spool.Held(live));
+}
+
 TEST_F(SenderTest, ALogOfOverHalfTheLinkWaitsForNoRepairThoughTheSpoolIsFull) {
   for (const int period : {1, 10}) {  // Of the plant's batches, in seconds.
     InstallAnew(fmt::format("/every-{}", period));
