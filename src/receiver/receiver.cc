@@ -1,5 +1,6 @@
 #include "receiver/receiver.h"
 
+#include "link/spool/backfill_run.h"
 #include "link/spool/state_file.h"
 
 namespace pgdiode {
@@ -458,6 +459,15 @@ Intervals Receiver::RepairableHoles() const {
   if (held.empty()) return {};
   const Lsn from = std::max(held.begin()->lower(), retention_.FloorOf(heard->beacon.run).position);
   return (plant.held & Interval(from, plant.cut.lsn)) - HeldLog(Offered(), plant.system_id);
+}
+
+Intervals Receiver::ReportedHoles() const {
+  const Intervals holes = RepairableHoles();
+  if (holes.empty()) return {};
+  std::vector<RunSummary> runs = retention_.OfPresentHistory(spool_->Runs());
+  std::erase_if(runs, [](const RunSummary& run) { return IsBackfillRun(run.run); });
+  const Intervals logged = AllWal(runs);
+  return logged.empty() ? Intervals() : holes - Interval(0, logged.begin()->lower());
 }
 
 // Holes from here on are filled by repair, or by copying from a peer.

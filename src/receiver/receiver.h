@@ -125,6 +125,9 @@ class Receiver {
   LinkMeter meter(size_t fibre = 0) const { return meters_.at(fibre).Get(); }
   // The WAL that is missing and that the sender can still repair, with what is merely on its way.
   Intervals RepairableHoles() const;
+  // Those that an operator is told of. What a backfill has yet to bring from before all other WAL here was
+  // never lost, as at a first installation. A mirror that waits for it says so itself.
+  Intervals ReportedHoles() const;
   // The symbols that wait on disk until there are enough to solve.
   uint64_t ScratchBytes();
   uint64_t quota() const { return quota_; }                  // With what it has borrowed.

@@ -114,7 +114,7 @@ class ReceiverNode final : public Node {
   // Null unless there is a fresh beacon to tell what is missing.
   Json Holes(const Health& health) {
     if (health.state != State::kLive && health.state != State::kRepairing) return nullptr;
-    const Intervals holes = health.state == State::kRepairing ? receiver_->RepairableHoles() : Intervals();
+    const Intervals holes = health.state == State::kRepairing ? receiver_->ReportedHoles() : Intervals();
     return {{"count", holes.iterative_size()},
             {"bytes", length(holes)},
             {"gathered_bytes", holes.empty() ? 0 : gathered_bytes_.load()}};
@@ -142,7 +142,7 @@ class ReceiverNode final : public Node {
       return *stale;
     }
     other_keys_when_heard_ = fibres_.Counted().other_key;
-    const Intervals holes = receiver_->RepairableHoles();
+    const Intervals holes = receiver_->ReportedHoles();
     if (!holes_.With([&](HoleWatch& watch) { return watch.Lasting(holes, now); })) return {State::kLive};
     return {
         State::kRepairing, "hole",
