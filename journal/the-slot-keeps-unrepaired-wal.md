@@ -55,3 +55,9 @@ Five of about 410 end-to-end tests failed and one hung, and commit 66819153 took
 
 The test that hung imported a gap in parts, at a full receiver. To make room, the receiver evicts what precedes the import, but it stopped at the first candidate that did not.
 That was the backfill beyond the gap, which is older than the import and is not the current run. So the same part was asked for again and again. It now passes over such WAL.
+
+## What a trial found
+
+The hold takes from the room that the slot has for a sender that is down. A plant wrote 7 MB/s steadily on 100 Mbit/s, with a spool of 96 MB and a slot limit of 400 MB. The slot held 182 MB, where that of 0.5.1 held 70.
+The sender then stopped while the plant wrote 270 MB. 0.5.1 healed, and this design lost the slot, with no warning beforehand. So it trades one loss for another, and the README lists the new one.
+Letting go at a clean stop would cure that case, but not a crash. Holding less would bring back part of the first loss. Neither has been built.

@@ -1,8 +1,8 @@
 # The two libraries that run inside a standby: the shim, and the extension for each major version of PostgreSQL
 # whose headers are here. Our program carries them all.
-# They run inside PostgreSQL, so they take none of our options, such as sanitizers. A guard for a static would need libstdc++.
+# They run inside PostgreSQL, so they take none of our options, such as sanitizers.
 set_directory_properties(PROPERTIES LINK_OPTIONS "LINKER:--as-needed,-z,now,-Bsymbolic-functions" COMPILE_OPTIONS
-  "-O2;-Wall;-Wextra;-Wno-missing-field-initializers;-fno-exceptions;-fno-threadsafe-statics;-fno-strict-aliasing;-fvisibility-inlines-hidden")
+  "-O2;-Wall;-Wextra;-Wno-missing-field-initializers;-fno-exceptions;-fno-strict-aliasing;-fvisibility-inlines-hidden")
 include_directories(${PROJECT_SOURCE_DIR}/src)
 set(CMAKE_SHARED_MODULE_PREFIX "")
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

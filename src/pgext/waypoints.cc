@@ -100,8 +100,10 @@ struct DirtyBuffer {
 
 // In the files' order. One that gets another page meanwhile has been written or dropped.
 std::span<DirtyBuffer> ListDirtyBuffers() {
-  static auto* const dirty =
-      static_cast<DirtyBuffer*>(MemoryContextAllocHuge(TopMemoryContext, NBuffers * sizeof(DirtyBuffer)));
+  static DirtyBuffer* dirty = nullptr;  // A guard for its first value would need libstdc++.
+  if (dirty == nullptr)
+    dirty =
+        static_cast<DirtyBuffer*>(MemoryContextAllocHuge(TopMemoryContext, NBuffers * sizeof(DirtyBuffer)));
   size_t count = 0;
   for (Buffer buffer = 1; buffer <= NBuffers; ++buffer) {
     if (StateOf(HeaderOf(buffer)) & BM_DIRTY) dirty[count++] = {HeaderOf(buffer)->tag, buffer};

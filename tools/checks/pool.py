@@ -58,7 +58,8 @@ def _function_of(node_id: str) -> str:
 
 def plan(items: list[pytest.Item]) -> list[Batch]:
     """Longest first. Tests that share a fixture of their module stay together, so that it is set up once."""
-    listed = {name: float(seconds) for seconds, name in map(str.split, _DURATIONS.read_text().splitlines())}
+    lines = (line.split(maxsplit=1) for line in _DURATIONS.read_text().splitlines())
+    listed = {name: float(seconds) for seconds, name in lines}
     batches: dict[object, Batch] = collections.defaultdict(Batch)
     for index, item in enumerate(items):
         fixtures = item._fixtureinfo.name2fixturedefs if isinstance(item, pytest.Function) else {}
