@@ -1,5 +1,7 @@
 #include "mirror/halts.h"
 
+#include "link/spool/backfill_run.h"
+
 namespace pgdiode {
 namespace {
 
@@ -48,9 +50,24 @@ bool EndsUnproven(const Situation& situation, bool later) {
          !situation.OnBranch();
 }
 
+// Where WAL that is carried across as far as `end` can be proven to lead on. A sender's first backfill knows
+// nothing of the WAL before it, so only the live log beyond it can give that proof.
+Lsn ProvableFrom(const Situation& situation, Lsn end) {
+  Intervals live;
+  for (const RunSummary& run : situation.outlook.catalog.runs) {
+    if (!IsBackfillRun(run.run) && situation.CanUse(run.run)) live += run.held;
+  }
+  const Lsn run_start = situation.plant()->run_start;
+  if (run_start <= end || Holds(live, end)) return end;
+  return std::min(NextAbove(live, end).value_or(run_start), run_start);
+}
+
 std::optional<Halt> Gap(const Situation& situation, const SenderRuns& runs, bool later) {
   const auto missing = Unobtainable(situation, runs, later);
-  if ((missing && !situation.log.unproven.empty()) || EndsUnproven(situation, later)) {
+  const bool export_proves = std::ranges::all_of(situation.log.unproven, [&](RunId run) {
+    return IsBackfillRun(run) && situation.plant()->run_start > situation.tip();
+  });
+  if ((missing && !export_proves) || EndsUnproven(situation, later)) {
     return Halt{
         Halt::kGap,
         "the plant's WAL cannot be proven to continue the WAL held here, since what can be compared "
@@ -70,6 +87,7 @@ std::optional<Halt> Gap(const Situation& situation, const SenderRuns& runs, bool
   // Full receivers evict as much as the plant writes while the export is carried. So it takes in the quarter
   // of their WAL that goes next.
   if (end < shipped && situation.outlook.catalog.EvictedOf(0) >= end) end += (shipped - end) / 4;
+  end = ProvableFrom(situation, end);
   const std::string to = FormatLsn(end);
   const auto holds_tip = [&](RunId run) {
     const RunSummary* rival = situation.outlook.catalog.Find(run);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "link/spool/backfill_run.h"
 #include "tests/fixtures/wire_fixture.h"
 
 namespace pgdiode {
@@ -143,6 +144,35 @@ TEST_F(JudgeTest, AGapsRangeReachesThePresentAndThenStays) {
   beacon.sequence = ++sequence;
   Hear(beacon);
   EXPECT_THAT(Assess().reason, HasSubstr("--from 0/1000 --to 0/2C00"));
+}
+
+// A new sender has shipped what the plant still had, from 0x2000, beside its live log from 0x2800.
+class JudgeAtABackfillTest : public JudgeTest {
+ protected:
+  JudgeAtABackfillTest() {
+    catalog.runs.push_back({2, {.system_id = kSystem}, Intervals(Interval(0x2800, 0x3000))});
+    catalog.runs.push_back({BackfillRun(3), {.system_id = kSystem}, Intervals(Interval(0x2000, 0x2800))});
+    Beacon beacon = Plant(0x3000, 2);
+    beacon.plant->run_start = 0x2800;
+    beacon.plant->held = Intervals(Interval(0x2800, UINT64_MAX));
+    Hear(beacon);
+  }
+};
+
+TEST_F(JudgeAtABackfillTest, AGapsRangeGoesOnToTheLiveLog) {
+  EXPECT_THAT(Assess().reason, HasSubstr("--from 0/1000 --to 0/2800"));
+}
+
+TEST_F(JudgeAtABackfillTest, AnImportThatEndsAtItsStartLeavesAGapThatAnotherFills) {
+  Reach(0x2000);
+  log.unproven = {BackfillRun(3)};
+  EXPECT_THAT(Assess().reason, HasSubstr("--from 0/2000 --to 0/2800"));
+}
+
+TEST_F(JudgeAtABackfillTest, NoExportIsAdvisedIfTheLiveLogIsUnprovenToo) {
+  Reach(0x2000);
+  log.unproven = {BackfillRun(3), 2};
+  EXPECT_THAT(Assess().reason, HasSubstr("cannot be proven"));
 }
 
 TEST_F(JudgeTest, WalThatEveryReceiverHasEvictedIsAGap) {

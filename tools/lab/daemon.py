@@ -228,7 +228,9 @@ class Daemon:
         return self.log_file.read_text(errors="replace") if self.log_file.exists() else ""
 
     def log_tail(self, lines: int = 20) -> str:
-        return "\n".join([f"--- {self.log_file}", *self.log().splitlines()[-lines:]])
+        """A test that polls a mirror would otherwise leave nothing there but its own logins."""
+        told = [line for line in self.log().splitlines() if '"event":"login"' not in line]
+        return "\n".join([f"--- {self.log_file}", *told[-lines:]])
 
     def require_running(self) -> None:
         if not self.running and self.here:
