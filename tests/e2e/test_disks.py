@@ -235,12 +235,18 @@ def test_quotas_hold_while_many_times_as_much_goes_through(start_lab, size):
     quota = 64 << 20
     h = start_lab(receivers=1, spool_mb=quota >> 20).historian
     (receiver,), (mirror,) = h.receivers, h.mirrors
-    places = [h.sender.data_dir, receiver.data_dir]
     peaks = [0, 0]
     mirror_spool = mirror.data_dir / "db-1/spool"
 
+    def used_by(node):
+        """A count of files that come and go can include both the evicted and what has taken their place."""
+        if (used := used_bytes(node.data_dir)) <= quota:
+            return used
+        with node.frozen():
+            return used_bytes(node.data_dir)
+
     def measure_until(row):
-        peaks[:] = [max(peak, used_bytes(place)) for peak, place in zip(peaks, places)]
+        peaks[:] = [max(peak, used_by(node)) for peak, node in zip(peaks, (h.sender, receiver))]
         return newest_row(mirror) == row
 
     def mirror_keeps_no_more_than_it_needs():
