@@ -30,17 +30,19 @@ A worker that fails on a row is started again every 5 s, and looks sound for a m
 
 ## A locale that is edited on the mirror's machine
 
-Each database was inspected once a minute, and each digest was kept for a minute, so an edit was used for about two. These options were weighed by reading. Only the last was built.
+Each database was inspected once a minute, and each digest was kept for a minute, so an edit was used for about two. The last two options were built.
 
 | Option | Outcome |
 |---|---|
 | Have the mirror watch the files | Queries would use the edit until it had compared them |
-| Load each locale in the postmaster, so that sessions inherit it | glibc maps the files, so an edit in place reaches every session all the same |
+| Only load each locale in the postmaster, so that sessions inherit it | glibc maps the files, so an edit in place reaches every session all the same |
 | Refuse a locale whose files have changed, until a restart | An update of the package writes the same bytes again, and would close all mirrors at once |
-| **Each session takes a stamp of the files, and waits until the mirror has compared that stamp** | Chosen |
+| Each session takes a stamp of the files, and waits until the mirror has compared that stamp (b51205af) | Readers stalled for up to 2.6 s when a package wrote the same bytes again. While `locale-gen` had removed a locale, the mirror halted and ended its sessions |
+| **Load each locale in the postmaster, and put a copy in place of glibc's mapping** | Chosen. No statement looks at a file or waits, and glibc's rules for paths are not repeated here |
 
-The session posts the stamp itself, so the mirror needs no view of the standby's root, and an idle one does no work. A session looks at its login, and before and after a statement, but at most once a millisecond and for 2% of its time.
-A plant with only the C locale has no file to look at. The paths follow glibc's rules for a name, and leave out `locale.alias`, which glibc calls obsolete.
+A stock postmaster that has opened the archive of locales keeps it in the same way, which is why it needs a restart after a locale is added. glibc also remembers that it did not find a locale.
+So the postmaster is given only those that the machine has, and restarts in its turn if it cannot load one that came later. The price is up to 3 MB for each locale, and a restart after a wrong locale has been mended.
+A session that is older than the plant's first use of a locale loads it by itself, and ends if its bytes are not the postmaster's.
 
 ## A wrong guess
 

@@ -1,7 +1,5 @@
 #include "pgext/unlike_locales.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -12,16 +10,11 @@ extern "C" {
 #include <access/relation.h>
 #include <catalog/pg_collation.h>
 #include <catalog/pg_database.h>
-#include <common/hashfn.h>
 #include <utils/pg_locale.h>
 }
 
 namespace pgdiode {
 namespace {
-
-constexpr int64_t kLeastRestNs = 1'000'000;  // Between a session's stamps.
-constexpr int kRestShare = 50;
-constexpr int64_t kPatienceNs = 30'000'000'000;
 
 // A column of the type name or text, which depends on the version.
 const char* LocaleIn(SysCacheIdentifier cache, HeapTuple row, AttrNumber column) {
@@ -92,67 +85,7 @@ bool PatternHas(FunctionCallInfo call, const char* word) {
   return strcasestr(TextDatumGetCString(call->args[1].value), word) != nullptr;
 }
 
-// Returns whether it is a directory.
-bool AddToStamp(uint64_t& stamp, const char* path) {
-  struct stat file {};
-  if (stat(path, &file) != 0) return false;
-  for (const int64_t part :
-       {static_cast<int64_t>(file.st_ino), file.st_size, file.st_ctim.tv_sec, file.st_ctim.tv_nsec})
-    stamp = hash_combine64(stamp, part);
-  return S_ISDIR(file.st_mode);
-}
-
-uint64_t StampOfLocales() {
-  uint64_t stamp = 0;
-  std::array<char, MAXPGPATH> path{};
-  std::string_view list = ReadList("locales");
-  for (size_t end = 0; (end = list.find('\n')) != std::string_view::npos; list.remove_prefix(end + 1)) {
-    const int length = static_cast<int>(end);
-    snprintf(path.data(), path.size(), "%.*s", length, list.data());
-    if (!AddToStamp(stamp, path.data())) continue;
-    for (const char* file : {"LC_COLLATE", "LC_CTYPE", "LC_MONETARY", "LC_NUMERIC", "LC_TIME"}) {
-      snprintf(path.data(), path.size(), "%.*s/%s", length, list.data(), file);
-      AddToStamp(stamp, path.data());
-    }
-  }
-  return stamp;
-}
-
-void EndForLocale(const char* why) {
-  ereport(FATAL, errcode(ERRCODE_SYSTEM_ERROR),
-          errmsg_internal("terminating connection because a locale on this mirror's machine %s", why));
-}
-
 }  // namespace
-
-void AwaitComparedLocales() {
-  static int64_t due = 0;
-  static uint64_t last_stamp = 0;
-  static bool had_unlike_formats = false;
-  BulletinPage* const bulletin = BulletinOfMirror();
-  const bool logs_in = MyDatabaseId == InvalidOid;
-  const int64_t began = UptimeNs();
-  if (bulletin == nullptr || IsParallelWorker() || began < due || (!logs_in && !WorksForReader())) return;
-  uint64_t stamp = bulletin->seen_locales = StampOfLocales();
-  if (!WorksForReader()) return;
-  // Its database's locale is loaded after the login.
-  if (!logs_in) due = began + std::max(kLeastRestNs, kRestShare * (UptimeNs() - began));
-  while (stamp != bulletin->compared_locales) {
-    if (UptimeNs() > began + kPatienceNs)
-      EndForLocale("has changed, and has yet to be compared with the plant's");
-    pg_usleep(10'000);
-    CHECK_FOR_INTERRUPTS();
-    stamp = bulletin->seen_locales = StampOfLocales();
-  }
-  bool unlike = false;
-  bulletin->unlike_locales.Read([&](const auto& databases) { unlike = databases.Has(MyDatabaseId); });
-  // A session keeps the formats that it has loaded, and may have loaded either.
-  const bool has_unlike_formats = !ReadList("formats").empty();
-  unlike |= stamp != last_stamp && (has_unlike_formats || had_unlike_formats);
-  if (unlike && !logs_in) EndForLocale("has been edited");
-  last_stamp = stamp;
-  had_unlike_formats = has_unlike_formats;
-}
 
 void RefuseUnlikeCollations(List* range_table) {
   if (!WorksForReader() || ReadList("providers").empty()) return;

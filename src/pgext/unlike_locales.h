@@ -8,11 +8,6 @@
 
 namespace pgdiode {
 
-// Somebody may edit a locale at any time. So each session posts a stamp of the paths in the list "locales",
-// and a reader's waits until the mirror has compared the files with that stamp. It ends if they are unlike.
-// Call at each login, and before and after each statement's work.
-void AwaitComparedLocales();
-
 // The mirror closes a database that uses such a collation, but only once it has looked at its catalogs again.
 void RefuseUnlikeCollations(List* range_table);
 

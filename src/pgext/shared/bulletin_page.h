@@ -7,6 +7,7 @@
 #include <atomic>
 #include <cstdint>
 #include <ctime>
+#include <span>
 #include <string_view>
 
 #include "pgext/shared/activity_report.h"
@@ -99,11 +100,29 @@ struct BulletinPage {
     }
   };
 
+  // Those that a process has tried to load for good: see pgext/held_locales.h.
+  struct Locales {
+    struct One {
+      uint64_t name;    // A hash of it.
+      uint64_t digest;  // 0 if it did not load.
+    };
+    size_t count;
+    std::array<One, 1024> all;  // More than an inventory has room for.
+
+    std::span<const One> Tried() const { return {all.data(), std::min(count, all.size())}; }
+    const One* Find(uint64_t name) const {
+      const std::span<const One> tried = Tried();
+      const auto found = std::ranges::find(tried, name, &One::name);
+      return found == tried.end() ? nullptr : &*found;
+    }
+  };
+
   // The postmaster writes these.
   std::atomic<uint32_t> loading_library;  // Which of the plant's libraries it is loading, from 1, or else 0.
   std::array<char, 256> slow_replay;      // Why fast replay is off, or empty. It counts once `ready` is set.
   std::atomic<bool> ready;                // The extension has loaded, and has passed its self-test.
   std::atomic<uint64_t> failed_loads;     // How often it has passed over a setting.
+  Posted<Locales> locales;
 
   // The startup process writes these.
   std::atomic<bool> consistent;        // Replay has reached a consistent state.
@@ -127,10 +146,6 @@ struct BulletinPage {
   // Of UptimeNs(): see pgext/strict_sessions.h. It is 0 until the mirror has been live.
   std::atomic<int64_t> strict_until;
   Posted<Databases> closed;  // No reader may begin a transaction there.
-  // Stamps of the locales' files: see pgext/unlike_locales.h. Any session writes the first.
-  std::atomic<uint64_t> seen_locales;
-  std::atomic<uint64_t> compared_locales;
-  Posted<Databases> unlike_locales;  // As of that comparison.
   Posted<HubAccess> hub_access;
   Posted<State> state;
   Posted<ServedHistory::Text> history;

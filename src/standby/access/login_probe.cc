@@ -134,7 +134,7 @@ Error WhyShutOut(Error error) {
 bool Differ(const LoginProbe::Orders& one, const LoginProbe::Orders& other) {
   const auto key = [](const LoginProbe::Orders& orders) {
     return std::tie(orders.superuser, orders.home, orders.readers, orders.unloaded, orders.awaited,
-                    orders.changes, orders.locales);
+                    orders.changes);
   };
   return key(one) != key(other) || one.unfit.size() != other.unfit.size();
 }
@@ -156,8 +156,7 @@ LoginProbe::LoginProbe(const DataDirectory& directory, Signal& wake)
 void LoginProbe::Order(Orders orders) {
   orders_.With([&](std::optional<Orders>& held) {
     // Only an opening or a closing waits for us.
-    if (!held || held->readers.empty() != orders.readers.empty() ||
-        held->unfit.size() != orders.unfit.size() || held->locales != orders.locales)
+    if (!held || held->readers.empty() != orders.readers.empty() || held->unfit.size() != orders.unfit.size())
       ordered_.Notify();
     held = std::move(orders);
   });
@@ -222,15 +221,8 @@ Result<LoginProbe::Report> LoginProbe::Round(const Orders& orders, const std::st
     for (auto& [name, database] : databases_)
       database.inspection.due = std::min(database.inspection.due, database.inspection.tried + kAfterFailure);
   }
-  if (std::exchange(locales_, orders.locales) != orders.locales) {
-    collation_digests_ = {};
-    for (auto& [name, database] : databases_) database.inspection.due = Instant();
-  }
   TRY(Inspect(orders, stop));
-  Report report{.inspected = true, .refusals = TRY(Refuse(orders, stop)), .locales = locales_};
-  for (const auto& [name, database] : databases_) {
-    if (database.unlike_locale) report.unlike_locales.insert(database.oid);
-  }
+  Report report{.inspected = true, .refusals = TRY(Refuse(orders, stop))};
   if (orders.readers.empty()) return report;
   TRY(ListTrials(orders.readers, report.refusals));
   Try(orders, stop);
@@ -253,12 +245,9 @@ Result<Connection> LoginProbe::Enter(const Orders& orders, const std::string& da
 
 Result<> LoginProbe::ListDatabases() {
   const Rows rows =
-      TRY(session_->Query("SELECT datname, oid FROM pg_database WHERE datallowconn AND datconnlimit <> -2"));
+      TRY(session_->Query("SELECT datname FROM pg_database WHERE datallowconn AND datconnlimit <> -2"));
   std::map<std::string, Database> known = std::exchange(databases_, {});
-  for (const Row& row : rows) {
-    Database& database = databases_[row.at(0)] = std::move(known[row.at(0)]);
-    database.oid = static_cast<Oid>(TRY(ParseInteger(row.at(1))));
-  }
+  for (const Row& row : rows) databases_[row.at(0)] = std::move(known[row.at(0)]);
   return {};
 }
 
@@ -325,14 +314,14 @@ Result<> LoginProbe::InspectOne(Connection& session, const Orders& orders, Datab
   if (orders.plant->collators.empty()) return {};
   const auto unmatched = FindUnmatchedCollation(session, *orders.plant, orders.libc_version);
   const auto unlike = collation_digests_.FindUnlike(session, orders.plant->collation_digests);
-  if (unlike) database.unlike_locale = unlike->has_value();
   if (unlike && *unlike && !(unmatched && *unmatched)) {
     return Fail(
         fmt::format(
             "its locale \"{}\" has another order or other cases on this machine than on the plant, so text "
             "indexes could give wrong rows",
             **unlike),
-        fmt::format("copy the plant's files of that locale, or {}", kCureOfOtherOrder));
+        fmt::format("copy the plant's files of that locale and restart the mirror, or {}",
+                    kCureOfOtherOrder));
   }
   // The last verdict stands. A collation that this build cannot open fails readers' queries too.
   if (!unmatched)

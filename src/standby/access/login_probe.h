@@ -28,7 +28,6 @@ class LoginProbe {
     std::set<std::string> awaited;   // And those whose library the next start will try.
     std::map<int64_t, Error> unfit;  // Databases that this machine would sort wrongly, by OID.
     std::string libc_version;        // The standby's.
-    uint64_t locales = 0;            // The stamp of its locales' files.
     uint64_t changes = 0;            // Differs whenever catalogs or settings may have changed.
     bool nearly_full = false;        // Few of the connections are left.
     std::shared_ptr<const Inventory> plant = std::make_shared<Inventory>();
@@ -36,8 +35,6 @@ class LoginProbe {
   struct Report {
     bool inspected = false;  // It has looked into every database, so `refusals` is complete.
     Refusals refusals;
-    uint64_t locales = 0;                  // As in the orders under which it has looked.
-    std::set<Oid> unlike_locales;          // Databases.
     std::optional<Answerability> verdict;  // None while it has no readers to try.
   };
 
@@ -68,9 +65,7 @@ class LoginProbe {
     std::optional<std::string> stand_in;  // One of them that was answered when this one was not.
   };
   struct Database {
-    Oid oid = 0;
     Check inspection;
-    bool unlike_locale = false;
     bool has_tables = true;  // Unless it was seen to have none.
     bool unreadable_columns = false;
     std::optional<std::string> awaited;   // One of its extensions that is among Orders::awaited.
@@ -110,7 +105,6 @@ class LoginProbe {
   Spell slow_;
   RoleSettings role_settings_;
   uint64_t changes_ = 0;
-  uint64_t locales_ = 0;
   std::jthread thread_;
 };
 

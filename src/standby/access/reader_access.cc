@@ -27,11 +27,7 @@ Result<> ReaderAccess::Act(const AdmissionPolicy::Actions& actions, Lsn replayed
   if (actions.inspect && !probe_) probe_.emplace(directory_, wake_);
   if (guard_.open()) orders.readers = guard_.admissions();
   orders.changes += guard_.last_change();
-  if (probe_) {
-    probe_->Order(std::move(orders));
-    if (const auto report = probe_->report(); report->inspected)
-      directory_.bulletin().PostLocales(report->locales, report->unlike_locales);
-  }
+  if (probe_) probe_->Order(std::move(orders));
   return Enforce(actions.admit, replayed);
 }
 

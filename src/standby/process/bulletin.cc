@@ -79,18 +79,11 @@ void Bulletin::PostState(std::string_view state, std::string_view reason, Instan
 
 void Bulletin::RenewReadersLease() { page_.readers_until = UptimeNs() + kReadersLease / 1ns; }
 
-void Bulletin::PostClosed(const std::set<uint32_t>& databases) { Post(page_.closed, databases); }
-
-void Bulletin::PostLocales(uint64_t stamp, const std::set<uint32_t>& unlike) {
-  Post(page_.unlike_locales, unlike);
-  page_.compared_locales = stamp;
-}
-
-void Bulletin::Post(Posted<BulletinPage::Databases>& place, const std::set<uint32_t>& databases) {
+void Bulletin::PostClosed(const std::set<uint32_t>& databases) {
   const std::lock_guard lock(mutex_);
-  place.Write([&](BulletinPage::Databases& posted) {
-    posted.count = databases.size();
-    if (posted.count <= posted.oids.size()) std::ranges::copy(databases, posted.oids.begin());
+  page_.closed.Write([&](BulletinPage::Databases& closed) {
+    closed.count = databases.size();
+    if (closed.count <= closed.oids.size()) std::ranges::copy(databases, closed.oids.begin());
   });
 }
 

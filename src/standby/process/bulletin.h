@@ -40,8 +40,6 @@ class Bulletin {
   void PostEarlierCommit(WallTime time) { page_.earlier_commit = time.time_since_epoch() / 1us; }
   // By OID. A reader's session there ends if it begins another transaction.
   void PostClosed(const std::set<uint32_t>& databases);
-  // The locales with that stamp have been compared, and sort those databases otherwise than the plant's.
-  void PostLocales(uint64_t stamp, const std::set<uint32_t>& unlike);
   // It takes effect at once, and ends the sessions of a key that is no longer among those.
   void PostHubAccess(const HubAccess& access);
   // One of BulletinPage::kFiles. It takes effect at the next reload.
@@ -53,7 +51,6 @@ class Bulletin {
 
  private:
   Bulletin(Fd file, BulletinPage& page) : file_(std::move(file)), page_(page) {}
-  void Post(Posted<BulletinPage::Databases>& place, const std::set<uint32_t>& databases);
   Result<> Post(Posted<BulletinPage::File>& place, std::string_view name, std::string_view text);
 
   const Fd file_;

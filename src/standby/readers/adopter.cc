@@ -4,12 +4,12 @@
 #include <spdlog/spdlog.h>
 
 #include <cstring>
+#include <ranges>
 
 #include "primary/format_digests.h"
 #include "primary/zone_survey.h"
 #include "standby/access/settings_choice.h"
 #include "standby/readers/fitness.h"
-#include "standby/readers/locale_paths.h"
 
 namespace pgdiode {
 namespace {
@@ -45,22 +45,20 @@ Adopter::Adopter(const DataDirectory& directory, const RootDirectory& root, std:
     : directory_(directory), root_(root), reload_(std::move(reload)), connect_(std::move(connect)) {}
 
 Result<> Adopter::Adopt(const Inventory& inventory, std::set<std::string> unlike_providers,
-                        Connection& session) {
+                        const std::set<std::string>& locales, Connection& session) {
   std::map<std::string, SettingKind> known;
   for (const Row& row : TRY(session.Query("SELECT name, context, category FROM pg_settings")))
     known[row.at(0)] = {row.at(1), row.at(2)};
   SettingsChoice choice = ChooseSettings(inventory, known);
   // A hub's demands on a plant begin with its sender's upgrade.
   choice.values["pgdiode.old_sender"] = IsOf051(inventory) ? "on" : "off";
+  choice.values["pgdiode.locales"] = fmt::to_string(fmt::join(locales, " "));
   removed_ = custom_;
   std::erase_if(removed_, [&](const std::string& name) { return choice.values.contains(name); });
   if (!removed_.empty()) choice.values["jit"] = "off";  // Compiled expressions would bypass the library.
   unlike_providers_ = std::move(unlike_providers);
   inventory_ = inventory;
   older_release_ = WarningOfOlderRelease(inventory, session.server_version());
-  const char* const locpath = secure_getenv("LOCPATH");
-  locale_paths_ = LocalePaths(inventory, locpath != nullptr ? locpath : "");
-  TRY(Shade(session));
   TRY(CompareFormats(session));
   if (!choice.objection) choice.objection = unshaded_;
   if (choice.objection || choice.values == adopted_) {
@@ -93,6 +91,8 @@ Result<> Adopter::Adopt(const Inventory& inventory, std::set<std::string> unlike
     return Fail("the postmaster could not take the plant's settings",
                 "its log says why, and it is asked again by itself");
   }
+  NoteLocalesHeld();
+  TRY(CompareFormats(session));  // As the postmaster has them now.
   objection_ = objection;
   if (objection) return {};
   adopted_ = choice.values;
@@ -100,17 +100,23 @@ Result<> Adopter::Adopt(const Inventory& inventory, std::set<std::string> unlike
   return {};
 }
 
-// A session keeps the locales that it has loaded. That of ReadBack() has posted the stamp of a new list.
+// Only a new session has the postmaster's locales.
 Result<> Adopter::CompareFormats(Connection& session) {
-  const uint64_t stamp = directory_.bulletin().page().seen_locales;
   std::vector<std::string> unlike;
   if (!inventory_->format_digests.empty()) {
     Connection fresh = TRY(connect_());
     unlike = TRY(FindUnlikeFormats(fresh, inventory_->format_digests));
   }
-  if (std::exchange(unlike_formats_, unlike) != unlike) TRY(Shade(session));
-  locales_ = stamp;
-  return {};
+  unlike_formats_ = std::move(unlike);
+  return Shade(session);
+}
+
+void Adopter::NoteLocalesHeld() {
+  BulletinPage::Locales locales{};
+  directory_.bulletin().page().locales.Read([&](const BulletinPage::Locales& posted) { locales = posted; });
+  if (!first_locales_) first_locales_ = locales.count;
+  stale_locales_ = std::ranges::any_of(locales.Tried() | std::views::drop(*first_locales_),
+                                       [](const auto& locale) { return locale.digest == 0; });
 }
 
 // The postmaster passes a reload on even if it could not take it all itself, as when it cannot open a time
@@ -178,7 +184,6 @@ Result<> Adopter::Shade(Connection& session) {
   add_list("list/removed", removed_);
   add_list("list/providers", unlike_providers_);
   add_list("list/formats", unlike_formats_);
-  add_list("list/locales", locale_paths_);
   if (choice == shaded_) return {};
   shaded_.reset();
   TRY(directory_.WriteShadows(choice.files));

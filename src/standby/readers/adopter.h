@@ -19,18 +19,19 @@ class Adopter {
 
   // Afterwards new sessions have the inventory's settings, unless there is an objection. Queries fail if
   // their tables have a collation of one of `unlike_providers`.
-  Result<> Adopt(const Inventory& inventory, std::set<std::string> unlike_providers, Connection& session);
+  // The postmaster keeps `locales` in memory from then on.
+  Result<> Adopt(const Inventory& inventory, std::set<std::string> unlike_providers,
+                 const std::set<std::string>& locales, Connection& session);
   // Follows changes to this machine's files. Call it often. Yields why the server can take no reload, if so:
   // it then keeps old settings.
   Result<std::optional<std::string>> Tend(Connection& session);
 
   const std::optional<Error>& objection() const { return objection_; }
   std::optional<std::string> warning() const;
-  // The stamp of the locales' files whose formats it has compared, and whether a session has seen another.
-  uint64_t locales() const { return locales_; }
-  bool locales_changed() const { return directory_.bulletin().page().seen_locales != locales_; }
   // Whether the postmaster has cached a time zone's old rules, which only a restart cures.
   bool stale_zone() const { return stale_zone_; }
+  // Whether it cannot load a locale that was installed after it had looked, since glibc looks only once.
+  bool stale_locales() const { return stale_locales_; }
   // Custom settings that the plant has no more. A reload leaves them empty, so until a restart the library in
   // the standby makes them NULL.
   const std::set<std::string>& removed() const { return removed_; }
@@ -39,6 +40,7 @@ class Adopter {
   // Returns whether the postmaster has taken every setting.
   Result<bool> Reload();
   Result<> CompareFormats(Connection& session);
+  void NoteLocalesHeld();
   Result<> Shade(Connection& session);
   Result<std::optional<Error>> ReadBack(const Shadows::Choice& choice, Connection& session);
 
@@ -51,8 +53,6 @@ class Adopter {
   std::set<std::string> removed_;
   std::set<std::string> unlike_providers_;
   std::vector<std::string> unlike_formats_;  // Keys of Inventory::format_digests.
-  std::set<std::string> locale_paths_;
-  uint64_t locales_ = 0;
   std::optional<Inventory> inventory_;
   std::optional<Shadows> shadows_;
   std::optional<Shadows::Choice> shaded_;    // If the server has been seen to read them.
@@ -65,6 +65,8 @@ class Adopter {
   std::optional<Error> older_release_;
   std::optional<Error> objection_;
   bool stale_zone_ = false;
+  std::optional<size_t> first_locales_;  // How many it was given at first. Another start would fare alike.
+  bool stale_locales_ = false;
 };
 
 }  // namespace pgdiode

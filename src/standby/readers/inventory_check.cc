@@ -6,10 +6,9 @@ namespace pgdiode {
 
 Result<> InventoryCheck::Check(const std::shared_ptr<const Inventory>& inventory, Connection& session) {
   // The operator may install what is missing.
-  const bool lacking =
-      objection_ || adopter_.objection() || !unfit_.empty() || !preloaded_.unloadable.empty();
-  const bool edited = !objection_ && adopter_.locales_changed();
-  if (inventory == checked_ && !edited && (!lacking || Now() < next_check_)) return {};
+  const bool lacking = objection_ || adopter_.objection() || !unfit_.empty() ||
+                       !preloaded_.unloadable.empty() || lacks_locale_;
+  if (inventory == checked_ && (!lacking || Now() < next_check_)) return {};
   libc_version_ = TRY(libc_.Version());
   std::optional<Error> objection = ObjectionOfSystem(*inventory, major_version_, libc_);
   if (!objection) {
@@ -19,12 +18,28 @@ Result<> InventoryCheck::Check(const std::shared_ptr<const Inventory>& inventory
   }
   if (!objection) {
     TRY(CheckLibraries(*inventory, session));
-    TRY(adopter_.Adopt(*inventory, TRY(UnlikeProviders(*inventory, libc_, session)), session));
+    const std::set<std::string> locales = TRY(InstalledLocales(*inventory));
+    TRY(adopter_.Adopt(*inventory, TRY(UnlikeProviders(*inventory, libc_, session)), locales, session));
   }
   objection_ = objection;
   inventories_ += std::exchange(checked_, inventory) != inventory;
   next_check_ = Now() + 5s;
   return {};
+}
+
+// The postmaster is not asked for one that is missing, since it would remember that.
+Result<std::set<std::string>> InventoryCheck::InstalledLocales(const Inventory& inventory) {
+  std::set<std::string> named;
+  for (const Inventory::Collation& collation : inventory.collations) {
+    if (collation.provider == "libc" && !collation.locale.empty()) named.insert(collation.locale);
+  }
+  for (const auto& [key, digest] : inventory.format_digests) named.insert(key.substr(key.find('=') + 1));
+  std::set<std::string> installed;
+  for (const std::string& name : named) {
+    if (TRY(libc_.HasLocale(name))) installed.insert(name);
+  }
+  lacks_locale_ = installed != named;
+  return installed;
 }
 
 void InventoryCheck::WatchCLibrary(const RootDirectory& servers_root) {
@@ -63,6 +78,8 @@ std::vector<RestartCause> InventoryCheck::RestartCauses() const {
   std::vector<RestartCause> causes;
   if (libc_replaced_) causes.push_back({kPrompt, "another version of the C library has been installed"});
   if (adopter_.stale_zone()) causes.push_back({kPrompt, "the rules of the plant's time zone have changed"});
+  if (adopter_.stale_locales())
+    causes.push_back({kAfterAudits, "one of the plant's locales has been installed"});
   if (!awaited_.empty()) causes.push_back({kAfterAudits, "the plant now preloads " + *awaited_.begin()});
   if (!adopter_.removed().empty())
     causes.push_back({kAfterAudits, "the plant has removed the setting " + *adopter_.removed().begin()});
@@ -74,7 +91,6 @@ void InventoryCheck::Describe(LoginProbe::Orders& orders) const {
   orders.awaited = awaited_;
   orders.unfit = unfit_;
   orders.libc_version = libc_version_;
-  orders.locales = adopter_.locales();
   orders.plant = checked_;
   orders.changes += inventories_;
 }

@@ -37,6 +37,7 @@ class InventoryCheck {
   void Describe(LoginProbe::Orders& orders) const;
 
  private:
+  Result<std::set<std::string>> InstalledLocales(const Inventory& inventory);
   Result<> CheckLibraries(const Inventory& inventory, Connection& session);
 
   const int major_version_;
@@ -44,6 +45,7 @@ class InventoryCheck {
   std::string libc_version_;
   std::optional<std::filesystem::file_time_type> getconf_time_;  // When the version was last compared.
   bool libc_replaced_ = false;
+  bool lacks_locale_ = false;
   Libraries preloaded_;
   Adopter& adopter_;
   std::set<std::string> absent_;   // Unloadable libraries that no start has tried.

@@ -3,7 +3,6 @@
 import contextlib
 import shutil
 
-import psycopg
 import pytest
 from kits.rights import postgres_from
 from kits.zone_files import LOCALES, own_directory
@@ -96,45 +95,62 @@ def test_only_the_queries_that_need_another_format_fail(create_lab, monkeypatch,
     assert f"{edited}=en_US.UTF-8" in str(mirror.status()["warnings"])
 
 
-@pytest.mark.parametrize("in_place", [False, True], ids=["replaced", "in_place"])
-def test_a_locale_that_is_edited_under_a_running_mirror_is_never_used(create_lab, monkeypatch, in_place):
+def test_a_running_mirror_keeps_its_locales_whatever_happens_to_their_files(create_lab, monkeypatch):
     lab = create_lab(receivers=1)
     primary, mirror = lab.historian.primary, lab.historian.mirrors[0]
-    primary.sql("CREATE DATABASE german TEMPLATE template0")
+    primary.sql("CREATE DATABASE german TEMPLATE template0 LOCALE 'de_DE.UTF-8'")
     primary.sql("GRANT CONNECT ON DATABASE german TO reader")
-    primary.sql("ALTER DATABASE postgres SET lc_numeric = 'de_DE.UTF-8'")
+    primary.sql("ALTER DATABASE german SET lc_numeric = 'de_DE.UTF-8'")
     with primary.connect(dbname="german") as session:
         session.execute(
-            """CREATE COLLATION de (locale = 'de_DE.UTF-8'); CREATE TABLE tags (name text COLLATE de);
-            INSERT INTO tags VALUES ('ch'), ('d'); GRANT SELECT ON tags TO PUBLIC"""
+            "CREATE TABLE tags AS SELECT unnest('{ch,d}'::text[]) name; GRANT SELECT ON tags TO PUBLIC"
         )
     own = own_directory(mirror, LOCALES, monkeypatch)
     for name in "C.utf8", "en_US.utf8", "de_DE.utf8":
         shutil.copytree(LOCALES / name, own / name)
     bring_up(lab)
-    number = "SELECT to_char(1.5, 'FM9D9')"
+    german = own / "de_DE.utf8"
+    query = f"SELECT ({ORDER}) || to_char(1.5, '9D9')"
+    wait_for(lambda: ask(mirror, query, dbname="german")[0] == "ch d 1,5", "an answer", PATIENCE)
 
-    def install(locale, file):
-        shutil.copy(LOCALES / locale / file, own / ("de_DE.utf8" if in_place else ""))
-        if not in_place:
-            (own / file).rename(own / "de_DE.utf8" / file)
+    def edit_in_place():
+        shutil.copy(LOCALES / "cs_CZ.utf8/LC_COLLATE", german)
+        shutil.copy(LOCALES / "en_US.utf8/LC_NUMERIC", german)
 
-    def answers():
-        return ask(mirror, ORDER, dbname="german")[0], ask(mirror, number)[0]
-
-    wait_for(lambda: answers() == ("ch d", "1,5"), "both to answer", PATIENCE)
+    changes = (
+        edit_in_place,
+        lambda: shutil.rmtree(german),
+        lambda: shutil.copytree(LOCALES / "cs_CZ.utf8", german),
+    )
     with contextlib.closing(mirror.connect(dbname="german")) as session:
-        install("de_DE.utf8", "LC_COLLATE")  # As an update of the package does.
-        assert answers() == ("ch d", "1,5")
-        assert session.execute("SELECT 1").fetchone() == (1,)
+        for number, change in enumerate(changes, 1):
+            change()
+            # A new setting makes the mirror check its machine again.
+            primary.sql(f"ALTER SYSTEM SET default_statistics_target = {number}")
+            primary.sql("SELECT pg_reload_conf()")
+            wait_for(
+                lambda: mirror.value("SHOW default_statistics_target") == str(number), "the setting", PATIENCE
+            )
+            assert session.execute(query).fetchone() == ("ch d 1,5",)
+            assert ask(mirror, query, dbname="german")[0] == "ch d 1,5"
 
-        install("cs_CZ.utf8", "LC_COLLATE")
-        with pytest.raises(psycopg.Error, match="terminating connection"):
-            session.execute(ORDER)
-    assert answers() == (None, "1,5")
-    install("en_US.utf8", "LC_NUMERIC")
-    assert "formats of lc_numeric" in ask(mirror, number)[1]
+    mirror.stop()
+    mirror.start()
+    wait_for(lambda: "rejects connection" in str(ask(mirror, query, dbname="german")), "a refusal", PATIENCE)
+    wait_for(lambda: "has another order" in str(ask(mirror, "SHOW pgdiode.refused")), "the reason", PATIENCE)
 
-    install("de_DE.utf8", "LC_COLLATE")
-    install("de_DE.utf8", "LC_NUMERIC")
-    wait_for(lambda: answers() == ("ch d", "1,5"), "both to answer again", PATIENCE)
+
+def test_a_locale_is_taken_up_once_it_is_installed(create_lab, monkeypatch):
+    lab = create_lab(receivers=1)
+    primary, mirror = lab.historian.primary, lab.historian.mirrors[0]
+    primary.sql("CREATE DATABASE german TEMPLATE template0 LOCALE 'de_DE.UTF-8'")
+    primary.sql("GRANT CONNECT ON DATABASE german TO reader")
+    primary.sql("CREATE TABLE tags ()")  # So the mirror has something to serve meanwhile.
+    own = own_directory(mirror, LOCALES, monkeypatch)
+    for name in "C.utf8", "en_US.utf8":
+        shutil.copytree(LOCALES / name, own / name)
+    bring_up(lab)
+    assert "rejects connection" in ask(mirror, "SELECT 1", dbname="german")[1]
+
+    shutil.copytree(LOCALES / "de_DE.utf8", own / "new").rename(own / "de_DE.utf8")
+    wait_for(lambda: ask(mirror, "SELECT upper('ä')", dbname="german")[0] == "Ä", "an answer", PATIENCE)
