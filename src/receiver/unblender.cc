@@ -12,7 +12,7 @@ constexpr uint32_t kMostSolves = 4;  // While some holes clash. Each must give t
 constexpr uint32_t kSpareSymbols = 32;
 constexpr uint64_t kFileOverhead = 4096;
 constexpr Duration kWarningInterval = 1h;
-constexpr Duration kPatience = 7 * 24h;  // The sender blends nothing older.
+constexpr Duration kPatience = 14 * 24h;  // The sender blends nothing older.
 
 uint64_t RecordSize(const SymbolRange& name) { return BlendJob::kIdSize + name.symbol_size; }
 

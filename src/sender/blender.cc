@@ -4,7 +4,8 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kYoungest = 1500ms;  // A frame's live waves are all but over.
-constexpr Duration kOldest = 7 * 24h;
+// A shared blend can take three times as long as the outage, which may be a long weekend.
+constexpr Duration kOldest = 14 * 24h;
 constexpr double kAgeRatio = 1.75;
 // Beside a short outage, a blend's waves and the mirror's replay take long too. So young taps are closer,
 // which costs little: they read from the page cache.

@@ -13,6 +13,16 @@ using testing::HasSubstr;
 
 const Demand kPeak{.wal_bytes_per_second = 50e6};
 
+TEST(Forecast, ALongWeekendHealsOnAnyLinkWithRoomForBlends) {
+  Demand demand = kPeak;
+  demand.outage = 72h;
+  for (const auto& [repair, least] : LeastRates(demand, {})) {
+    if (repair >= Repair::kShared) {
+      EXPECT_GE(ForecastDisks(demand, {.bytes_per_second = least}).longest_outage + 1ms, 72h) << least;
+    }
+  }
+}
+
 TEST(Forecast, ASpoolOfTheSizeGivenHealsTheOutageThatWasAskedFor) {
   for (const Duration outage : {Duration(0s), Duration(90s), Duration(8h), Duration(48h)}) {
     Demand demand = kPeak;
