@@ -1,4 +1,4 @@
-# The slot keeps WAL that has had no repair
+# A slot keeps WAL that has had no repair
 
 ## The problem
 
@@ -14,7 +14,7 @@ That judge had five constants, and still left two faults: the gap in a flood tha
 | Always wait for repair | Lag grew by 0.4 s each second on a link of 1.8 times the log |
 | Wait while the plant is calm | The two faults above |
 | Keep that, and send again only what a busy plant evicts | Not built. It would have left two mechanisms, and the lag |
-| **Never wait. Hold the slot at the oldest WAL that has had no repair, and backfill what is evicted** | Chosen |
+| **Never wait. Hold a slot at the oldest WAL that has had no repair, and backfill what is evicted** | Chosen |
 
 ## What it took
 
@@ -36,10 +36,10 @@ With no waiting, a log of 28 MB/s through spools of 64 MB stays within 1 s, whic
 ## What it costs
 
 - A flood that turns the spool over is sent twice even if nothing was lost. So it was before, on a calm plant.
-- A plant that always writes over about two fifths of the link keeps its slot at 7/16 of the limit (computed). That much less is left for an outage of the sender.
+- A plant that always writes over about two fifths of the link keeps half of the limit on its disk (computed).
 - What is sent again takes room in the spool, so for a while after a flood a shorter cut outlasts it. One test that wrote on in a cut until the slot had moved met that, and now waits for the backfill first.
 - While old WAL is being read, the live log can wait 0.5 s, and blends wait for the backfill's visits.
-- With `prepare`'s defaults and a packing of 7, the spool holds 70 GB of WAL and the slot 22 GB. So the gain is for small spools, and for WAL that does not pack.
+- With `prepare`'s defaults and a packing of 7, the spool holds 70 GB of WAL and the slot 25 GB. So the gain is for small spools, and for WAL that does not pack.
 
 ## The tests that make a gap
 
@@ -56,8 +56,28 @@ Five of about 410 end-to-end tests failed and one hung, and commit 66819153 took
 The test that hung imported a gap in parts, at a full receiver. To make room, the receiver evicts what precedes the import, but it stopped at the first candidate that did not.
 That was the backfill beyond the gap, which is older than the import and is not the current run. So the same part was asked for again and again. It now passes over such WAL.
 
-## What a trial found
+## One slot or two
 
-The hold takes from the room that the slot has for a sender that is down. A plant wrote 7 MB/s steadily on 100 Mbit/s, with a spool of 96 MB and a slot limit of 400 MB. The slot held 182 MB, where that of 0.5.1 held 70.
-The sender then stopped while the plant wrote 270 MB. 0.5.1 healed, and this design lost the slot, with no warning beforehand. So it trades one loss for another, and the README lists the new one.
-Letting go at a clean stop would cure that case, but not a crash. Holding less would bring back part of the first loss. Neither has been built.
+The first version held the sender's own slot, at up to 7/16 of its limit. That took from the room that the slot has for a sender that is down.
+A plant wrote 7 MB/s steadily on 100 Mbit/s, with a spool of 96 MB and a slot limit of 400 MB. The sender then stopped while the plant wrote 270 MB.
+
+| Design | The sender's own slot before the stop | Afterwards |
+|---|---|---|
+| 0.5.1, which holds nothing on a busy plant | 70 MB | It healed |
+| One slot | 182 MB | The slot was lost, and the mirror halted at a gap |
+| **A second slot for repair** | 73 MB, and 201 MB in the second | Only the second was lost, and it healed |
+
+Each figure is of one run. These were not built:
+
+| Option | Why not |
+|---|---|
+| Let go at a clean stop | It does nothing for a crash |
+| Hold less, or nothing | It brings back the first loss |
+| A temporary second slot | It could never be left behind. But no slot can be made in the past, so each reconnection would give the WAL up, and so would the restart by which an operator raises the quota. It also needs a session that stays open |
+| Hold the sender's own slot where the plant has no free one | That is the same trade for those plants, and a second mechanism. They get the warning about the quota |
+| A second slot on each standby too | It would cost each a slot, for a failover that follows a cut in a flood |
+
+The second slot is made as a copy of the first, so the first waits for that one login. Every other step runs beside the stream, at most once a second.
+It leaves two slots free, since the record of [who moves a crowded slot](slots-on-standbys.md) must not go short for it. Patroni must be told to ignore it too.
+
+Our first version had a sender with an empty disk backfill all of the plant's WAL if it found the second slot. It then seemed to hold older WAL than its spare, and did not give way. It now takes only the WAL between the two slots.

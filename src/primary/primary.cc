@@ -86,8 +86,12 @@ Result<Slot> Primary::EnsureSlot() {
   const std::optional<SlotState> slot = TRY(ReadSlot(sql, config_.slot));
   if (slot && slot->temporary)
     return Fail(fmt::format("replication slot \"{}\" belongs to another connection", config_.slot));
-  if (slot && slot->restart_lsn)
-    return Slot{TRY(Unmarked(*slot->restart_lsn)), false, TRY(ReadMover(sql, config_.slot))};
+  const Lsn position = slot && slot->restart_lsn ? TRY(Unmarked(*slot->restart_lsn)) : 0;
+  const auto login = [conninfo = config_.conninfo, options = PlantSessionBeside(replication_), stop = stop_] {
+    return OpenPlantSession(conninfo, options, Need::kOptional, stop);
+  };
+  const Lsn repair_lsn = TRY(repair_slot_.Find(sql, config_.slot, login));
+  if (slot && slot->restart_lsn) return Slot{position, false, TRY(ReadMover(sql, config_.slot)), repair_lsn};
 
   TRY(WriteMover(sql, config_.slot, 0));
   if (slot) TRY(sql.Query("SELECT pg_drop_replication_slot($1)", {config_.slot}));
@@ -109,7 +113,7 @@ Result<Slot> Primary::EnsureSlot() {
   if (start == 0) return Fail(fmt::format("replication slot \"{}\" was lost as it was made", config_.slot));
   spdlog::info("{} replication slot \"{}\" at {}", slot ? "replaced the lost" : "created", config_.slot,
                FormatLsn(start));
-  return Slot{TRY(Unmarked(start)), true};
+  return Slot{TRY(Unmarked(start)), true, 0, repair_lsn};
 }
 
 Result<> Primary::NoteMover(uint64_t run) {
@@ -298,7 +302,7 @@ Result<> Primary::PlaceSlot() {
 }
 
 Result<> Primary::SendStatus(Instant now) {
-  if (const Lsn keep = std::min(keep_, received_); keep > kept_) {
+  if (const Lsn keep = std::min(keep_, received_); repair_slot_.Tend(now) && keep > kept_) {
     kept_ = keep;
     TRY(PlaceSlot());
   }

@@ -12,6 +12,7 @@
 #include "primary/confirmer.h"
 #include "primary/connection.h"
 #include "primary/plant_config.h"
+#include "primary/repair_slot.h"
 #include "primary/replication.h"
 #include "primary/server_clock.h"
 #include "primary/slot_owner.h"
@@ -28,6 +29,7 @@ struct Slot {
   Lsn restart_lsn = 0;    // The slot keeps the WAL from the start of this position's segment.
   bool created = false;   // It was missing or lost, so earlier WAL may be gone.
   uint64_t moved_by = 0;  // See NoteMover().
+  Lsn repair_lsn = 0;     // Of the slot for repair, if there is one.
 };
 
 struct StreamEvent {
@@ -92,6 +94,10 @@ class Primary {
   Result<StreamEvent> Pause(Instant deadline);
   // Lets the server recycle the WAL before `lsn`. It never moves the slot back, nor past what was read.
   void Keep(Lsn lsn) { keep_ = std::max(keep_, lsn); }
+  // But a RepairSlot keeps the WAL from `lsn` on, which Keep() must not have passed before the first such
+  // call. With nothing, it keeps none.
+  void KeepForRepair(std::optional<Lsn> lsn) { repair_slot_.Want(lsn); }
+  bool CanKeepForRepair() const { return !temporary_ && repair_slot_.available(); }
   // Records on the server that only this run of the log moves the slot from now on, or with 0 that any may. A
   // restore takes the record back with the slot. None is made if it would take the last free slot.
   Result<> NoteMover(uint64_t run);
@@ -116,6 +122,7 @@ class Primary {
 
   PrimaryConfig config_;
   std::stop_token stop_;
+  RepairSlot repair_slot_;  // Its end may wait for the server, so the stream must end first.
   Connection replication_;
   ServerIdentity identity_;
   bool temporary_ = false;  // The slot is.

@@ -162,6 +162,76 @@ TEST_F(PrimaryTest, SlotMovesOnlyForwardsAndOnlyWhenTold) {
   EXPECT_LE(SlotPosition(), End());
 }
 
+class RepairSlotTest : public PrimaryTest {
+ protected:
+  // 0 if there is no such slot, or it is lost.
+  Lsn Position(const std::string& slot) const {
+    return ParseLsn(
+               server.Sql(fmt::format("SELECT coalesce(max(restart_lsn), '0/0') FROM pg_replication_slots"
+                                      " WHERE slot_name = '{}'",
+                                      slot)))
+        .value();
+  }
+
+  // Lets the sender's own slot go past new WAL, which then awaits repair from `from`.
+  void SendWithNoRepair(Lsn from, int megabytes) {
+    WriteWal(server, megabytes);
+    ASSERT_TRUE(ReadTo(Flushed(server)));
+    const Lsn end = End();
+    primary.KeepForRepair(from);
+    primary.Keep(end);
+    ASSERT_TRUE(ReadUntil([&] { return Position("diode") == end; }));
+  }
+
+  Slot Reconnect() {
+    primary = Connect(server);
+    CHECK(Eventually([&] { return server.Sql("SELECT bool_or(active) FROM pg_replication_slots") == "f"; }));
+    return primary.EnsureSlot().value();
+  }
+};
+
+TEST_F(RepairSlotTest, ItStaysBehindUntilItIsNeededNoMore) {
+  Start();
+  const Lsn first = Position("diode");
+  SendWithNoRepair(start, 3);
+  EXPECT_EQ(Position("diode_for_repair"), first);
+  const Lsn later = start + (2 << 20);
+  primary.KeepForRepair(later);
+  ASSERT_TRUE(ReadUntil([&] { return Position("diode_for_repair") == later; }));
+
+  EXPECT_EQ(Reconnect().repair_lsn, later);
+  wal.clear();
+  Start();
+  AwaitStatus();
+  EXPECT_EQ(Position("diode_for_repair"), later);
+  primary.KeepForRepair(std::nullopt);
+  EXPECT_TRUE(ReadUntil([&] { return server.Sql("SELECT count(*) FROM pg_replication_slots") == "1"; }));
+}
+
+TEST_F(RepairSlotTest, ItIsLostAloneWhileTheSenderIsDown) {
+  server.Set("max_slot_wal_keep_size", "12MB");
+  Start();
+  SendWithNoRepair(start, 6);
+  Reconnect();
+  WriteWal(server, 9);
+  server.Sql("CHECKPOINT");
+  EXPECT_EQ(Position("diode_for_repair"), 0);
+  const Slot slot = Reconnect();
+  EXPECT_FALSE(slot.created);
+  EXPECT_EQ(slot.repair_lsn, 0);
+  EXPECT_EQ(server.Sql("SELECT string_agg(slot_name, ' ') FROM pg_replication_slots"), "diode");
+}
+
+TEST_F(RepairSlotTest, ItLeavesThePlantItsLastSlots) {
+  server.Sql(
+      "SELECT count(pg_create_physical_replication_slot('other_' || i))"
+      " FROM generate_series(4, current_setting('max_replication_slots')::int) i");
+  Start();
+  SendWithNoRepair(start, 2);
+  EXPECT_EQ(Position("diode_for_repair"), 0);
+  EXPECT_TRUE(ReadUntil([&] { return !primary.CanKeepForRepair(); }));
+}
+
 TEST_F(PrimaryTest, OnlyANewSlotGoesBackToWalThatIsReadAndOnlyWhereNoCheckpointCanDestroyIt) {
   server.Set("wal_keep_size", "1GB");
   const Lsn oldest = primary.layout().SegmentStart(Flushed(server));

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "primary/plant_checks.h"
+#include "primary/repair_slot.h"
 
 namespace pgdiode {
 namespace {
@@ -34,8 +35,10 @@ Result<SlotGuard::Limit> SlotGuard::Tend(Connection& sql, const PrimaryConfig& c
     return Limit{*limit_};
   }
   std::map<std::string, uint64_t> held;
-  for (const std::string& slot : {config.slot, config.partner_slot})
+  for (const std::string& slot : {config.slot, config.partner_slot}) {
     held[slot] = TRY(ReadSlot(sql, slot)).value_or(SlotState{}).held_bytes;
+    TRY(DropRepairSlot(sql, slot));
+  }
   if (!limit_) {
     // A slot trails by two segments, and a new one by a checkpoint.
     limit_ =

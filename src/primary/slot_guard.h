@@ -14,7 +14,7 @@ class SlotGuard {
   };
 
   // Call about once a second. Drops the sender's slot, and its partner's, once they hold more than the last
-  // limit that was seen. If none was, they may grow by max_wal_size.
+  // limit that was seen. If none was, they may grow by max_wal_size. Their slots for repair go at once.
   Result<Limit> Tend(Connection& sql, const PrimaryConfig& config);
 
  private:

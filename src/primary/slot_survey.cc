@@ -7,6 +7,7 @@
 #include "base/thread.h"
 #include "primary/plant_checks.h"
 #include "primary/plant_session.h"
+#include "primary/repair_slot.h"
 #include "primary/server_probe.h"
 
 namespace pgdiode {
@@ -26,7 +27,7 @@ constexpr const char* kFollowers = R"(
 
 // The slots of the sender and its partner that no entry of Patroni's ignore_slots matches.
 constexpr const char* kSlotsThatPatroniDrops = R"(
-    SELECT slot FROM unnest(ARRAY[$1, $2]) slot WHERE slot <> '' AND NOT EXISTS (
+    SELECT slot FROM unnest(string_to_array($1, ',')) slot WHERE NOT EXISTS (
       SELECT FROM jsonb_path_query(pg_read_file('patroni.dynamic.json')::jsonb, '$.ignore_slots[*]') entry
       WHERE coalesce(entry->>'name', slot) = slot AND coalesce(entry->>'type', 'physical') = 'physical'
         AND entry->>'database' IS NULL AND entry->>'plugin' IS NULL))";
@@ -41,9 +42,12 @@ Result<std::optional<Error>> PatroniFault(Connection& sql, const PrimaryConfig& 
           " quote_ident(session_user), current_database()")),
       4));
   if (row[0] != "t") return std::nullopt;
-  const std::string cure =
-      fmt::format("with `patronictl edit-config`, set ignore_slots: [{{name: {}}}{}]", config.slot,
-                  config.partner_slot.empty() ? "" : fmt::format(", {{name: {}}}", config.partner_slot));
+  std::vector<std::string> slots;
+  for (const std::string& slot : {config.slot, config.partner_slot}) {
+    if (!slot.empty()) slots.insert(slots.end(), {slot, RepairSlotName(slot)});
+  }
+  const std::string cure = fmt::format("with `patronictl edit-config`, set ignore_slots: [{{name: {}}}]",
+                                       fmt::join(slots, "}, {name: "));
   if (row[1] != "t") {
     return Error{
         "Patroni drops the sender's slot unless it is told to ignore it, and the sender cannot see "
@@ -51,7 +55,7 @@ Result<std::optional<Error>> PatroniFault(Connection& sql, const PrimaryConfig& 
         fmt::format("{}. Then run `GRANT EXECUTE ON FUNCTION pg_read_file(text) TO {}` in the database {}",
                     cure, row[2], row[3])};
   }
-  const Result<Rows> dropped = sql.Query(kSlotsThatPatroniDrops, {config.slot, config.partner_slot});
+  const Result<Rows> dropped = sql.Query(kSlotsThatPatroniDrops, {fmt::to_string(fmt::join(slots, ","))});
   constexpr std::string_view kUndefinedFile = "58P01";
   if (!dropped && dropped.error().code != kUndefinedFile) return Fail(dropped.error());
   if (dropped && dropped->empty()) return std::nullopt;

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/thread.h"
+#include "primary/repair_slot.h"
 #include "primary/server_probe.h"
 #include "primary/slot_mover.h"
 
@@ -56,6 +57,8 @@ Result<> StandbySlots::ReadPrimary(Connection& sql) {
 
 Result<> StandbySlots::Follow(Connection& sql) const {
   const std::optional<SlotState> slot = TRY(ReadOwnSlot(sql));
+  for (const std::string& name : {config_.slot, config_.partner_slot})
+    TRY(Drop(sql, RepairSlotName(name), "a standby that was the primary"));
   // With no limit, a slot that outlived its sender would fill the standby's disk.
   if (!TRY(ReadSlotLimit(sql))) {
     for (const std::string& name : {config_.slot, config_.partner_slot})

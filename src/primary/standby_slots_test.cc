@@ -189,16 +189,20 @@ TEST_F(StandbySlotsTest, AStandbyThatWouldNotServeTheSenderIsNamed) {
   EXPECT_EQ(Position(standby), position);
 }
 
-TEST_F(StandbySlotsTest, PatroniMustBeSeenToIgnoreBothSlots) {
+TEST_F(StandbySlotsTest, PatroniMustBeSeenToIgnoreEverySlot) {
   const Connection patroni =
       Connection::Open(server.Conninfo(), {.keywords = {{"application_name", "Patroni"}}}).value();
   const auto configure = [&](const std::string& json) {
     CHECK(RealDisk().ReplaceFile(server.data_directory() / "patroni.dynamic.json", json));
   };
-  EXPECT_THAT(Tend(), HasSubstr("ignore_slots: [{name: diode}, {name: spare}]. Then run `GRANT EXECUTE"));
+  EXPECT_THAT(Tend(), HasSubstr("ignore_slots: [{name: diode}, {name: diode_for_repair}, {name: spare}, "
+                                "{name: spare_for_repair}]. Then run `GRANT EXECUTE"));
   server.Sql("GRANT EXECUTE ON FUNCTION pg_read_file(text) TO pgdiode");
   EXPECT_THAT(Tend(), HasSubstr("Patroni drops the slot \"diode\""));
-  configure(R"({"ttl": 30, "ignore_slots": [{"name": "diode"}, {"name": "spare", "type": "logical"}]})");
+  configure(R"({"ignore_slots": [{"name": "diode"}]})");
+  EXPECT_THAT(Tend(), HasSubstr("Patroni drops the slot \"diode_for_repair\""));
+  configure(R"({"ttl": 30, "ignore_slots": [{"name": "diode"}, {"name": "diode_for_repair"},
+                                            {"name": "spare", "type": "logical"}]})");
   EXPECT_THAT(Tend(), HasSubstr("Patroni drops the slot \"spare\""));
   configure(R"({"ignore_slots": [{"type": "physical"}]})");
   EXPECT_EQ(Tend(), "");

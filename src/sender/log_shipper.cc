@@ -38,6 +38,7 @@ void LogShipper::EndRun() {
   last_cut_.reset();
   proofs_.clear();
   sent_.clear();
+  unrepaired_.Forget();
   const RunId random = yard_.new_run();
   yard_.board.With([&](Board& board) {
     board.ledger.run = board.log_run = RunIdentity(random, board.spare);
@@ -106,9 +107,13 @@ Result<LogShipper::Plan> LogShipper::FirstPlan(LogSource& source, const Slot& sl
   // A slot that a sender has placed trails what mirrors have. A new one does not, so the mirrors may wait
   // anywhere in the WAL that the primary has. That holds after a gap too, since the ledger may be an old one.
   // After a fork they can use none of it.
-  if ((IsPlaced(layout_, slot) && !ledger.backfill) ||
-      (broken && ledger.last_fork_time == ledger.last_break_time))
-    return reading(kept);
+  if (broken && ledger.last_fork_time == ledger.last_break_time) return reading(kept);
+  if (IsPlaced(layout_, slot) && !ledger.backfill) {
+    Plan plan = reading(kept);
+    if (const Lsn unrepaired = layout_.SegmentStart(slot.repair_lsn); unrepaired != 0 && unrepaired < kept)
+      plan.backfill = Interval(unrepaired + layout_.segment_bytes, plan.ship_from);
+    return plan;
+  }
   const Lsn oldest = std::min(kept, TRY(OldestWal(source, 0, kept)));
   const Lsn promoted_in = std::clamp(layout_.SegmentStart(timelines_.spans.back().begin), oldest, kept);
   // What broke the log would break it again.
@@ -227,7 +232,8 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
 
   const Slot slot = TRY(source.EnsureSlot());
   slot_moved_by_ = slot.moved_by;
-  unrepaired_.NoteSlot(layout_, slot.restart_lsn);
+  unrepaired_.NoteSlot(layout_,
+                       std::min(slot.restart_lsn, slot.repair_lsn != 0 ? slot.repair_lsn : UINT64_MAX));
   // The restore made this slot before it promoted the primary, and no sender has moved it since.
   const bool rebuilt = !IsPlaced(layout_, slot) && slot.restart_lsn < timelines_.spans.back().begin;
   if (const auto handover = Handover::In(history);
@@ -534,6 +540,7 @@ Result<> LogShipper::MoveSlot(LogSource& source, Lsn server_end, Instant now) {
       sent_.push_back({now, board.log_durable, proof_from});
     return board.slot_limit_bytes;
   });
+  Lsn keep = 0;
   for (; !sent_.empty() && now - sent_.front().at >= kSlotMargin; sent_.pop_front()) {
     const Sent& sent = sent_.front();
     // One huge transaction must not cost the slot. PlanFromSlot() then stands in for the anchor.
@@ -542,11 +549,12 @@ Result<> LogShipper::MoveSlot(LogSource& source, Lsn server_end, Instant now) {
         crowded || (slot_moved_by_ != 0 && sent.lsn <= anchorless_until_) ? writer_->run() : 0;
     if (mover != slot_moved_by_) TRY(source.NoteMover(mover));
     slot_moved_by_ = mover;
-    const Lsn wanted = crowded ? DigestStart(layout_, sent.lsn) : sent.proof_from;
-    const Lsn keep = unrepaired_.Release(sent.lsn, wanted, server_end, now);
-    source.Keep(keep);
-    if (keep < wanted) break;
+    keep = std::max(keep, crowded ? DigestStart(layout_, sent.lsn) : sent.proof_from);
+    unrepaired_.NoteSent(sent.lsn, keep);
   }
+  if (!unrepaired_.AwaitsRelease()) return {};
+  source.KeepForRepair(unrepaired_.Release(server_end, source.CanKeepForRepair(), now));
+  source.Keep(keep);
   return {};
 }
 

@@ -24,6 +24,8 @@ class LogSource {
   virtual Result<StreamEvent> Read(Instant deadline) = 0;
   virtual Result<StreamEvent> Pause(Instant deadline) = 0;
   virtual void Keep(Lsn lsn) = 0;
+  virtual void KeepForRepair(std::optional<Lsn> /*lsn*/) {}
+  virtual bool CanKeepForRepair() const { return false; }
   virtual Result<> NoteMover(uint64_t /*run*/) { return {}; }
   // When the server last said anything.
   virtual Instant heard() const = 0;

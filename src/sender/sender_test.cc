@@ -577,14 +577,15 @@ TEST_F(SenderTest, WalThatAFloodEvictsWithNoRepairIsSentAgainFromUpToHalfTheSlot
     };
     for (int tenth = 0; tenth < 200; ++tenth, step()) {
       plant.Fill(80'000, 2000, 1);
-      ASSERT_LT(plant.flushed() - *plant.slot(), std::max<uint64_t>(limit / 2, 10 << 20));
+      ASSERT_LT(plant.flushed() - plant.repair_slot().value_or(*plant.slot()),
+                std::max<uint64_t>(limit / 2, 10 << 20));
     }
     const Lsn end = plant.flushed();
     const Lsn kept = std::max(begin, end - std::min(end, limit / 3));
     EXPECT_TRUE(ledger().backfill);
     EXPECT_EQ(ReachFrom(repaired + Describe().plant->held, kept), UINT64_MAX);
-    for (const Instant deadline = now + 2min; ledger().backfill || *plant.slot() < end - 2 * kWalSegment;
-         step()) {
+    for (const Instant deadline = now + 2min;
+         ledger().backfill || plant.repair_slot() || *plant.slot() < end - 2 * kWalSegment; step()) {
       ASSERT_LT(now, deadline);
       plant.Commit();
     }
@@ -612,6 +613,35 @@ TEST_F(SenderTest, TheLiveRunClaimsNothingOfABackfillThatARestoreHasLeftAheadOfI
   for (int beacon = 0; Describe().plant.value().sample.run != live; sender->Announce(now, kNoon, {}))
     ASSERT_LT(++beacon, 100);
   EXPECT_EQ(Describe().plant->sample.held, spool.Held(live));
+}
+
+TEST_F(SenderTest, WalThatAwaitsRepairTakesNothingFromTheTimeForWhichTheSenderMayBeDown) {
+  const uint64_t limit = 40 << 20;
+  for (const bool has_free_slots : {true, false}) {
+    if (!has_free_slots) plant.TakeFreeSlots();
+    InstallAnew(has_free_slots ? "/free" : "/full");
+    sender->NotePlant("{}", 0, limit);
+    for (int tenth = 0; tenth < 400; ++tenth, Run(100ms)) plant.Fill(55'000, 2000, 1);
+    EXPECT_EQ(plant.repair_slot().has_value(), has_free_slots);
+    const Lsn end = plant.Fill(limit * 3 / 4, 2000, 0.02);
+    plant.Checkpoint(limit);
+    ASSERT_TRUE(plant.slot());
+    Restart();
+    for (const Instant deadline = now + 2min; !Holds(Spooled(), end - 1); Run(1s)) ASSERT_LT(now, deadline);
+    EXPECT_EQ(ledger().last_break, "");
+  }
+}
+
+TEST_F(SenderTest, ASenderWithAnEmptyDiskSendsAgainWhatAwaitedRepair) {
+  InstallAnew("/first");
+  for (int tenth = 0; tenth < 200; ++tenth, Run(100ms)) plant.Fill(80'000, 2000, 1);
+  plant.Checkpoint();
+  const Lsn awaited = plant.repair_slot().value() + kWalSegment;
+  ASSERT_LT(awaited, *plant.slot());
+  settings.data_dir = "/second";
+  Restart();
+  Run(1s);
+  EXPECT_TRUE(Holds(Describe().plant->held, awaited));
 }
 
 TEST_F(SenderTest, ALogOfOverHalfTheLinkWaitsForNoRepairThoughTheSpoolIsFull) {

@@ -5,10 +5,6 @@ namespace {
 
 constexpr Duration kOverflowLasts = 10s;
 
-// To lose the slot would cost every mirror a gap, whereas WAL that was sent once has most likely arrived.
-// This is a little under the half at which the sender warns.
-uint64_t MostHeldBytes(uint64_t slot_limit) { return slot_limit / 16 * 7; }
-
 }  // namespace
 
 // A new sender's backfill lies before the slot.
@@ -57,27 +53,40 @@ void UnrepairedWal::NoteCaughtUp(bool caught_up) {
   board_.With([&](const Board&) { caught_up_ = caught_up; });
 }
 
-Lsn UnrepairedWal::Release(Lsn sent, Lsn wanted, Lsn server_end, Instant now) {
-  return board_.With([&](Board& board) {
-    std::optional<Interval>& backfill = board.ledger.backfill;
-    const bool owed = Owed(board);
-    const Lsn owed_from = owed ? backfill->lower() : kNone;
-    Lsn keep = wanted;
-    if (!board.spare && sent > std::min(oldest_, owed_from)) {
-      keep = std::min(
-          wanted, std::max(kept_from_, owed_from <= oldest_ && owed ? owed_from : 0) - layout_.segment_bytes);
-      const uint64_t most = MostHeldBytes(board.slot_limit_bytes);
-      const Lsn forced = most > 0 ? layout_.SegmentStart(server_end - std::min(server_end, most)) : 0;
-      if (keep < std::min(wanted, forced)) {
-        keep = std::min(wanted, forced);
-        overflows_until_ = now + kOverflowLasts;
-      }
+void UnrepairedWal::NoteSent(Lsn sent, Lsn place) {
+  if (steps_.empty() || steps_.back().place != place) steps_.push_back({sent, place});
+}
+
+Lsn UnrepairedWal::Take(Board& board, const Step& step, Lsn forced, Instant now) {
+  std::optional<Interval>& backfill = board.ledger.backfill;
+  const bool owed = Owed(board);
+  const Lsn owed_from = owed ? backfill->lower() : kNone;
+  Lsn keep = step.place;
+  if (!board.spare && step.sent > std::min(oldest_, owed_from)) {
+    keep = std::min(
+        keep, std::max(kept_from_, owed_from <= oldest_ && owed ? owed_from : 0) - layout_.segment_bytes);
+    if (keep < std::min(step.place, forced)) {
+      keep = std::min(step.place, forced);
+      overflows_until_ = now + kOverflowLasts;
     }
-    if (keep + layout_.segment_bytes <= kept_from_) return keep;
-    kept_from_ = keep + layout_.segment_bytes;
-    if (owed) backfill = Interval(std::max(owed_from, kept_from_), backfill->upper());
-    if (owed && !Owed(board)) backfill.reset();
-    return keep;
+  }
+  if (keep + layout_.segment_bytes <= kept_from_) return keep;
+  kept_from_ = keep + layout_.segment_bytes;
+  if (owed) backfill = Interval(std::max(owed_from, kept_from_), backfill->upper());
+  if (owed && !Owed(board)) backfill.reset();
+  return keep;
+}
+
+std::optional<Lsn> UnrepairedWal::Release(Lsn server_end, bool can_keep, Instant now) {
+  return board_.With([&](Board& board) -> std::optional<Lsn> {
+    // A plant that always outruns repair has this much on its disk for good.
+    const uint64_t most = board.slot_limit_bytes / 2;
+    const Lsn over_limit = most > 0 ? layout_.SegmentStart(server_end - std::min(server_end, most)) : 0;
+    for (; !steps_.empty(); steps_.pop_front()) {
+      const Lsn keep = Take(board, steps_.front(), can_keep ? over_limit : kNone, now);
+      if (keep < steps_.front().place) return keep;
+    }
+    return std::nullopt;
   });
 }
 

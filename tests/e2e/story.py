@@ -107,11 +107,11 @@ def wait_until_sent(historian):
 
 
 def wait_until_given_up(historian):
-    """Until the slot keeps only the newest WAL segment for the sender, which can then send no other again."""
+    """Until its slots keep only the newest WAL segment for the sender, which can then send no other again."""
     wait_until_sent(historian)
     moved = (
         "SELECT bool_and(restart_lsn + 2 * pg_size_bytes(current_setting('wal_segment_size')) > %s)"
-        " FROM pg_replication_slots WHERE slot_name = 'pgdiode'"
+        " FROM pg_replication_slots WHERE slot_name IN ('pgdiode', 'pgdiode_for_repair')"
     )
     end = historian.primary.lsn()
     wait_for(lambda: historian.primary.value(moved, end), "the slot to follow", 120, 0.2)

@@ -42,13 +42,19 @@ class FakePlant::Stream final : public LogSource {
   WallTime clock_origin() const override { return WallTime(24h); }
   Instant heard() const override { return heard_; }
   void Keep(Lsn lsn) override { keep_ = std::max(keep_, lsn); }
+  bool CanKeepForRepair() const override { return plant().has_free_slots_; }
+
+  void KeepForRepair(std::optional<Lsn> lsn) override {
+    if (!Alive() || !slot()) return;
+    repair_slot() = lsn ? std::optional(std::max(*lsn, repair_slot().value_or(*slot()))) : std::nullopt;
+  }
 
   Result<Slot> EnsureSlot() override {
     TRY(Alive());
     const bool created = !slot();
     if (created) slot() = plant().slots_.at(1 - which_).value_or(plant().redo_);
     if (created) plant().movers_.at(which_) = 0;
-    return Slot{*slot(), created, plant().movers_.at(which_)};
+    return Slot{*slot(), created, plant().movers_.at(which_), repair_slot().value_or(0)};
   }
 
   Result<> NoteMover(uint64_t run) override {
@@ -137,6 +143,7 @@ class FakePlant::Stream final : public LogSource {
 
   FakePlant& plant() const { return **server_; }
   std::optional<Lsn>& slot() const { return plant().slots_.at(which_); }
+  std::optional<Lsn>& repair_slot() const { return plant().slots_.at(2 + which_); }
   const WalHistory& wal() const { return plant().histories_[history_]; }
 
   std::shared_ptr<FakePlant*> server_;
@@ -192,8 +199,13 @@ void FakePlant::SwitchSegment() { Writable().SwitchSegment(); }
 void FakePlant::Checkpoint(uint64_t slot_limit) {
   redo_ = wal().RecordEnd();
   Writable().Append(WalHistory::kXlog, Payload(random_, 88, 0.2), kOnlineCheckpoint);
-  if (slots_[0] && flushed() - std::min(*slots_[0], flushed()) > slot_limit) DropSlot();
-  const Lsn kept = std::min({redo_, slots_[0].value_or(redo_), slots_[1].value_or(redo_)});
+  const auto is_lost = [&](std::optional<Lsn> slot) {
+    return slot && flushed() - std::min(*slot, flushed()) > slot_limit;
+  };
+  if (is_lost(slots_[0])) DropSlot();
+  if (is_lost(slots_[2])) slots_[2].reset();
+  Lsn kept = redo_;
+  for (const std::optional<Lsn>& slot : slots_) kept = std::min(kept, slot.value_or(kept));
   if (!keeps_all_wal_) oldest_ = std::max(oldest_, layout().SegmentStart(kept));
 }
 

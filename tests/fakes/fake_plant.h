@@ -42,6 +42,7 @@ class FakePlant {
     if (server_) *server_ = &copy;
   }
   void DropSlot();
+  void TakeFreeSlots() { has_free_slots_ = false; }
 
   void Stop();
   // Flushes the first pages of a record of `bytes`, and takes no more writes. Connections can still read
@@ -63,7 +64,7 @@ class FakePlant {
     Lsn end = 0;
     Lsn oldest = 0;
     Lsn redo = 0;
-    std::array<std::optional<Lsn>, 2> slots;
+    std::array<std::optional<Lsn>, 4> slots;
     std::array<uint64_t, 2> movers{};
   };
   Image Snapshot() const {
@@ -83,6 +84,7 @@ class FakePlant {
   Lsn flushed() const { return wal().end(); }
   Lsn oldest() const { return oldest_; }  // Of the WAL that has not been recycled.
   std::optional<Lsn> slot(size_t which = 0) const { return slots_.at(which); }
+  std::optional<Lsn> repair_slot() const { return slots_[2]; }
 
  private:
   class Stream;
@@ -94,8 +96,9 @@ class FakePlant {
   std::deque<WalHistory> histories_;
   Lsn oldest_;
   bool keeps_all_wal_ = false;
-  Lsn redo_;  // Of the last checkpoint. A new slot begins here.
-  std::array<std::optional<Lsn>, 2> slots_;
+  Lsn redo_;                                 // Of the last checkpoint. A new slot begins here.
+  std::array<std::optional<Lsn>, 4> slots_;  // The two senders', and then their slots for repair.
+  bool has_free_slots_ = true;
   std::array<uint64_t, 2> movers_{};  // As Slot::moved_by.
   uint64_t life_ = 1;
   bool running_ = true;

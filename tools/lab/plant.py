@@ -137,7 +137,7 @@ def recycle_wal(primary: Primary) -> None:
 def drop_slot(primary: Primary) -> None:
     """For when the sender has stopped."""
     wait_for(lambda: not primary.value("SELECT bool_or(active) FROM pg_replication_slots"), "a free slot")
-    ours = "pg_replication_slots WHERE slot_name IN ('pgdiode', 'pgdiode_2')"
+    ours = "pg_replication_slots WHERE slot_name ~ '^pgdiode(_2)?(_for_repair)?$'"
     primary.sql(f"SELECT pg_drop_replication_slot(slot_name) FROM {ours}")
 
 

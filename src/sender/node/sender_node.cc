@@ -43,6 +43,8 @@ class PrimarySource final : public LogSource {
   Result<StreamEvent> Read(Instant deadline) override { return primary_.Read(deadline); }
   Result<StreamEvent> Pause(Instant deadline) override { return primary_.Pause(deadline); }
   void Keep(Lsn lsn) override { primary_.Keep(lsn); }
+  void KeepForRepair(std::optional<Lsn> lsn) override { primary_.KeepForRepair(lsn); }
+  bool CanKeepForRepair() const override { return primary_.CanKeepForRepair(); }
   Result<> NoteMover(uint64_t run) override { return primary_.NoteMover(run); }
   Instant heard() const override { return primary_.heard(); }
 

@@ -109,7 +109,7 @@ def test_wal_that_the_sender_is_repairing_is_no_gap(lab, go_back):
     h.proxy.cut()
     noise(h, 15)
     wait_until_sent(h)
-    passed = "SELECT restart_lsn >= %s::pg_lsn FROM pg_replication_slots WHERE slot_name = 'pgdiode'"
+    passed = "SELECT bool_and(restart_lsn >= %s::pg_lsn) FROM pg_replication_slots"
     lsn = h.primary.lsn()
     wait_for(lambda: noise(h, 1) or h.primary.value(passed, lsn), "the slot to pass the WAL", 60, 1)
     h.sender.stop()

@@ -84,7 +84,7 @@ def test_a_takeover_by_a_spare_with_a_larger_quota_stops_no_receiver(new_lab):
 
 def test_a_sender_says_that_a_flood_outgrows_its_spool_and_slot_before_it_evicts_any_of_that(new_lab):
     """The plant writes 75 MB at once, which a link of 100 Mbit/s cannot send twice. The spool holds 96,
-    and the slot keeps 56 for repair."""
+    and the plant keeps 64 for repair."""
     config = {"sender": {"spool.quota_mb": 96}}
     limit = {"max_slot_wal_keep_size": "128MB"}
     lab = new_lab(FOR_LINK, link_mbit=100, config=config, diode_args=NO_CHANCE_BURSTS, primary_settings=limit)

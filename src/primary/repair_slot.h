@@ -1,0 +1,46 @@
+#pragma once
+
+#include <future>
+
+#include "pgformat/lsn.h"
+#include "primary/connection.h"
+
+namespace pgdiode {
+
+// The name of the slot for repair that goes with a sender's `slot`.
+std::string RepairSlotName(const std::string& slot);
+Result<> DropRepairSlot(Connection& sql, const std::string& slot);
+
+// A second slot, which stays behind the sender's own while WAL that has been sent awaits repair. The server
+// applies its limit to each slot by itself. So if the sender is down, this one is lost first, and takes
+// nothing from the time for which the other lasts. It exists only while it is needed.
+//
+// No call waits for the server, except Find(). For one thread at a time.
+class RepairSlot {
+ public:
+  using Login = std::function<Result<Connection>()>;
+
+  // Call first. Returns where an earlier connection has left it, or 0.
+  Result<Lsn> Find(Connection& sql, const std::string& slot, Login login);
+
+  // Where it should be. With nothing, it is dropped.
+  void Want(std::optional<Lsn> lsn) { wanted_ = lsn; }
+  // False for a while after the server has had no room for it.
+  bool available() const { return position_ != 0 || Now() >= refused_until_; }
+  // Does the next step. Returns false while the sender's own slot must stay, since this one is made as its
+  // copy.
+  bool Tend(Instant now);
+
+ private:
+  std::string slot_;
+  Login login_;
+  std::optional<Lsn> wanted_;
+  Lsn position_ = 0;  // 0 unless it is sure to keep WAL.
+  bool may_exist_ = false;
+  bool making_ = false;  // In the last step.
+  Instant next_step_;
+  Instant refused_until_;
+  std::future<Result<Lsn>> step_;  // Gives the new position.
+};
+
+}  // namespace pgdiode
