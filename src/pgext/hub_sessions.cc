@@ -183,10 +183,13 @@ std::optional<uint32_t> AuthenticateHub(Port& port) {
 
 bool IsHubKeyInForce(uint32_t id) { return FindHubKey(id).has_value(); }
 
+bool IsInStatementOfHub() {
+  return IsolationUsesXactSnapshot() && ActiveSnapshotSet() && BulletinOfMirror() != nullptr &&
+         WorksForHub(MyProc) && !serves_route && !IsParallelWorker();
+}
+
 void RefusePlanNewerThanStatement(List* range_table) {
-  if (!IsolationUsesXactSnapshot() || !ActiveSnapshotSet() || BulletinOfMirror() == nullptr ||
-      !WorksForHub(MyProc) || serves_route || IsParallelWorker())
-    return;
+  if (!IsInStatementOfHub()) return;
   RefuseMovedRows(range_table);
   for (int index = 0; index < list_length(range_table); ++index) {
     const Oid table = list_nth_node(RangeTblEntry, range_table, index)->relid;

@@ -14,6 +14,9 @@ std::optional<uint32_t> AuthenticateHub(Port& port);
 
 bool IsHubKeyInForce(uint32_t id);
 
+// Whether this is a REPEATABLE READ transaction of a hub's scan, and has its snapshot.
+bool IsInStatementOfHub();
+
 // A scan's REPEATABLE READ transaction stands for one statement, so this fails it if a table's policies are
 // not those of its snapshot, or as moved_rows.h says. The hub finds the redefinitions that SQL can see.
 void RefusePlanNewerThanStatement(List* range_table);

@@ -117,18 +117,31 @@ constexpr const char* kSchemaGrants = R"(  DECLARE
 // Says what the steps above have left closed to readers.
 constexpr const char* kClosedDatabase =
     R"(SELECT format('Readers may not enter the database %1$I. If they should, '
-    'run: GRANT CONNECT ON DATABASE %1$I TO pgdiode_readers', current_database()) AS closed
+    'run: GRANT CONNECT ON DATABASE %1$I TO pgdiode_readers.', current_database()) AS closed
   WHERE NOT has_database_privilege('pgdiode_readers', current_database(), 'CONNECT');
 )";
 constexpr const char* kClosedSchema = R"(SET setup.schema_name = {};
 SELECT format('Readers may not use %s %I in the database %I, where the plant''s own grants stay. '
-    'Grant pgdiode_readers what they should have',
+    'Grant pgdiode_readers what they should have.',
     CASE WHEN usable THEN concat(tables, ' of the tables in the schema') ELSE 'the schema' END, nspname,
     current_database()) AS closed
   FROM pg_namespace n, has_schema_privilege('pgdiode_readers', n.oid, 'USAGE') usable,
     LATERAL (SELECT count(*) FROM pg_class c WHERE relnamespace = n.oid AND relkind IN ('r', 'p', 'v', 'm')
       AND NOT has_table_privilege('pgdiode_readers', c.oid, 'SELECT')) counted (tables)
   WHERE nspname = current_setting('setup.schema_name') AND (NOT usable OR tables > 0);
+)";
+
+// Ignition's tag historian has its tags in sqlth_te, and its readings in sqlt_data_DRIVER_DATE, or else in
+// sqlth_DRIVER_data.
+constexpr const char* kIgnitionTables = R"(SELECT line AS ignition
+  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, unnest(ARRAY[
+    format('The database %I has Ignition''s tables. To give a hub one name for all months, add this to the site file:',
+           current_database()),
+    '[[hub.family]]',
+    'name = ' || to_json(concat(nullif(nspname, 'public') || '.', 'sqlt_data')),
+    format('tables = [%s, %s]', to_json(nspname || '.sqlt_data_*'), to_json(nspname || '.sqlth_*_data'))
+  ]) WITH ORDINALITY lines (line, place)
+  WHERE relname = 'sqlth_te' AND nspname = current_setting('setup.schema_name') ORDER BY place;
 )";
 
 // ChooseSlotLimit(), for a script. It goes before any change.
@@ -148,7 +161,7 @@ constexpr const char* kSession = "SET search_path = pg_catalog, pg_temp;\nSET lo
 struct DatabaseSql {
   std::string database;
   std::vector<std::string> queries;
-  std::vector<std::string> reports;  // These come last. Each of their rows is a sentence for the operator.
+  std::vector<std::string> reports;  // These come last. Each of their rows is a line for the operator.
 };
 
 std::string Identifier(const std::string& name) {
@@ -195,6 +208,7 @@ Result<std::vector<DatabaseSql>> PlantSql(const PlantGrants& grants) {
       sql += fmt::format(kOnce, fmt::format("concat({}, '/', {})", kDatabaseOid, kSchemaOid),
                          fmt::format(kSchemaGrants, kSchemaOid, kDatabaseOid));
       reports.push_back(fmt::format(kClosedSchema, Identifier(schema)));
+      reports.emplace_back(kIgnitionTables);
     }
     steps.push_back({database, {kSession, sql}, reports});
   }
@@ -279,7 +293,7 @@ Result<> ApplyPlantSql(const PlantGrants& grants, const std::string& conninfo) {
     Connection sql = TRY(ConnectAsSuperuser(conninfo, step.database));
     for (const std::string& query : step.queries) TRY(sql.Query(query));
     for (const std::string& report : step.reports) {
-      for (const Row& row : TRY(sql.Query(report))) fmt::print("{}.\n", Printable(row.at(0)));
+      for (const Row& row : TRY(sql.Query(report))) fmt::print("{}\n", Printable(row.at(0)));
     }
   }
   for (auto& [sql, megabytes] : limits) {

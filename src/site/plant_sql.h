@@ -23,7 +23,7 @@ std::string RandomPassword();
 // As a script for psql. It holds the password's hash, and not the password.
 Result<std::string> PlantScript(const PlantGrants& grants);
 // Runs the same, as the superuser that `conninfo` names. A second run widens no right.
-// Prints what stays closed to readers.
+// Prints what stays closed to readers, and a hub's family for any tables of Ignition's.
 Result<> ApplyPlantSql(const PlantGrants& grants, const std::string& conninfo);
 // Fails unless a mirror would let a hub read as each of them.
 Result<> CheckHubRoles(Connection& sql, const std::vector<std::string>& roles);

@@ -32,6 +32,7 @@ SiteHubTables::SiteHubTables(TomlFile& file) : file_(file) {
   read_each("mapping", MappingSettingList(), mappings_);
   read_each("person", PersonSettingList(), others_);
   read_each("group", GroupSettingList(), others_);
+  read_each("family", HubFamilySettingList(), others_);
   read_if_given("ldap", LdapSettingList());
   read_if_given("kerberos", KerberosSettingList());
   read_if_given("client_certificates", ClientCertificateSettingList());

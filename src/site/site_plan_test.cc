@@ -154,6 +154,10 @@ TEST(SitePlanTest, AHubLearnsOfRetiredHistoriansAndWhatPlantsMayLackWithoutARest
        {R"(may_lack = ["solar"])", R"(may_lack = ["sqlt_*"])", R"(retired_historians = ["h2"])"})
     EXPECT_THAT(hub.files.at("hub/hub.toml"), testing::HasSubstr(line));
   EXPECT_EQ(hub.fixed, hub_with("", "").fixed);
+
+  const SiteProgram with_family = hub_with("", "[[hub.family]]\nname = 'sqlt_data'\ntables = 'sqlt_data_*'");
+  EXPECT_THAT(with_family.files.at("hub/hub.toml"), testing::HasSubstr("[[family]]\nname = \"sqlt_data\""));
+  EXPECT_EQ(with_family.fixed, hub.fixed);
 }
 
 TEST(SitePlanTest, AMistakeIsNamedWithItsLine) {

@@ -1,6 +1,7 @@
 #include "hub/fdw/attempt.h"
 
 #include "hub/fdw/assumptions.h"
+#include "hub/fdw/fleet_table.h"
 #include "hub/fdw/redefinitions.h"
 #include "pgext/shared/hub_login.h"
 
@@ -26,6 +27,9 @@ constexpr const char* kStateSql =
 constexpr const char* kCatalogSettingsSql =
     "pg_catalog.set_config('search_path', 'pg_catalog', true), pg_catalog.set_config('jit', 'off', true), "
     "pg_catalog.set_config('lock_timeout', '1s', true)";
+constexpr const char* kSetCatalogSettingsSql =
+    "SELECT pg_catalog.set_config('search_path', 'pg_catalog', true), pg_catalog.set_config('jit', 'off', "
+    "true)";
 constexpr const char* kPositionSql =
     "SELECT pg_catalog.pg_last_wal_replay_lsn(), pg_catalog.pg_last_wal_receive_lsn(), "
     "pg_catalog.pg_last_xact_replay_timestamp(), pg_catalog.current_setting('pgdiode.history')";
@@ -76,6 +80,7 @@ void Attempt::Start(const Question& question, const MirrorAddress& mirror, uint6
   store_ = &store;
   keys_tried_ = 0;
   failure_ = nullptr;
+  earlier_members_ = std::exchange(members_, 0);
   stale_from_ = stale_from;
   batch_ = store.BeginBatch();
   answer_ = {.historian = question.historian, .mirror = pstrdup(mirror.label)};
@@ -94,6 +99,7 @@ void Attempt::ContinueTransaction(const Answer& earlier) {
   answer_ = earlier;
   answer_.rows = 0;
   answer_.digest = 0;
+  answer_.warns_of_lack = false;
   connection_ = std::exchange(question_->reading->connection, nullptr);
   if (connection_ == nullptr)
     return Fail(Outcome::kInterrupted, "this statement's transaction there has ended");
@@ -185,12 +191,28 @@ void Attempt::Send() {
       (Includes(Step::kStateSync) ? PQpipelineSync(to) : PQsendFlushRequest(to)) == 1 &&
       (!Includes(Step::kLocks) ||
        (PQsendPrepare(to, "", question_->locks_sql, 0, nullptr) == 1 && PQpipelineSync(to) == 1)) &&
-      SendIfIncluded(Step::kBegin, "BEGIN ISOLATION LEVEL REPEATABLE READ") && SendSettings() &&
-      SendIfIncluded(Step::kSavepoint, "SAVEPOINT scan") && SendDescribe(to, question_->columns_sql) &&
-      SendStatement(to, question_->rows_sql, question_->parameters) &&
-      SendStatement(to, question_->labels_sql) && SendStatement(to, question_->absence_sql) && SendEnding();
+      SendIfIncluded(Step::kBegin, "BEGIN ISOLATION LEVEL REPEATABLE READ") &&
+      (Includes(Step::kMembers) ? SendMembers() : SendScan());
   NextStep();
   sent ? Flush() : FailAsLost();
+}
+
+// The savepoint brings the plant's settings back.
+bool Attempt::SendMembers() {
+  const std::array statements = {"SAVEPOINT members", kSetCatalogSettingsSql, question_->members_sql,
+                                 "ROLLBACK TO members", "RELEASE members"};
+  members_statements_left_ = statements.size();
+  return std::ranges::all_of(statements, [&](const char* sql) { return SendStatement(connection(), sql); }) &&
+         PQsendFlushRequest(connection()) == 1;
+}
+
+bool Attempt::SendScan() {
+  PGconn* const to = connection();
+  return SendSettings() && SendIfIncluded(Step::kSavepoint, "SAVEPOINT scan") &&
+         SendDescribe(to, question_->columns_sql) &&
+         SendStatement(to, question_->rows_sql, question_->parameters) &&
+         SendStatement(to, question_->labels_sql) && SendStatement(to, question_->absence_sql) &&
+         SendEnding();
 }
 
 // Parsing and planning the statements around a small scan would take longer than the scan. If one cannot be
@@ -277,6 +299,8 @@ bool Attempt::Includes(Step step) const {
     case Step::kLocks:
     case Step::kLocksSync:
       return Includes(Step::kBegin) && question_->locks_sql != nullptr;
+    case Step::kMembers:
+      return question_->members_sql != nullptr;
     case Step::kSettings:
       return question_->settings.sql != nullptr && question_->rows_sql != nullptr;
     case Step::kParse:
@@ -312,6 +336,11 @@ void Attempt::NextStep() {
 
 void Attempt::EndStatement() {
   if (step_ == Step::kPrepare && --preparations_left_ > 0) return;
+  if (step_ == Step::kMembers) {
+    if (--members_statements_left_ > 0) return;
+    SendScan() ? Flush() : FailAsLost();
+    if (!running()) return;
+  }
   if (step_ == Step::kRedefined && --check_statements_left_ > 0) return;
   if (step_ != Step::kSkipped) NextStep();
 }
@@ -321,6 +350,8 @@ void Attempt::Take(const PGresult* result) {
   switch (step_) {
     case Step::kState:
       return TakeState(result);
+    case Step::kMembers:
+      return TakeMembers(result);
     case Step::kSettings:
       return TakeSettings(result);
     case Step::kColumns:
@@ -393,6 +424,12 @@ void Attempt::TakeState(const PGresult* result) {
     answer_.other_history = true;
     Fail(Outcome::kBehind, "its history is not known to continue the one that this session has seen");
   }
+}
+
+void Attempt::TakeMembers(const PGresult* result) {
+  if (PQnfields(result) != kAlikeMembersColumns) return;  // It is of another statement of the step.
+  members_ = DigestOfRows(result) + 1;
+  question_ = New<Question>(FleetTable::WithMembers(*question_, result));
 }
 
 void Attempt::TakeSettings(const PGresult* result) {
@@ -474,6 +511,11 @@ void Attempt::TakeError(const PGresult* result) {
     question_->historian->hides_catalog = true;  // The next attempt makes the coarse check.
     return Fail(Outcome::kInterrupted, message);
   }
+  // No such table, column or schema. If the members are those of the last attempt, another table is meant.
+  if (members_ != 0 && members_ != earlier_members_ && IsOneOf(code, {"42P01", "42703", "3F000"})) {
+    answer_.lost_member = true;
+    return Fail(Outcome::kInterrupted, message);
+  }
   if (step_ == Step::kParse && question_->missing != nullptr && IsOneOf(code, {"42P01", "42703", "3F000"}))
     return FailScan(Outcome::kLacking, psprintf("it has no %s", question_->missing));
   // No such table, column or schema, or a column that is no longer composite or an array.
@@ -503,6 +545,9 @@ void Attempt::Complete() {
   if (Includes(Step::kRedefined)) connection_->session().has_check = true;
   if (failure_ == nullptr) {
     store_->CompleteBatch(batch_, historian);
+    answer_.lacks = question_->lacks;
+    answer_.lacks_table = question_->lacks_table;
+    answer_.warns_of_lack = question_->warns_of_lack;
   } else {
     failure_->but_for_error = New<Answer>(answer_);
     answer_ = *failure_;

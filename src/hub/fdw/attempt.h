@@ -1,7 +1,8 @@
 // One attempt to put a question to one mirror. It never waits.
 //
 // All statements leave together in libpq's pipeline mode, so an answer takes one round trip. It leaves a
-// transaction open only if the question keeps its snapshot.
+// transaction open only if the question keeps its snapshot. A family takes a round trip more, for its
+// members.
 #pragma once
 
 #include "hub/fdw/liveness.h"
@@ -39,6 +40,7 @@ class Attempt {
     kLocks,
     kLocksSync,
     kBegin,
+    kMembers,
     kSettings,
     kSavepoint,
     kParse,
@@ -62,6 +64,8 @@ class Attempt {
   void FailLogin();
   void Send();
   bool Prepare(const char* sql);
+  bool SendMembers();
+  bool SendScan();
   bool SendSettings() const;
   bool SendIfIncluded(Step step, const char* sql) const;
   bool SendEnding();
@@ -72,6 +76,7 @@ class Attempt {
   void EndStatement();
   void Take(const PGresult* result);
   void TakeState(const PGresult* result);
+  void TakeMembers(const PGresult* result);
   void TakeSettings(const PGresult* result);
   void TakeColumns(const PGresult* result);
   void TakeRows(const PGresult* result);
@@ -89,9 +94,13 @@ class Attempt {
   Connection* connection_ = nullptr;  // Null once the attempt has ended.
   bool unread_rollback_ = false;
   int keys_tried_ = 0;
-  // Only these two steps have several statements.
+  // Only these three steps have several statements.
   int preparations_left_ = 0;
+  int members_statements_left_ = 0;
   int check_statements_left_ = 0;
+  // Digests of the families' members, as this attempt has found them, and as the one before has.
+  uint64 members_ = 0;
+  uint64 earlier_members_ = 0;
   const char* changes_ = "";  // The mirror's pgdiode.changes, before the question's snapshot.
   uint64 stale_from_ = kOnlyLive;
   Step step_ = Step::kEnded;

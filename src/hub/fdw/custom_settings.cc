@@ -90,7 +90,7 @@ void RequireNoCustomSettings() {
   }
 }
 
-const char* CustomSettingObjectionsSql(const char* schema, const char* table, const char* functions_sql) {
+const char* CustomSettingObjectionsSql(const char* tables_sql, const char* functions_sql) {
   SqlList own;
   for (const config_generic* setting : EverySetting()) {
     if (!IsReadersCustom(*setting)) continue;
@@ -104,10 +104,9 @@ const char* CustomSettingObjectionsSql(const char* schema, const char* table, co
   const auto objections_if = [&](const char* readers) {
     return WordsLiteral(psprintf(R"(
       SELECT format('%sa view or a policy there may read %%s, which a hub does not pass on. RESET it', name)
-      FROM (SELECT %s) t (scanned), (VALUES %s) own (name, value)
+      FROM (%s) t (scanned), (VALUES %s) own (name, value)
       WHERE convert_to(coalesce(current_setting(name, true), ''), 'UTF8') <> value AND EXISTS (%s))",
-                                 calls ? "a function, " : "", TableOidSql(schema, table), own.sql(),
-                                 readers));
+                                 calls ? "a function, " : "", tables_sql, own.sql(), readers));
   };
   const char* const objection = AnyWordSql(psprintf(
       "CASE WHEN %s THEN %s WHEN %s THEN %s ELSE %s END",
@@ -122,9 +121,9 @@ const char* CustomSettingObjectionsSql(const char* schema, const char* table, co
                     objection);
   // For a table with no code, none of that is even parsed.
   return psprintf(R"(
-    SELECT objection FROM (SELECT %s FROM pg_class WHERE oid = (SELECT scanned FROM %s t (scanned))
-      AND (relkind = 'v' OR row_security_active(oid)) OFFSET 0) o (objection) WHERE objection IS NOT NULL)",
-                  objection, TableOidSql(schema, table));
+    SELECT objection FROM (SELECT %s FROM pg_class WHERE oid = ANY (ARRAY(%s))
+      AND (relkind = 'v' OR row_security_active(oid)) LIMIT 1) o (objection) WHERE objection IS NOT NULL)",
+                  objection, tables_sql);
 }
 
 }  // namespace pgdiode::hub

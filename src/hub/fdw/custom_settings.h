@@ -7,9 +7,9 @@
 namespace pgdiode::hub {
 
 // A query for a mirror. It gives an objection for each such setting that has another value there, and that a
-// scan of the table, or a function that `functions_sql` lists, may read. That query may be empty. Null if the
-// session has set none.
-const char* CustomSettingObjectionsSql(const char* schema, const char* table, const char* functions_sql);
+// scan of a table that `tables_sql` lists, or a function that `functions_sql` lists, may read. The latter
+// query may be empty. Null if the session has set none.
+const char* CustomSettingObjectionsSql(const char* tables_sql, const char* functions_sql);
 
 // For a query that may read any of them.
 void RequireNoCustomSettings();

@@ -1,4 +1,4 @@
--- Derives the foreign tables' definitions from pgdiode.plant_tables.
+-- Derives the foreign tables' definitions from pgdiode.tables_and_members.
 
 -- The one of these base types of the plants that holds the values of all, as the hub reads them. Or null.
 CREATE FUNCTION pgdiode.widest_type(oid[]) RETURNS oid
@@ -8,7 +8,7 @@ CREATE FUNCTION pgdiode.widest_type(oid[]) RETURNS oid
 CREATE VIEW pgdiode.plant_columns AS
   SELECT schema_name, table_name, historians, encoding, c.*
   FROM (SELECT schema_name, table_name, columns, encoding, array_agg(historian) AS historians
-        FROM pgdiode.plant_tables GROUP BY 1, 2, 3, 4) t,
+        FROM pgdiode.tables_and_members GROUP BY 1, 2, 3, 4) t,
        ROWS FROM (jsonb_to_recordset(columns)
                   AS (name text COLLATE "C", type oid, typmod int, type_name text, collated text COLLATE "C",
                       labels text[], composite jsonb, collation_name text COLLATE "C"))
@@ -49,6 +49,7 @@ END;
 
 -- Sorts the historians that are without a table, or have it without a column. Those of `absent_at` give no rows or
 -- nulls, with a warning if they are in `warned_at` too. Those of `missing_at` are asked for it, so the query fails.
+-- A family has none of those, since its members come and go.
 CREATE FUNCTION pgdiode.lacks(without text[], schema_name text, table_name text, column_name text,
                               OUT absent_at text[], OUT warned_at text[], OUT missing_at text[])
 LANGUAGE sql STABLE
@@ -58,7 +59,8 @@ BEGIN ATOMIC
          coalesce(array_agg(h ORDER BY h) FILTER (WHERE NOT excused AND NOT tolerated), '{}')
   FROM (SELECT h COLLATE "C", h IN (SELECT pgdiode.excused_at($2, $3, $4) EXCEPT
                                     SELECT historian FROM pgdiode.partitions WHERE table_key = pgdiode.table_key($2, $3)) AS excused,
-               CASE WHEN $4 IS NULL
+               CASE WHEN EXISTS (SELECT FROM pgdiode.families f WHERE (f.schema_name, f.table_name) = ($2, $3)) THEN true
+                    WHEN $4 IS NULL
                     THEN h IN (SELECT historian FROM pgdiode.lacked_at_upgrade u WHERE (u.schema_name, u.table_name) = ($2, $3))
                     ELSE h NOT IN (SELECT historian FROM pgdiode.former_tables f
                                    WHERE (f.schema_name, f.table_name) = ($2, $3) AND column_names ? $4) END AS tolerated
@@ -194,7 +196,7 @@ CREATE VIEW pgdiode.wanted_columns AS
              -- The hub cannot tell which values such a collation finds equal.
              CAST(CASE WHEN collated LIKE '% nondeterministic' THEN 0 ELSE type END AS oid) known_type
         GROUP BY 1, 2, 3) c
-       JOIN (SELECT schema_name, table_name, array_agg(historian) AS table_at FROM pgdiode.plant_tables GROUP BY 1, 2) t
+       JOIN (SELECT schema_name, table_name, array_agg(historian) AS table_at FROM pgdiode.tables_and_members GROUP BY 1, 2) t
          USING (schema_name, table_name)
        LEFT JOIN pg_type ON pg_type.oid = type
        LEFT JOIN (pgdiode.wanted_enums JOIN pgdiode.present_enums USING (enum_name))
@@ -207,20 +209,24 @@ CREATE VIEW pgdiode.wanted_columns AS
                  THEN CASE WHEN (domain_base, base_typmod) = (type, typmod) THEN domain END
                  WHEN NOT is_composite THEN coalesce(enum_type, type) WHEN is_array THEN array_type
                  ELSE composite_type END AS oid) shown_type,
-       pgdiode.lacks(ARRAY(SELECT unnest(table_at) EXCEPT SELECT unnest(present_at)), schema_name, table_name, plant_name);
+       -- A historian is in each array once for each kind of a family's members.
+       pgdiode.lacks(ARRAY(SELECT DISTINCT * FROM (SELECT unnest(table_at) EXCEPT ALL SELECT unnest(present_at)) h),
+                     schema_name, table_name, plant_name);
 
 -- A historian of `unlike_at` lacks the table, and has rules of text that `by_default` has not been chosen for.
 CREATE VIEW pgdiode.wanted_tables AS
   WITH defaults AS MATERIALIZED (
     SELECT historian, pgdiode.rules_of(database ->> 'collated', database ->> 'encoding') AS rules FROM pgdiode.surveyed)
-  SELECT schema_name, table_name, lacks.*, encodings, present_at,
-         ARRAY(SELECT historian FROM defaults WHERE historian = ANY (missing_at) AND rules <> ALL (all_rules)
+  SELECT schema_name, table_name, lacks.*, encodings, present_at, coalesce(patterns, '{}') AS patterns,
+         ARRAY(SELECT historian FROM defaults
+               WHERE (historian = ANY (missing_at) OR patterns IS NOT NULL) AND rules <> ALL (all_rules)
                ORDER BY 1) AS unlike_at,
          by_default
   FROM (SELECT schema_name, table_name, array_agg(DISTINCT encoding ORDER BY encoding) AS encodings,
-               array_agg(historian) AS present_at, array_agg(DISTINCT rules) AS all_rules,
+               array_agg(DISTINCT historian) AS present_at, array_agg(DISTINCT rules) AS all_rules,
                pgdiode.choose_collation(array_agg(DISTINCT rules), only_default => true) AS by_default
-        FROM pgdiode.plant_tables JOIN defaults USING (historian) GROUP BY 1, 2) t,
+        FROM pgdiode.tables_and_members JOIN defaults USING (historian) GROUP BY 1, 2) t
+       LEFT JOIN pgdiode.families USING (schema_name, table_name),
        pgdiode.lacks(ARRAY(SELECT historian FROM defaults EXCEPT SELECT unnest(present_at)), schema_name, table_name, NULL);
 
 -- Each foreign table as it should be, and as it is. Options are written as the catalog has them.
@@ -235,7 +241,7 @@ CREATE FUNCTION pgdiode.shown_name(hidden text) RETURNS text LANGUAGE sql IMMUTA
 
 CREATE VIEW pgdiode.wanted_definitions AS
   SELECT schema_name, table_name,
-         ARRAY['schema_name=' || schema_name, 'table_name=' || table_name,
+         ARRAY['schema_name=' || schema_name, 'table_name=' || table_name, 'patterns=' || patterns::text,
                'absent_at=' || absent_at::text, 'warned_at=' || warned_at::text, 'missing_at=' || missing_at::text,
                'unlike_at=' || unlike_at::text, 'encodings=' || encodings::text,
                'order_fault=' || (by_default).order_fault, 'letters_fault=' || (by_default).letters_fault,

@@ -10,10 +10,15 @@ CREATE FUNCTION pgdiode.is_portable(type oid) RETURNS boolean LANGUAGE c IMMUTAB
 
 -- `field` is empty for the column itself.
 CREATE VIEW pgdiode.found_domains AS
-  SELECT DISTINCT schema_name, table_name, plant_name, field, pgdiode.domain_name(domain) AS domain_name,
+  SELECT DISTINCT holder.*, plant_name, field, pgdiode.domain_name(domain) AS domain_name,
          (domain ->> 'type')::oid AS base, (domain ->> 'typmod')::int AS base_typmod
   FROM pgdiode.surveyed, jsonb_to_recordset(database -> 'domains')
-         AS (schema_name text COLLATE "C", table_name text COLLATE "C", plant_name text COLLATE "C", field text, domain jsonb)
+         AS d (schema_name text COLLATE "C", table_name text COLLATE "C", plant_name text COLLATE "C", field text, domain jsonb),
+       LATERAL (SELECT d.schema_name, d.table_name
+                UNION ALL
+                SELECT f.schema_name, f.table_name FROM pgdiode.families f
+                WHERE jsonb_build_array(pgdiode.family_key(f.schema_name, f.table_name), d.schema_name, d.table_name)
+                        IN (SELECT jsonb_array_elements(database -> 'members_of_own_types'))) holder
   WHERE pgdiode.is_portable((domain ->> 'type')::oid);
 
 -- The domain is null if the plants have several.

@@ -14,6 +14,8 @@ namespace pgdiode::hub {
 namespace {
 
 constexpr int kAttemptsPerMirror = 4;
+// A plant may drop many of a family's members, one after another.
+constexpr int kAttemptsAfterLostMember = 40;
 // A live mirror is at most 2.2 s old, so a sibling that is behind gets this long to catch up.
 constexpr int kCatchUpMs = 2500;
 constexpr int kFirstPauseMs = 10;
@@ -173,7 +175,7 @@ class Inquiry {
     // A mirror that is overloaded, or whose limit on time or room the query has reached, is not asked twice.
     return failure.outcome == Outcome::kInterrupted && failure.sqlstate != ERRCODE_QUERY_CANCELED &&
            ERRCODE_TO_CATEGORY(failure.sqlstate) != ERRCODE_INSUFFICIENT_RESOURCES &&
-           asked_->attempts < kAttemptsPerMirror;
+           asked_->attempts < (failure.lost_member ? kAttemptsAfterLostMember : kAttemptsPerMirror);
   }
 
   void StartAttempt() {
@@ -213,7 +215,7 @@ class Inquiry {
     if (answer_->required && !answer.HasRows() && answer.outcome != Outcome::kError && settings.allow_partial)
       answer_->reason =
           psprintf("%s. It cannot be left out, since this statement has used its rows", answer.reason);
-    answer_->lacks = question_->lacks;
+    if (!answer.HasRows()) answer_->lacks = question_->lacks;
     answer_->attempts = 0;
     for (const Candidate& each : candidates_) answer_->attempts += each.attempts;
   }

@@ -2,6 +2,7 @@
 
 #include "hub/fdw/deparser.h"
 #include "hub/fdw/stubs.h"
+#include "pgext/shared/hub_login.h"
 
 extern "C" {
 #include <foreign/foreign.h>
@@ -55,6 +56,10 @@ const char* SideBySideSql(const char* one, const char* other) {
   return psprintf("SELECT * FROM (%s) a, (%s) b", one, other);
 }
 
+bool IsListed(const Historian* historian, const List* names) {
+  return historian != nullptr && IsOneOf(historian->name, names);
+}
+
 // Adds the checks of another table.
 void AddChecks(Question& all, const Question& one) {
   if (strstr(all.table, one.table) == nullptr)
@@ -90,11 +95,11 @@ const char* TableUse::ColumnSql(AttrNumber column) {
 const char* TableSlotSql(int place) { return psprintf("{%d}", place); }
 
 FleetTable::FleetTable(const TableUse& use)
-    : schema_(RequiredOption(use.table, "schema_name")),
+    : use_(use),
+      schema_(RequiredOption(use.table, "schema_name")),
       name_(RequiredOption(use.table, "table_name")),
       name_sql_(psprintf("%s.%s", Quoted(schema_), Quoted(name_))),
-      only_(use.only),
-      names_historian_(use.names_historian),
+      patterns_(ListOption(GetForeignTable(use.table)->options, "patterns")),
       call_sql_(IsCalledTable(use.table) ? use.call_sql : nullptr),
       readers_sql_(use.is_readers_query ? kUnknownQuery : nullptr),
       lacks_(Lacks::In(GetForeignTable(use.table)->options)),
@@ -109,6 +114,10 @@ FleetTable::FleetTable(const TableUse& use)
 FleetTable::Lacks FleetTable::Lacks::In(const List* options) {
   return {ListOption(options, "absent_at"), ListOption(options, "warned_at"),
           ListOption(options, "missing_at")};
+}
+
+bool FleetTable::Lacks::Excuses(const Historian* historian) const {
+  return IsListed(historian, absent_at) && !IsListed(historian, warned_at);
 }
 
 FleetTable::Column FleetTable::ColumnOf(Oid table, AttrNumber number) {
@@ -156,13 +165,18 @@ FleetTable::Column FleetTable::ColumnOf(Oid table, AttrNumber number) {
 }
 
 bool FleetTable::IsAt(const Historian& historian) const {
-  return call_sql_ == nullptr && !IsOneOf(historian.name, lacks_.absent_at) &&
+  return call_sql_ == nullptr && patterns_ == NIL && !IsOneOf(historian.name, lacks_.absent_at) &&
          !IsOneOf(historian.name, lacks_.missing_at);
+}
+
+const char* FleetTable::OidsSql() const {
+  return patterns_ == NIL ? psprintf("SELECT %s", TableOidSql(schema_, name_))
+                          : psprintf("SELECT oid FROM (%s) m", MembersSql(patterns_));
 }
 
 SqlList FleetTable::NewSelectList() const {
   SqlList list;
-  if (names_historian_) list.Add(psprintf("%s AS historian", kHistorianSql));
+  if (use_.names_historian) list.Add(psprintf("%s AS historian", kHistorianSql));
   return list;
 }
 
@@ -182,98 +196,161 @@ const char* FleetTable::CallSql() const {
   return psprintf("SELECT %s%s", converted.sql(), source);
 }
 
-// Each row stems from one of the tables, so a plant that has none of them is not sent the statement.
 Question FleetTable::QuestionFor(Historian* historian, const char* sql, std::span<FleetTable* const> tables) {
-  Question all{.historian = historian};
-  const auto slots = NewArray<const char*>(tables.size());
-  bool has_any = false;
-  for (size_t i = 0; i < tables.size(); ++i) {
-    const Question one = tables[i]->QuestionOfTable(historian);
-    slots[i] = one.rows_sql;
-    has_any |= !one.lacks_table;
-    AddChecks(all, one);
+  Question question{.historian = historian};
+  SqlList families(" UNION ALL ");
+  for (size_t i = 0; i < tables.size() && historian != nullptr; ++i) {
+    if (tables[i]->patterns_ != NIL) families.Add(AlikeMembersSql(tables[i]->patterns_, static_cast<int>(i)));
   }
-  if (has_any) all.rows_sql = WithSlotsFilled(sql, slots);
-  return all;
-}
-
-Question FleetTable::QuestionOfTable(Historian* historian) const {
-  if (readers_sql_ != nullptr) return {.table = name_sql_, .rows_sql = readers_sql_};
-  if (call_sql_ != nullptr) return {.table = name_sql_, .rows_sql = CallSql()};
-  const auto listed_in = [&](const List* names) {
-    return historian != nullptr && IsOneOf(historian->name, names);
-  };
-  Question question{.table = name_sql_};
-  SqlList converted = NewSelectList();
-  if (listed_in(lacks_.absent_at)) {
-    question.warns_of_lack = listed_in(lacks_.warned_at);
-    question.absence_sql = AbsenceSql(nullptr);
-    question.lacks = name_sql_;
-    question.lacks_table = true;
-    for (const Column& column : columns_) converted.Add(psprintf("NULL%s", column.conversion_sql));
-    question.rows_sql = psprintf("SELECT %s WHERE false", converted.sql());
+  if (families.empty()) {
+    Fill(question, sql, tables);
     return question;
   }
+  for (FleetTable* table : tables) question.uses = lappend(question.uses, &table->use_);
+  question.members_sql = families.sql();
+  question.rows_sql = sql;
+  return question;
+}
 
+Question FleetTable::WithMembers(Question question, const PGresult* members) {
+  const auto tables = NewArray<FleetTable*>(list_length(question.uses));
+  int place = 0;
+  for (FleetTable*& table : tables) {
+    table = New<FleetTable>(*As<TableUse>(list_nth(question.uses, place)));
+    table->members_ = AlikeMembersIn(members, place++);
+  }
+  Fill(question, question.rows_sql, tables);
+  return question;
+}
+
+// Each row stems from one of the tables, so a plant that has none of them is not sent the statement.
+void FleetTable::Fill(Question& question, const char* sql, std::span<FleetTable* const> tables) {
+  const auto slots = NewArray<const char*>(tables.size());
+  bool has_any = question.members_sql != nullptr;
+  for (size_t i = 0; i < tables.size(); ++i) {
+    const Question one = tables[i]->QuestionOfTable(question.historian);
+    slots[i] = one.rows_sql;
+    has_any |= !one.lacks_table;
+    AddChecks(question, one);
+  }
+  if (has_any) question.rows_sql = WithSlotsFilled(sql, slots);
+}
+
+const char* FleetTable::NoRowsSql() const {
+  SqlList converted = NewSelectList();
+  for (const Column& column : columns_) converted.Add(psprintf("NULL%s", column.conversion_sql));
+  return psprintf("SELECT %s WHERE false", converted.sql());
+}
+
+Question FleetTable::QuestionOfTable(const Historian* historian) const {
+  if (readers_sql_ != nullptr) return {.table = name_sql_, .rows_sql = readers_sql_};
+  if (call_sql_ != nullptr) return {.table = name_sql_, .rows_sql = CallSql()};
+  if (patterns_ != NIL && historian != nullptr) return QuestionOfFamily(*historian);
+  if (IsListed(historian, lacks_.absent_at)) {
+    return {.table = name_sql_,
+            .absence_sql = AbsenceSql(nullptr),
+            .lacks = name_sql_,
+            .lacks_table = true,
+            .warns_of_lack = IsListed(historian, lacks_.warned_at),
+            .rows_sql = NoRowsSql()};
+  }
+  Question question = QuestionOfColumns(historian, nullptr);
   // It may have the table by now, or have it as a partition, which no survey lists.
-  if (listed_in(lacks_.missing_at)) question.missing = psprintf("table %s.%s", schema_, name_);
+  if (question.missing == nullptr && IsListed(historian, lacks_.missing_at))
+    question.missing = psprintf("table %s.%s", schema_, name_);
+  question.rows_sql = psprintf("%s FROM %s%s", question.rows_sql, use_.only ? "ONLY " : "", name_sql_);
+  return question;
+}
 
+Question FleetTable::QuestionOfFamily(const Historian& historian) const {
+  if (members_ == NIL) {
+    return {.table = name_sql_,
+            .lacks = psprintf("any table of the family %s", name_sql_),
+            .lacks_table = true,
+            .warns_of_lack = !lacks_.Excuses(&historian),
+            .rows_sql = NoRowsSql()};
+  }
+  Question question{.table = name_sql_};
+  List* queries = NIL;
+  for (const AlikeMembers* alike : Each<AlikeMembers>(members_)) {
+    const Question one = QuestionOfColumns(&historian, alike);
+    AddChecks(question, one);
+    for (const char* member : Each<char>(alike->names_sql)) {
+      queries = lappend(queries, psprintf("%s FROM %s%s AS %s", one.rows_sql, use_.only ? "ONLY " : "",
+                                          member, Quoted(kMemberAlias)));
+    }
+  }
+  question.rows_sql = UnionSql(queries);
+  return question;
+}
+
+Question FleetTable::QuestionOfColumns(const Historian* historian, const AlikeMembers* members) const {
+  const char* const table_sql = members == nullptr ? name_sql_ : As<char>(linitial(members->names_sql));
+  Question question{.table = name_sql_};
+  SqlList converted = NewSelectList();
   SqlList present;
   SqlList absent;
   SqlList labels;
   SqlList collations(" ");
   for (const Column& column : columns_) {
-    const bool lacking = listed_in(column.lacks.absent_at);
-    question.warns_of_lack |= listed_in(column.lacks.warned_at);
-    if (listed_in(column.lacks.missing_at))
+    const bool lacking = members == nullptr ? IsListed(historian, column.lacks.absent_at)
+                                            : !IsOneOf(column.plant_name, members->columns);
+    if (IsListed(historian, column.lacks.missing_at))
       question.missing = psprintf("column %s.%s.%s any more", schema_, name_, column.plant_name);
     if (lacking) {
+      question.warns_of_lack |= !column.lacks.Excuses(historian);
       absent.Add(quote_literal_cstr(column.plant_name));
     } else {
       present.Add(column.described_sql);
       question.columns = list_concat(question.columns, column.expected);
       if (column.collations != NIL && historian != nullptr)
-        collations.Add(OtherCollationSql(column, *historian));
+        collations.Add(OtherCollationSql(column, *historian, table_sql));
       if (column.expected_enum != nullptr) {
-        labels.Add(LabelsSql(name_sql_, Quoted(column.plant_name)));
+        labels.Add(LabelsSql(table_sql, Quoted(column.plant_name)));
         question.enums = lappend(question.enums, column.expected_enum);
       }
     }
     converted.Add(psprintf("%s%s", lacking ? "NULL" : column.value_sql, column.conversion_sql));
   }
   SqlList news(" UNION ALL ");
-  if (listed_in(unlike_at_)) news.Add(AbsenceSql(nullptr));
+  if (IsListed(historian, unlike_at_)) {
+    news.Add(members == nullptr
+                 ? AbsenceSql(nullptr)
+                 : psprintf("SELECT %s::pg_catalog.name, 'is new there'", quote_literal_cstr(table_sql)));
+  }
   if (!collations.empty()) {
     news.Add(psprintf(
         "SELECT c, 'has another collation' FROM CAST(CASE %s END AS pg_catalog.name) c WHERE c IS NOT NULL",
         collations.sql()));
   }
   if (!absent.empty()) {
-    news.Add(AbsenceSql(absent.sql()));
-    question.lacks = psprintf("%s of %s", absent.sql(), name_sql_);
+    if (members == nullptr) news.Add(AbsenceSql(absent.sql()));
+    question.lacks = psprintf("%s of %s", absent.sql(), table_sql);
   }
   if (!news.empty()) question.absence_sql = news.sql();
   if (!labels.empty()) question.labels_sql = psprintf("SELECT %s", labels.sql());
   question.encodings = encodings_.names();
   // Without an alias, the name of a dropped column could be taken for the table's whole row.
-  question.columns_sql = psprintf("SELECT %s FROM %s AS \"pgdiode table\"", present.sql(), name_sql_);
-  question.rows_sql = psprintf("SELECT %s FROM %s%s", converted.sql(), only_ ? "ONLY " : "", name_sql_);
+  question.columns_sql = psprintf("SELECT %s FROM %s AS \"pgdiode table\"", present.sql(), table_sql);
+  question.rows_sql = psprintf("SELECT %s", converted.sql());
   return question;
 }
 
-// A branch of a CASE, which gives the column's name. It needs no right to any catalog.
-const char* FleetTable::OtherCollationSql(const Column& column, const Historian& historian) const {
-  const char* expected = "default";
+// A branch of a CASE, which gives the column's name. It needs no right to any catalog. A family's members may
+// have several collations on one plant.
+const char* FleetTable::OtherCollationSql(const Column& column, const Historian& historian,
+                                          const char* table_sql) const {
+  SqlList expected;
   for (const char* entry : Each<char>(column.collations)) {
     const std::string_view owner(entry, strcspn(entry, "/"));
     if (entry[owner.size()] == '/' && (owner.empty() || owner == historian.name))
-      expected = entry + owner.size() + 1;
+      expected.Add(quote_literal_cstr(entry + owner.size() + 1));
   }
+  if (expected.empty() || patterns_ != NIL) expected.Add("'default'");
   return psprintf(
-      "WHEN %s OPERATOR(pg_catalog.<>) ALL (pg_catalog.parse_ident(pg_catalog.pg_collation_for("
-      "pg_catalog.concat((NULL::%s).%s)))) THEN %s",
-      quote_literal_cstr(expected), name_sql_, Quoted(column.plant_name),
-      quote_literal_cstr(column.plant_name));
+      "WHEN NOT ARRAY[%s] OPERATOR(pg_catalog.&&) pg_catalog.parse_ident(pg_catalog.pg_collation_for("
+      "pg_catalog.concat((NULL::%s).%s))) THEN %s",
+      expected.sql(), table_sql, Quoted(column.plant_name), quote_literal_cstr(column.plant_name));
 }
 
 // Finds the table's columns of those names or, given null, the table itself.

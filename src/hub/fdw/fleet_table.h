@@ -1,7 +1,8 @@
-// A foreign table, which stands for the table that its options name at every plant.
+// A foreign table, which stands for the table or the family that its options name at every plant.
 #pragma once
 
 #include "hub/fdw/encodings.h"
+#include "hub/fdw/families.h"
 #include "hub/fdw/question.h"
 #include "hub/fdw/sql_text.h"
 
@@ -38,11 +39,13 @@ class FleetTable {
 
   // Asks for `sql`, whose slots stand for `tables`. A null `historian` is one that lacks nothing.
   static Question QuestionFor(Historian* historian, const char* sql, std::span<FleetTable* const> tables);
+  // Completes a question that has `members_sql`, given that query's result.
+  static Question WithMembers(Question question, const PGresult* members);
 
   void SetReadersQuery(const char* sql) { readers_sql_ = sql; }
 
-  const char* schema() const { return schema_; }
-  const char* name() const { return name_; }
+  // A query of the OIDs of the tables that it reads. The search path must be pg_catalog.
+  const char* OidsSql() const;
   const char* name_sql() const { return name_sql_; }
   bool IsAt(const Historian& historian) const;
 
@@ -50,6 +53,8 @@ class FleetTable {
   // The historians without a table or a column, as pgdiode.lacks() gives them.
   struct Lacks {
     static Lacks In(const List* options);
+    // Whether the historian is known to be without it, and may_lack says that it may be.
+    bool Excuses(const Historian* historian) const;
 
     const List* absent_at;
     const List* warned_at;
@@ -71,18 +76,25 @@ class FleetTable {
   static Column ColumnOf(Oid table, AttrNumber number);
   SqlList NewSelectList() const;
   const char* CallSql() const;
-  // Its `rows_sql` is for the table's slot.
-  Question QuestionOfTable(Historian* historian) const;
-  const char* OtherCollationSql(const Column& column, const Historian& historian) const;
+  static void Fill(Question& question, const char* sql, std::span<FleetTable* const> tables);
+  // The `rows_sql` of these two is for the table's slot.
+  Question QuestionOfTable(const Historian* historian) const;
+  Question QuestionOfFamily(const Historian& historian) const;
+  // It checks the columns of the table itself, or else of `members`. Its `rows_sql` has no FROM.
+  Question QuestionOfColumns(const Historian* historian, const AlikeMembers* members) const;
+  const char* NoRowsSql() const;
+  const char* OtherCollationSql(const Column& column, const Historian& historian,
+                                const char* table_sql) const;
   const char* AbsenceSql(const char* column_literals) const;
 
+  TableUse use_;
   const char* schema_;
   const char* name_;
   const char* name_sql_;
-  bool only_;
-  bool names_historian_;
-  const char* call_sql_;     // Null for a plant's table.
-  const char* readers_sql_;  // Null unless it stands for pgdiode.each().
+  const List* patterns_;       // NIL unless it is a family.
+  const List* members_ = NIL;  // Of AlikeMembers, within WithMembers().
+  const char* call_sql_;       // Null for a plant's table.
+  const char* readers_sql_;    // Null unless it stands for pgdiode.each().
   Lacks lacks_;
   const List* unlike_at_;
   PlantEncodings encodings_;

@@ -63,6 +63,10 @@ struct Question {
   const List* encodings = NIL;  // With `columns_sql`, the plant's must be one of these.
   bool reads_catalog = false;   // The search path is then pg_catalog, and not the plant's.
   const char* rows_sql = nullptr;
+  // Finds the members of the statement's families. Until FleetTable::WithMembers() has been given those,
+  // `rows_sql` has empty slots for `uses`, a list of TableUse, and the question has no checks of its tables.
+  const char* members_sql = nullptr;
+  List* uses = NIL;
   Parameters parameters;
   bool has_infinite_interval = false;  // Among the parameters.
   // Returns one row, with the labels for each of `enums`, a list of ExpectedEnum.
@@ -112,9 +116,12 @@ struct Answer {
   int64 rows = 0;
   uint64 digest = 0;  // Of the rows, if the question keeps its snapshot.
   int attempts = 0;
-  const char* lacks = nullptr;  // As in the question.
-  bool required = false;        // The statement has used the historian's rows, so it cannot leave it out.
-  bool other_history = false;   // With kBehind: the mirror may be on the other side of a fork.
+  const char* lacks = nullptr;  // These three are as in the question.
+  bool lacks_table = false;
+  bool warns_of_lack = false;
+  bool lost_member = false;    // With kInterrupted: a family's member has gone since the snapshot.
+  bool required = false;       // The statement has used the historian's rows, so it cannot leave it out.
+  bool other_history = false;  // With kBehind: the mirror may be on the other side of a fork.
   const Answer* but_for_error = nullptr;  // Set if the transaction has outlasted this error.
 };
 

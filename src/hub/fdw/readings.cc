@@ -275,7 +275,8 @@ void Readings::Attach(std::span<Question> questions, const ScanState& scan, Oid 
     const bool checks_later = has_moment && checks >= kScansWithOwnCheck && IsRunning(snapshot);
     if (checks < kScansWithOwnCheck) reading->checked_tables = lappend_oid(reading->checked_tables, table);
     question.reading = reading;
-    question.keeps_snapshot = any_recorded_ || !IsLastFetch(scan);
+    // A family's members are found by one query and read by another.
+    question.keeps_snapshot = any_recorded_ || !IsLastFetch(scan) || question.members_sql != nullptr;
     question.outlasts_error = question.keeps_snapshot && (may_repeat || may_catch);
     question.checks_definitions = question.keeps_snapshot && !checks_later;
   }

@@ -81,6 +81,14 @@ void Warn(const Answer& answer) {
           errdetail("%s", DetailOf(answer)));
 }
 
+void WarnOfLack(const Answer& answer) {
+  if (!answer.warns_of_lack || std::exchange(WarnedInStatement(*answer.historian).of_lack, true)) return;
+  ereport(WARNING,
+          errmsg("historian \"%s\" lacks %s, and gives %s for it", answer.historian->name, answer.lacks,
+                 answer.lacks_table ? "no rows" : "null"),
+          errhint("If that is meant, the hub's operator can list it in may_lack."));
+}
+
 // Keeps the historian's worst outcome, and the first thing that it lacks.
 void Record(const Answer& answer) {
   Answer* kept = nullptr;
@@ -121,6 +129,7 @@ void Report(const List* answers, Tolerance tolerance) {
   }
   RequireAllowed(answers, tolerance);
   for (const Answer* answer : Each<Answer>(answers)) Warn(*answer);
+  for (const Answer* answer : Each<Answer>(answers)) WarnOfLack(*answer);
 }
 
 void RequireAllowed(const List* answers, Tolerance tolerance) {
@@ -149,14 +158,6 @@ void RequireAllowed(const List* answers, Tolerance tolerance) {
                    errmsg("historian \"%s\" %s", name, wording.predicate), errdetail("%s", DetailOf(*answer)),
                    errhint("%s", wording.hint));
   }
-}
-
-void WarnOfLack(const Question& question) {
-  if (std::exchange(WarnedInStatement(*question.historian).of_lack, true)) return;
-  ereport(WARNING,
-          errmsg("historian \"%s\" lacks %s, and gives %s for it", question.historian->name, question.lacks,
-                 question.lacks_table ? "no rows" : "null"),
-          errhint("If that is meant, the hub's operator can list it in may_lack."));
 }
 
 const List* LastAnswers() { return last_answers; }

@@ -9,13 +9,11 @@ namespace pgdiode::hub {
 void BeginReport();
 
 // Adds a list of Answer to the statement's report. Raises an error for one that `tolerance` does not allow,
-// and warns once in a statement of each historian that is stale or left out.
+// and warns once in a statement of each historian that is stale, is left out or lacks something.
 void Report(const List* answers, Tolerance tolerance);
 
 // Only raises that error.
 void RequireAllowed(const List* answers, Tolerance tolerance);
-// Call after Report(). It warns once in a statement for each historian.
-void WarnOfLack(const Question& question);
 
 // One Answer for each historian that the last statement asked. Of several, it is the first of the worst.
 const List* LastAnswers();

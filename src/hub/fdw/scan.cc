@@ -201,7 +201,7 @@ class FleetScan {
       objections.Add(AnyTextSql(RouteObjectionsSql(functions)));
     if (is_each()) RequireNoCustomSettings();
     for (const FleetTable* table : tables_) {
-      const char* const custom = CustomSettingObjectionsSql(table->schema(), table->name(), functions);
+      const char* const custom = CustomSettingObjectionsSql(table->OidsSql(), functions);
       if (custom != nullptr) objections.Add(AnyTextSql(custom));
       of_catalogs &= custom == nullptr;
     }
@@ -286,7 +286,6 @@ class FleetScan {
     Report(answers, tolerance);
     rows_ = rows;
     for (const Question& question : questions) {
-      if (question.warns_of_lack) WarnOfLack(question);
       if (question.rows_sql != nullptr) question.reading->passed.Add(digest);
     }
     MemoryContextSwitchTo(caller);

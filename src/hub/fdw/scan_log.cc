@@ -1,6 +1,6 @@
 #include "hub/fdw/scan_log.h"
 
-#include "hub/fdw/question.h"
+#include "hub/fdw/fleet_table.h"
 
 extern "C" {
 #include <common/hashfn.h>
@@ -21,7 +21,14 @@ Question DeepCopy(const Question& question) {
   Question copy = question;
   CopyStrings({&copy.table, &copy.locks_sql, &copy.settings.sql, &copy.settings.objections_sql,
                &copy.absence_sql, &copy.lacks, &copy.missing, &copy.columns_sql, &copy.rows_sql,
-               &copy.labels_sql});
+               &copy.labels_sql, &copy.members_sql});
+  copy.uses = NIL;
+  for (const TableUse* use : Each<TableUse>(question.uses)) {
+    auto* const own = New<TableUse>(*use);
+    CopyStrings({&own->call_sql});
+    own->columns = list_copy(use->columns);
+    copy.uses = lappend(copy.uses, own);
+  }
   copy.enums = NIL;
   for (const ExpectedEnum* each : Each<ExpectedEnum>(question.enums))
     copy.enums = lappend(copy.enums, New<ExpectedEnum>(*each));

@@ -81,6 +81,21 @@ CREATE TABLE pgdiode.plant_tables (
   PRIMARY KEY (historian, schema_name, table_name)
 );
 
+-- Each list of columns that a family's members have on a plant.
+CREATE TABLE pgdiode.plant_members (
+  historian text COLLATE "C" REFERENCES pgdiode.surveyed ON DELETE CASCADE,
+  family text COLLATE "C",
+  encoding text NOT NULL,
+  columns jsonb NOT NULL
+);
+-- What the hub's tables are derived from. A family hides a plant's table of its name.
+CREATE VIEW pgdiode.tables_and_members AS
+  SELECT historian, schema_name, table_name, encoding, columns FROM pgdiode.plant_tables
+  WHERE (schema_name, table_name) NOT IN (SELECT schema_name, table_name FROM pgdiode.families)
+  UNION ALL
+  SELECT historian, schema_name, table_name, encoding, columns
+  FROM pgdiode.plant_members JOIN pgdiode.families ON family = pgdiode.family_key(schema_name, table_name);
+
 -- A plant may have as a partition what another has as a table. The survey asks for just those partitions, by keys
 -- that every encoding can hold.
 CREATE FUNCTION pgdiode.table_key(schema_name text, table_name text) RETURNS text LANGUAGE sql STABLE
@@ -90,7 +105,7 @@ CREATE FUNCTION pgdiode.keys_of_lacked_tables() RETURNS text[] LANGUAGE sql STAB
   GROUP BY schema_name, table_name HAVING count(*) < (SELECT count(*) FROM pgdiode.surveyed));
 
 -- Gives each table and view as a row of pgdiode.plant_tables, in JSON. A domain counts as its base type.
--- One more row, without a table's name, describes the database.
+-- Rows with a family's key are those of pgdiode.plant_members. One more row, with neither, describes the database.
 -- A type that is not built in has the OID 0, since its own may be that of another type on the hub.
 CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
   WITH RECURSIVE domains (oid, base, typmod) AS (
@@ -98,16 +113,19 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
     FROM pg_type d JOIN pg_type b ON b.oid = d.typbasetype WHERE b.typtype <> 'd'
     UNION ALL
     SELECT d.oid, base, typmod FROM pg_type d JOIN domains ON domains.oid = d.typbasetype
+  ), members (oid, family) AS ($$ || pgdiode.all_members_sql() || $$
   ), tables AS (
-    SELECT c.oid, nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    SELECT c.oid, nspname, relname, NULL AS family FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND NOT relispartition
       AND nspname !~ '^(pg_|_timescaledb_|timescaledb_(information|experimental)$|information_schema$)'
       AND NOT (relname ~ '_[0-9]+_chunk$' AND c.oid IN (SELECT inhrelid FROM pg_inherits))
+    UNION ALL
+    SELECT oid, NULL, NULL, family FROM members
   ), attributes AS NOT MATERIALIZED (
     SELECT attrelid, attnum, attname, coalesce(base, atttypid) AS type, coalesce(typmod, atttypmod) AS typmod, attcollation
     FROM pg_attribute LEFT JOIN domains ON domains.oid = atttypid WHERE attnum > 0 AND NOT attisdropped
   ), columns AS (
-    SELECT attributes.* FROM attributes JOIN tables ON tables.oid = attrelid
+    SELECT * FROM attributes WHERE attrelid IN (SELECT oid FROM tables)
   ), composites (type, is_array, relation) AS (
     SELECT t.oid, t.typelem <> 0, e.typrelid
     FROM pg_type t LEFT JOIN domains ON domains.oid = t.typelem
@@ -120,8 +138,8 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
     WHERE c.oid = ANY (ARRAY(SELECT attcollation FROM columns UNION SELECT attcollation FROM fields
                             UNION SELECT '"default"'::regcollation::oid))
   )
-  SELECT jsonb_build_object(
-    'schema_name', nspname, 'table_name', relname, 'encoding', getdatabaseencoding(),
+  SELECT DISTINCT jsonb_build_object(
+    'schema_name', nspname, 'table_name', relname, 'family', family, 'encoding', getdatabaseencoding(),
     'columns', coalesce(jsonb_agg(jsonb_build_object(
       'name', attname, 'type', CASE WHEN type < 10000 THEN type ELSE 0 END, 'typmod', typmod,
       'type_name', format_type(type, typmod), 'collated', description,
@@ -133,9 +151,9 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
                                     'typmod', f.typmod, 'collated', c.description)
           FROM fields f LEFT JOIN collations c ON c.oid = f.attcollation WHERE f.attrelid = relation ORDER BY f.attnum))
         FROM composites WHERE composites.type = columns.type)
-    ) ORDER BY attnum) FILTER (WHERE attnum IS NOT NULL), '[]'))::text AS definition
+    ) ORDER BY attnum) FILTER (WHERE attnum IS NOT NULL), '[]'))::text COLLATE "C" AS definition
   FROM tables LEFT JOIN columns ON attrelid = tables.oid LEFT JOIN collations ON collations.oid = attcollation
-  GROUP BY nspname, relname
+  GROUP BY tables.oid, nspname, relname, family
   UNION ALL
   SELECT (($$ || pgdiode.stubs_sql() || $$) || jsonb_build_object(
     'encoding', getdatabaseencoding(),
@@ -146,6 +164,10 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
       SELECT encode(sha256(convert_to(concat(string_agg(s::text, '' ORDER BY setdatabase, setrole)), 'SQL_ASCII')), 'hex')
       FROM pg_db_role_setting s WHERE setrole = 0 OR pg_get_userbyid(setrole) = session_user$$) || $$), 'hidden'),
     'role', session_user,
+    'members_of_own_types', ARRAY(
+      SELECT DISTINCT jsonb_build_array(family, nspname, relname)
+      FROM members JOIN pg_class c USING (oid) JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE c.oid IN (SELECT attrelid FROM pg_attribute WHERE attrelid = c.oid AND atttypid >= 16384) ORDER BY 1),
     'hides_catalogs', ($$ || pgdiode.stand_ins_sql() || $$) <> '',
     'partitions', ARRAY(SELECT name FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
                                          encode(convert_to(nspname || '/' || relname, 'UTF8'), 'hex') name
@@ -182,6 +204,8 @@ CREATE VIEW pgdiode.last_survey AS SELECT json_build_object(
   'databases', ARRAY(SELECT s FROM pgdiode.surveyed s),
   'tables', ARRAY(SELECT t FROM (SELECT array_agg(historian) AS historians, schema_name, table_name, encoding, columns
                                  FROM pgdiode.plant_tables GROUP BY 2, 3, 4, 5) t),
+  'members', ARRAY(SELECT t FROM (SELECT array_agg(historian) AS historians, family, encoding, columns
+                                  FROM pgdiode.plant_members GROUP BY 2, 3, 4) t),
   'lost', ARRAY(SELECT t FROM (SELECT array_agg(historian) AS historians, schema_name, table_name, column_names
                                FROM pgdiode.former_tables GROUP BY 2, 3, 4) t),
   'lacked_at_upgrade', ARRAY(SELECT t FROM (SELECT array_agg(historian) AS historians, schema_name, table_name
@@ -193,6 +217,9 @@ BEGIN ATOMIC
   INSERT INTO pgdiode.plant_tables
     SELECT unnest(historians), schema_name, table_name, encoding, columns FROM json_to_recordset(known -> 'tables')
       AS (historians text[], schema_name text, table_name text, encoding text, columns jsonb);
+  INSERT INTO pgdiode.plant_members
+    SELECT unnest(historians), family, encoding, columns FROM json_to_recordset(known -> 'members')
+      AS (historians text[], family text, encoding text, columns jsonb);
   INSERT INTO pgdiode.former_tables
     SELECT unnest(historians), schema_name, table_name, column_names FROM json_to_recordset(known -> 'lost')
       AS (historians text[], schema_name text, table_name text, column_names jsonb, lost_at timestamptz)
@@ -232,6 +259,9 @@ BEGIN
     INSERT INTO pgdiode.plant_tables
       SELECT survey.historian, schema_name, table_name, encoding, columns
       FROM jsonb_populate_recordset(NULL::pgdiode.plant_tables, answer -> 1) WHERE table_name IS NOT NULL;
+    INSERT INTO pgdiode.plant_members
+      SELECT survey.historian, family, encoding, columns
+      FROM jsonb_populate_recordset(NULL::pgdiode.plant_members, answer -> 1) WHERE family IS NOT NULL;
   END LOOP;
   DELETE FROM pgdiode.former_tables f WHERE f.historian NOT IN (SELECT srvname FROM pg_foreign_server);
   DELETE FROM pgdiode.former_tables f USING pgdiode.current_tables c

@@ -162,7 +162,11 @@ BEGIN
   FOR t IN
     SELECT schema_name, table_name, w AS wanted, p.columns AS present
     FROM pgdiode.wanted_definitions w FULL JOIN pgdiode.present_definitions p USING (schema_name, table_name)
-    WHERE (w.options, w.columns) IS DISTINCT FROM (p.options, p.columns) ORDER BY 1, 2
+    WHERE (w.options, w.columns) IS DISTINCT FROM (p.options, p.columns)
+      -- A family outlasts its last member.
+      AND (w.columns IS NOT NULL OR (schema_name, table_name, p.options[3]) NOT IN (
+             SELECT f.schema_name, f.table_name, 'patterns=' || patterns::text FROM pgdiode.families f))
+    ORDER BY 1, 2
   LOOP
     subject := format('%I.%I', t.schema_name, t.table_name);
     BEGIN
@@ -180,14 +184,17 @@ BEGIN
         reason := SQLERRM;
     END;
     INSERT INTO pgdiode.found_drift
-      SELECT schema_name, table_name, NULL, array_agg(historian), 'present', 'not followed: ' || reason
-      FROM pgdiode.plant_tables WHERE reason IS NOT NULL AND (schema_name, table_name) = (t.schema_name, t.table_name)
+      SELECT schema_name, table_name, NULL, array_agg(DISTINCT historian), 'present', 'not followed: ' || reason
+      FROM pgdiode.tables_and_members WHERE reason IS NOT NULL AND (schema_name, table_name) = (t.schema_name, t.table_name)
       GROUP BY 1, 2;
     RETURN NEXT;
   END LOOP;
   RETURN QUERY SELECT * FROM pgdiode.sync_stubs(cascades);
   CALL pgdiode.drop_unused_types();
   INSERT INTO pgdiode.found_drift SELECT * FROM pgdiode.column_drift WHERE on_hub IS NOT NULL;
+  INSERT INTO pgdiode.found_drift
+    SELECT schema_name, table_name, NULL, array_agg(historian), 'present', 'hidden by a family of that name'
+    FROM pgdiode.plant_tables JOIN pgdiode.families USING (schema_name, table_name) GROUP BY 1, 2;
   INSERT INTO pgdiode.found_drift
     SELECT schema_name, table_name, NULL, lacking, 'absent', on_hub
     FROM pgdiode.wanted_tables,

@@ -3,6 +3,7 @@
 #include "base/embed.h"
 
 EMBED(kInstallSql, HUB_SOURCE "/fdw/install.sql")
+EMBED(kFamiliesSql, HUB_SOURCE "/fdw/families.sql")
 EMBED(kStubSurveySql, HUB_SOURCE "/fdw/stub_survey.sql")
 EMBED(kSurveySql, HUB_SOURCE "/fdw/survey.sql")
 EMBED(kCollationsSql, HUB_SOURCE "/fdw/collations.sql")
@@ -33,10 +34,11 @@ std::map<int, std::string_view> WrapperLibraries() {
 }
 
 std::vector<std::string_view> HubScripts() {
-  return {BYTES_OF(kInstallSql),    BYTES_OF(kStubSurveySql),    BYTES_OF(kSurveySql),
-          BYTES_OF(kCollationsSql), BYTES_OF(kPlantDefaultsSql), BYTES_OF(kRoleSettingsSql),
-          BYTES_OF(kDomainsSql),    BYTES_OF(kDefinitionsSql),   BYTES_OF(kSyncSql),
-          BYTES_OF(kStubsSql),      BYTES_OF(kConfigureSql),     BYTES_OF(kSqlFilesSql)};
+  return {BYTES_OF(kInstallSql),      BYTES_OF(kFamiliesSql),   BYTES_OF(kStubSurveySql),
+          BYTES_OF(kSurveySql),       BYTES_OF(kCollationsSql), BYTES_OF(kPlantDefaultsSql),
+          BYTES_OF(kRoleSettingsSql), BYTES_OF(kDomainsSql),    BYTES_OF(kDefinitionsSql),
+          BYTES_OF(kSyncSql),         BYTES_OF(kStubsSql),      BYTES_OF(kConfigureSql),
+          BYTES_OF(kSqlFilesSql)};
 }
 
 }  // namespace pgdiode

@@ -187,6 +187,10 @@ Declarations Declare(const HubConfig& config, const DirectoryMembers& directory,
   }
 
   declared.retired = config.retired_historians;
+  for (const HubFamily& family : config.families) {
+    declared.families.push_back(
+        {{"schema_name", family.schema}, {"table_name", family.name}, {"patterns", family.patterns}});
+  }
   for (const HubHistorian& historian : config.historians) {
     declared.servers[historian.name] = {{"mirrors", MirrorsOption(historian.mirrors, contacts)},
                                         {"audit_mirrors", MirrorsOption(historian.audit_mirrors, contacts)},

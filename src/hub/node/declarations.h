@@ -20,6 +20,7 @@ struct Declarations {
   Json mappings = Json::array();        // {role, server, plant_role}. An empty one maps to no role.
   std::map<std::string, Json> servers;  // Each historian's options.
   std::vector<std::string> retired;     // The names of former historians.
+  Json families = Json::array();        // {schema_name, table_name, patterns}
 
   size_t people = 0;
   std::vector<std::string> warnings;

@@ -52,7 +52,8 @@ Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlF
     if (!outcome) spdlog::warn("cannot use {}", outcome.error().message);
   };
   if (!std::exchange(recalled_, true)) warn_of(RecallSurvey());
-  const bool surveys = !unread.empty() || declared.servers != applied_.declared.servers;
+  const bool surveys = !unread.empty() || declared.servers != applied_.declared.servers ||
+                       declared.families != applied_.declared.families;
 
   Applied next;
   Result<> outcome = BeginChange("BEGIN", [&] {
@@ -181,8 +182,11 @@ Result<> HubCatalog::Change(const Declarations& declared, const std::vector<SqlF
   TRY(ChangeRoles(declared, next));
   TRY(Query("CALL pgdiode_supervisor.declare_servers($1, $2, $3)",
             {Dump(declared.servers), Dump(declared.mappings), Dump(declared.retired)}));
+  const bool new_families = declared.families != old.families;
+  if (new_families) TRY(Query("CALL pgdiode.declare_families($1)", {Dump(declared.families)}));
   for (const auto& [name, options] : declared.servers) {
-    if (!old.servers.contains(name) || At(old.servers.at(name), "dbname") != At(options, "dbname"))
+    if (new_families || !old.servers.contains(name) ||
+        At(old.servers.at(name), "dbname") != At(options, "dbname"))
       unread.insert(name);
   }
   next.files_due |=
@@ -247,6 +251,10 @@ Result<> HubCatalog::SyncTables(const std::set<std::string>& historians, Applied
   next.lacked_at_upgrade = TRY(Query(R"(
     SELECT array_to_string(names[:10], ', ') || CASE WHEN cardinality(names) > 10 THEN ', and more' ELSE '' END
     FROM (SELECT array_agg(DISTINCT schema_name || '.' || table_name) FROM pgdiode.lacked_at_upgrade) t (names))"))
+      [0][0];
+  next.empty_families = TRY(Query(R"(
+    SELECT string_agg(schema_name || '.' || table_name, ', ') FROM pgdiode.families
+    WHERE pgdiode.family_key(schema_name, table_name) NOT IN (SELECT family FROM pgdiode.plant_members))"))
       [0][0];
   next.hidden_catalogs = TRY(Query(R"(
     SELECT string_agg(historian, ', ' ORDER BY historian) || '. ' || pgdiode.cure_for_hidden_catalogs()
@@ -364,6 +372,8 @@ std::vector<std::string> HubCatalog::Warnings() const {
         "some plants lack tables that may_lack does not list, and give no rows as before the upgrade: {}",
         applied_.lacked_at_upgrade));
   }
+  if (!applied_.empty_families.empty())
+    warnings.push_back("no plant has a table of these families: " + applied_.empty_families);
   if (!applied_.hidden_catalogs.empty()) {
     warnings.push_back(
         "these plants hide catalogs, so the hub can miss their own functions, operators and casts, and "

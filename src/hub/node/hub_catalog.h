@@ -74,6 +74,7 @@ class HubCatalog {
     bool files_read_configuration = false;  // What they make may depend on the people and historians.
     std::set<std::string> busy_tables;
     std::string lacked_at_upgrade;  // Some of those tables, in words.
+    std::string empty_families;     // Those of which no plant has a member.
     std::string hidden_catalogs;    // The historians that are served without some, and the cure.
     bool files_due = false;         // They must run again.
     bool settings_changed = false;

@@ -7,6 +7,7 @@
 #include <boost/algorithm/string/split.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/locale/encoding_utf.hpp>
+#include <set>
 
 #include "base/text/byte_order_mark.h"
 #include "base/text/printable.h"
@@ -25,14 +26,21 @@ std::string ReadName(TomlFile& file, const ConfigValues& values, const std::stri
   return name;
 }
 
+// What stands between its dots, or nothing if it is no name.
+std::vector<std::string> PartsOfName(const std::string& given) {
+  std::vector<std::string> parts;
+  boost::split(parts, given, boost::is_any_of("."));
+  for (std::string& part : parts) boost::trim_if(part, boost::is_any_of(" \t\""));
+  if (std::ranges::count(parts, "") > 0 || Printable(given) != given) parts.clear();
+  return parts;
+}
+
 // Adds the names that the key may_lack of that table lists to `names`.
 std::vector<std::string> ReadMayLack(TomlFile& file, const ConfigValues& values, const std::string& table,
                                      std::vector<std::string> names = {}) {
   for (const std::string& given : values.Words("may_lack")) {
-    std::vector<std::string> parts;
-    boost::split(parts, given, boost::is_any_of("."));
-    for (std::string& part : parts) boost::trim_if(part, boost::is_any_of(" \t\""));
-    if (parts.size() > 3 || std::ranges::count(parts, "") > 0 || Printable(given) != given) {
+    const std::vector<std::string> parts = PartsOfName(given);
+    if (parts.empty() || parts.size() > 3) {
       file.Complain(table + "may_lack", "lists " + Quoted(given) + ", which names no table or column",
                     "write TABLE, SCHEMA.TABLE or SCHEMA.TABLE.COLUMN, with * for any characters");
     }
@@ -65,6 +73,44 @@ std::vector<HubHistorian> ReadHistorians(TomlFile& file, const ConfigValues& hub
          ReadMayLack(file, values, table, all_may_lack)});
   }
   return historians;
+}
+
+HubFamily ReadFamily(TomlFile& file, const std::string& table) {
+  const ConfigValues values = ConfigValues::Read(file, HubFamilySettingList(), table);
+  HubFamily family;
+  const std::vector<std::string> name = PartsOfName(values.Text("name"));
+  const auto is_sound = [](const std::string& part) {
+    return part.size() < 64 && part.find('*') == std::string::npos;
+  };
+  if (name.empty() || name.size() > 2 || !std::ranges::all_of(name, is_sound)) {
+    file.Complain(table + "name", "is no table's name",
+                  "write NAME or SCHEMA.NAME, each of at most 63 bytes");
+  } else {
+    family = {name.size() == 1 ? "public" : name[0], name.back()};
+  }
+  for (const std::string& given : values.Words("tables")) {
+    const std::vector<std::string> parts = PartsOfName(given);
+    if (parts.empty() || parts.size() > 2 || given.find('%') != std::string::npos) {
+      file.Complain(table + "tables", "lists " + Quoted(given) + ", which is no pattern of tables",
+                    "write TABLE or SCHEMA.TABLE, with * for any characters");
+    }
+    family.patterns.push_back((parts.size() == 1 ? "*." : "") + boost::join(parts, "."));
+  }
+  if (family.patterns.empty())
+    file.Complain(table + "tables", "must list a pattern, such as \"sqlt_data_*\"");
+  return family;
+}
+
+std::vector<HubFamily> ReadFamilies(TomlFile& file) {
+  std::vector<HubFamily> families;
+  std::set<std::pair<std::string, std::string>> names;
+  for (size_t i = 0, count = file.CountTables("family"); i < count; ++i) {
+    const std::string table = fmt::format("family[{}].", i);
+    const HubFamily& family = families.emplace_back(ReadFamily(file, table));
+    if (!names.emplace(family.schema, family.name).second)
+      file.Complain(table + "name", "is that of an earlier family");
+  }
+  return families;
 }
 
 std::map<std::string, std::string> ReadServerSettings(TomlFile& file, const ConfigValues& values) {
@@ -121,6 +167,7 @@ Result<HubConfig> ReadHubConfig(const Path& path, bool with_files) {
                    .tls = with_files ? ReadTls(file, values) : TlsFiles(),
                    .historians = ReadHistorians(file, values),
                    .retired_historians = values.Words("retired_historians"),
+                   .families = ReadFamilies(file),
                    .people = ReadPeople(file, with_files),
                    .sql_dir = values.File("sql_dir"),
                    .timezone = values.Text("postgres.timezone"),

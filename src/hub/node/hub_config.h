@@ -16,6 +16,12 @@ struct HubHistorian {
   std::vector<std::string> may_lack;
 };
 
+struct HubFamily {
+  std::string schema;
+  std::string name;
+  std::vector<std::string> patterns;  // Each is SCHEMA.TABLE. A part may have asterisks.
+};
+
 struct SqlFile {
   Path path;
   std::string text;
@@ -42,6 +48,7 @@ struct HubConfig {
   TlsFiles tls;
   std::vector<HubHistorian> historians;
   std::vector<std::string> retired_historians;
+  std::vector<HubFamily> families;
   People people;
   Path sql_dir;  // May be empty.
   std::vector<SqlFile> sql_files;

@@ -64,6 +64,16 @@ const SettingList& HubHistorianSettingList() {
   return settings;
 }
 
+const SettingList& HubFamilySettingList() {
+  static const SettingList settings = {
+      {"name", Text{}, Required{},
+       "What the hub calls [the family](hub.md#families-of-tables), as `NAME` in `public` or as "
+       "`SCHEMA.NAME`"},
+      {"tables", Words{}, Required{}, "Patterns of its members, such as `public.sqlt_data_*`"},
+  };
+  return settings;
+}
+
 const SettingList& PersonSettingList() {
   static const SettingList settings = {
       {"name", Text{}, Required{},

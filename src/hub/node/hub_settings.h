@@ -12,8 +12,9 @@ const SettingList& HubSettingList();
 // plants', unless postgres.settings has others.
 const std::vector<std::string>& FollowedSettings();
 
-// [[historian]], [[person]], [[group]] and [[mapping]].
+// [[historian]], [[family]], [[person]], [[group]] and [[mapping]].
 const SettingList& HubHistorianSettingList();
+const SettingList& HubFamilySettingList();
 const SettingList& PersonSettingList();
 const SettingList& GroupSettingList();
 const SettingList& MappingSettingList();

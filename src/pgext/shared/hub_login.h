@@ -30,6 +30,9 @@ inline constexpr const char* kLoggedRoute = ",logged";
 // At a route's login, the mirror reports this as a parameter, with pgdiode.state and pgdiode.reason.
 inline constexpr const char* kReplayedParameter = "pgdiode.replayed";  // The WAL position, in decimal.
 
+// What a hub's statements call each member of a family of tables. See member_bounds.h.
+inline constexpr const char* kMemberAlias = "pgdiode member";
+
 // The comment on that user's line of pg_hba.conf while the file admits no reader.
 inline constexpr const char* kClosedComment = " # closed";
 

@@ -1,5 +1,6 @@
 """What `pgdiode prepare` does to a primary, and what it refuses to do."""
 
+import re
 import tomllib
 
 import pytest
@@ -7,6 +8,8 @@ from psycopg import sql
 from psycopg.conninfo import conninfo_to_dict
 from small_labs import FOR_COMMANDS
 from verdict import promise
+
+from lab.build import CHECKOUT
 
 ODD = "It's \"$$\\ odd; --"
 
@@ -156,6 +159,15 @@ def test_a_schema_that_stays_closed_is_named(own_network, new_lab):
     assert "Wrote" in said() and "may not" not in said()
     primary.sql("CREATE TABLE attic.wages ()")
     assert "may not use 1 of the tables in the schema attic" in said()
+
+
+def test_the_manuals_family_is_printed_for_ignitions_tables(own_network, new_lab):
+    lab = new_lab(FOR_COMMANDS)
+    prepare = preparer(lab, "north")
+    assert "family" not in prepare("--database=postgres").stdout
+    lab.historian.primary.sql("CREATE TABLE sqlth_te (id int)")
+    (lines,) = re.findall(r"^```toml\n(.*?)^```", (CHECKOUT / "docs/historians.md").read_text(), re.M | re.S)
+    assert f"add this to the site file:\n{lines}" in prepare("--database=postgres").stdout
 
 
 def test_a_hubs_role_that_exists_must_be_a_reader(own_network, new_lab):
