@@ -11,7 +11,7 @@ import pytest
 from files_tools import as_superuser, builds, file_of, overwrite, pgdata, settle
 from kits.damage import set_full_page_writes
 from plant_tools import PATIENCE, answer, assert_mirrored, wait_for_answer
-from steps import ended, filler, lsn_number, replayed
+from steps import ended, filler, lsn_number, missed, replayed
 
 from lab import soak_restarts, wait_for
 from lab.daemon import end, identify
@@ -116,6 +116,8 @@ def test_a_mirror_resumes_just_before_a_run_of_index_inserts(lab):
     if position > rows[-1]:
         pytest.skip("replay paused within no row")
     mirror.stop()
+    if "CONTEXT:  WAL redo at" in mirror.log().rpartition("recovery has paused")[2]:
+        missed("replay paused inside a record, as it looked ahead into the next segment")
     start(mirror)
     assert len(stand_ins(mirror)) == 1
     assert_mirrored(h)
