@@ -23,11 +23,37 @@ A tie used to be broken by a random sleep. A rank does it without randomness ins
 For the package, a wait in `ExecStop` would also delay a plain stop. So `pgdiode restart` makes the mirror exit in its turn, and `Restart=always` does the rest.
 A running 0.4.0 ignores commands that it does not know, so the package restarts that release at once.
 
-## What does not take a turn
+## Changes of the plant that need a restart
 
-A new preloaded library, a removed custom setting and new time zone rules still restart all live mirrors at once, since answers could differ from the plant's
-meanwhile. All three follow a restart of the plant, whose checkpoint makes the mirrors' restart short.
-A page that cannot be withheld used to wait for a turn, and no longer does.
+A new preloaded library, a removed custom setting and new time zone rules at first restarted all live mirrors at once, since answers could differ from the plant's meanwhile.
+But all three come with a restart of the plant, and a mirror that stops replay there still gives the answers of before. So it now holds replay, keeps a removed setting's old value, and waits up to 30 s for its turn.
+It costs the later mirrors some seconds of lag, during which the first is current again. An audit mirror cannot hold replay for the hours that an audit may last, so it keeps refusing what it cannot answer.
+
+An audit mirror took no turn for these causes, and for a raised limit it took one but ended its audits. Now it does both. It claims a turn only once it is drained, since siblings would wait for a claim that an audit holds up.
+A page that cannot be withheld takes no turn.
+
+## A start among overflowed subtransactions
+
+A loader with a savepoint for each row kept every mirror closed after a power cut, until it committed. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Always make a waypoint at such a checkpoint | A waypoint can be void, and needs page images that this does not |
+| Store the list as of the redo point | Replay does not know that it is at a redo point |
+| **Store the list as of the checkpoint's record, and take it over there** | The list depends only on the WAL, so it needs no agreement with the pages. It costs two syncs for each such checkpoint, and nothing for the others |
+
+## One budget for readers' memory
+
+Each reader had a limit of an eighth of the machine, so nine could have the kernel kill the standby, and then move on to the next mirror. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| A fixed share for each mirror | A machine may run one mirror or 200 |
+| Have the mirror end the largest session when memory runs low | It races with the allocations, just when the mirror is slowest |
+| Meter by a low `RLIMIT_DATA` that is raised on demand | The limit also fails the mappings of the JIT compiler and of `dlopen`, which cannot be retried |
+| **Count in `malloc` and `free`, and claim from what the kernel says is spare** | A claim counts before its pages are touched. The budget is never under one reader's limit, so no lone query is refused that was answered before |
+
+A parallel hash join's shared memory counts too. Its segments are made by whichever process runs out, so they count against all of the query's processes in equal parts.
 
 ## Wrong guesses
 

@@ -6,10 +6,10 @@
 
 **Cause.** A mirror restarts by ending its process, and the next process reads the file as it is by then.
 
-**Fix.** None yet.
+**Fix.** A mirror asks for its turn only while its file and ports pass a trial. Otherwise it keeps running, and shows why. The text that the file had at a `pgdiode restart` is trusted in what this process cannot judge: keys of a newer release, and directories that its sandbox makes read-only.
 
 **What failed.** At its turn the mirror tried the file again, and if that failed it restarted within its process with the last good settings. A model-run trial under systemd then added `ReadWritePaths=` and a vault there, as the manual says. The file was tried in the old sandbox, so `pgdiode restart` succeeded and no vault began. That is worse than a mirror that is visibly down, so the change was undone.
 
 Storing the accepted file was weighed, but a start would then obey a file that the operator cannot see.
 
-**Test.** `tests/e2e/bugs/test_reloads_that_mislead.py` is expected to fail.
+**Test.** `test_refused_file_at_a_mirrors_turn.py`.

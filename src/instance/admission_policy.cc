@@ -56,8 +56,7 @@ AdmissionPolicy::Actions AdmissionPolicy::Decide(const Server& server) {
 // A closed standby is restarted at once for any cause but a repeated stall, so it does not open first.
 bool AdmissionPolicy::RestartBarsReaders(const std::vector<RestartCause>& causes) const {
   return std::ranges::any_of(causes, [this](const RestartCause& cause) {
-    return stage_ == Stage::kAdmitting ? !cause.AllowsReaders(audit_)
-                                       : cause.urgency != RestartCause::kStalled;
+    return stage_ == Stage::kAdmitting ? !cause.AllowsReaders() : cause.urgency != RestartCause::kStalled;
   });
 }
 

@@ -55,8 +55,6 @@ class AdmissionPolicy {
     bool admit = false;      // Let in the roles that have the right. Otherwise end every reader's session.
   };
 
-  explicit AdmissionPolicy(bool audit) : audit_(audit) {}
-
   // Every start of the postmaster begins closed. Returns its number.
   uint64_t NoteStart();
   Clearance Decide(const History& history);
@@ -68,7 +66,6 @@ class AdmissionPolicy {
   std::optional<std::string> Clear(const History& history);
   bool RestartBarsReaders(const std::vector<RestartCause>& causes) const;
 
-  bool audit_;
   Standing standing_ = Standing::kUnproven;
   uint64_t start_ = 0;
   Stage stage_ = Stage::kAwaitingHistory;

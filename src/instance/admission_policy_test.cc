@@ -19,7 +19,7 @@ class AdmissionPolicyTest : public ::testing::Test {
     return policy.Decide(server).admit;
   }
 
-  AdmissionPolicy policy{/*audit=*/false};
+  AdmissionPolicy policy;
   History history{.start = policy.NoteStart(), .replay_to = 100, .consistent = true};
   Server server{.connected = true,
                 .replayed = 100,
@@ -101,19 +101,13 @@ TEST_F(AdmissionPolicyTest, ItOpensShortOfItsTargetWhereTheWalIsOver) {
 }
 
 TEST_F(AdmissionPolicyTest, AnOpenStandbyClosesOnlyForARestartThatCannotWait) {
-  for (const bool audit : {false, true}) {
-    policy = AdmissionPolicy(audit);
-    policy.NoteStart();
-    server.causes = {{RestartCause::kStalled}};
-    ASSERT_TRUE(Admits());
-    server.causes = {{RestartCause::kPlanned}, {RestartCause::kDegraded}};
-    EXPECT_TRUE(Admits());
-    server.causes = {{RestartCause::kAfterAudits}};
-    EXPECT_EQ(Admits(), audit);
-    server.causes = {{RestartCause::kPrompt}};
-    EXPECT_FALSE(Admits());
-    EXPECT_TRUE(policy.Decide(server).guard);
-  }
+  server.causes = {{RestartCause::kStalled}};
+  ASSERT_TRUE(Admits());
+  server.causes = {{RestartCause::kPlanned}, {RestartCause::kDegraded}, {RestartCause::kAfterAudits}};
+  EXPECT_TRUE(Admits());
+  server.causes = {{RestartCause::kPrompt}};
+  EXPECT_FALSE(Admits());
+  EXPECT_TRUE(policy.Decide(server).guard);
 }
 
 }  // namespace

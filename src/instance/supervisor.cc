@@ -7,6 +7,7 @@ namespace {
 
 // One crash may be bad luck, and so may two.
 constexpr int kFailuresUntilStuck = 3;
+constexpr Duration kClaimOutlastsReaders = 2s;
 
 Duration BackOff(int failures) { return std::min<Duration>(50ms * (1 << std::min(failures - 1, 6)), 2s); }
 
@@ -55,15 +56,16 @@ Supervisor::Actions Supervisor::Handle(const Running& running, Instant now) {
 
   std::vector<RestartCause> causes = running.causes;
   std::ranges::stable_sort(causes, {}, &RestartCause::urgency);
+  const bool has_turn = !open || running.alone || std::holds_alternative<HandingOver>(stage_);
   const RestartCause* after_audits = nullptr;
   const RestartCause* in_turn = nullptr;
   for (const RestartCause& cause : causes) {
     if (cause.urgency == RestartCause::kStalled && now < next_stall_restart_) continue;
-    if (!cause.AllowsReaders(role_ == Presence::kAudit)) return Restart(cause, now);
-    if (cause.urgency == RestartCause::kAfterAudits) {
-      if (!running.admitting || running.drained) return Restart(cause, now);
+    if (!cause.AllowsReaders()) return Restart(cause, now);
+    if (cause.urgency == RestartCause::kAfterAudits && role_ == Presence::kAudit && running.admitting) {
+      if (has_turn && running.drained) return Restart(cause, now);
       after_audits = &cause;
-    } else if (!open || running.alone || std::holds_alternative<HandingOver>(stage_)) {
+    } else if (has_turn) {
       return Restart(cause, now);
     } else if (in_turn == nullptr) {
       in_turn = &cause;
@@ -72,12 +74,14 @@ Supervisor::Actions Supervisor::Handle(const Running& running, Instant now) {
 
   Actions actions;
   if (in_turn != nullptr) {
-    actions = AwaitTurn(*in_turn, running.poll, now);
+    actions = AwaitTurn(*in_turn, /*ready=*/true, running.poll, now);
+  } else if (after_audits != nullptr && !has_turn) {
+    actions = AwaitTurn(*after_audits, running.drained, running.poll, now);
   } else {
     stage_ = open ? Stage(Open{}) : Stage(Replaying{});
   }
-  actions.drain = after_audits != nullptr && !actions.stop;
-  if (actions.drain && actions.waits_for.empty()) actions.reason = after_audits->reason;
+  actions.drain = after_audits != nullptr && !actions.stop && actions.waits_for.empty();
+  if (actions.drain) actions.reason = after_audits->reason;
   return actions;
 }
 
@@ -92,8 +96,9 @@ void Supervisor::NoteProgress(const Running& running, Instant now) {
     failures_ = 0;
 }
 
-Supervisor::Actions Supervisor::AwaitTurn(const RestartCause& cause, const std::optional<SiblingPoll>& poll,
-                                          Instant now) {
+// One that is not `ready` keeps its place in the queue, but claims no turn that siblings would wait for.
+Supervisor::Actions Supervisor::AwaitTurn(const RestartCause& cause, bool ready,
+                                          const std::optional<SiblingPoll>& poll, Instant now) {
   TurnWait wait(role_, now);
   std::optional<Instant> claim;
   if (auto* queued = std::get_if<Queued>(&stage_)) {
@@ -103,17 +108,20 @@ Supervisor::Actions Supervisor::AwaitTurn(const RestartCause& cause, const std::
     claim = claiming->since;
   }
   wait.NoteDegraded(cause.urgency != RestartCause::kPlanned, now);
-  if (wait.Expired(now)) return Restart(cause, now);
+  const bool expired = wait.Expired(now);
+  if (expired && ready) return Restart(cause, now);
 
   const bool informed = poll && now - poll->began < kPollLasts;
   if (informed) wait.NotePoll(*poll);
   // A sibling of a higher rank withdraws its claim when it sees ours, so ours stands meanwhile.
-  const std::optional<std::string> obstacle = wait.Obstacle(rank_, now);
-  if (!informed || obstacle) {
+  const std::optional<std::string> obstacle = expired ? std::nullopt : wait.Obstacle(rank_, now);
+  // Readers get a moment between any two in which it is ready.
+  const bool soon_ready = ready || (claim && now - *claim < kClaimOutlastsReaders);
+  if (!informed || obstacle || !soon_ready) {
     stage_ = Queued{std::move(wait)};
     return {.reason = cause.reason, .waits_for = obstacle.value_or("")};
   }
-  if (claim && poll->claim == claim && !wait.Obstacle(UINT64_MAX, now)) return Restart(cause, now);
+  if (ready && claim && poll->claim == claim && !wait.Obstacle(UINT64_MAX, now)) return Restart(cause, now);
   stage_ = Claiming{std::move(wait), claim.value_or(now)};
   return {.reason = cause.reason};
 }

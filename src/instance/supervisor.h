@@ -83,7 +83,8 @@ class Supervisor {
   Actions Handle(const Closing& closing, Instant now);
   Actions Handle(const Running& running, Instant now);
   void NoteProgress(const Running& running, Instant now);
-  Actions AwaitTurn(const RestartCause& cause, const std::optional<SiblingPoll>& poll, Instant now);
+  Actions AwaitTurn(const RestartCause& cause, bool ready, const std::optional<SiblingPoll>& poll,
+                    Instant now);
   Actions Restart(const RestartCause& cause, Instant now);
   Announcement Announce(bool faulty, Instant now) const;
 

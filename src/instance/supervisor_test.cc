@@ -41,7 +41,7 @@ class SupervisorTest : public testing::Test {
 
 TEST_F(SupervisorTest, ARestartThatKeepsAnswersRightNeverWaits) {
   AddSibling("b", Presence::kReturning);
-  for (const auto urgency : {kImmediate, kPrompt, kAfterAudits}) {
+  for (const auto urgency : {kImmediate, kPrompt}) {
     EXPECT_EQ(Delay(urgency), 0s);
     EXPECT_EQ(actions.stop, urgency == kImmediate ? Shutdown::kImmediate : Shutdown::kFast);
   }
@@ -77,6 +77,7 @@ TEST_F(SupervisorTest, TheLastOpenMirrorWaitsLongestAndSaysForWhom) {
   running.causes = {{kPlanned, "a cause"}};
   EXPECT_EQ(Step().waits_for, "b, which is on its way back");
   EXPECT_EQ(Delay(kDegraded), 30s);
+  EXPECT_EQ(Delay(kAfterAudits), 30s);
   AddSibling("audit", Presence::kServing, Presence::kAudit);
   EXPECT_EQ(Delay(kPlanned), 1h);
   AddSibling("c", Presence::kServing);
@@ -95,9 +96,27 @@ TEST_F(SupervisorTest, AnAuditMirrorLetsItsTransactionsEnd) {
   supervisor = Supervisor(Presence::kAudit, 5);
   AddSibling("b", Presence::kReturning);
   running.causes = {{kAfterAudits, "a cause"}};
+  EXPECT_FALSE(Step().drain);
+  now += 1h;
   EXPECT_TRUE(Step().drain);
   EXPECT_FALSE(Step().stop);
   running.drained = true;
+  EXPECT_EQ(Step().stop, Shutdown::kFast);
+}
+
+TEST_F(SupervisorTest, AnAuditMirrorClaimsItsTurnOnlyOnceItIsDrained) {
+  supervisor = Supervisor(Presence::kAudit, 5);
+  AddSibling("b", Presence::kServing);
+  running.causes = {{kAfterAudits, "a cause"}};
+  EXPECT_TRUE(Step().drain);
+  EXPECT_FALSE(Step().announcement.claim);
+  running.drained = true;
+  EXPECT_TRUE(Step().announcement.claim);
+  running.drained = false;
+  EXPECT_FALSE(Step().stop);
+  EXPECT_FALSE(Step().announcement.claim);
+  running.drained = true;
+  Step();
   EXPECT_EQ(Step().stop, Shutdown::kFast);
 }
 

@@ -126,6 +126,7 @@ std::span<Backend> ListBackends(ActivityReport& report) {
     if (pid == 0) continue;
     Backend& backend = report.backends[report.backend_count++];
     backend = DescribeProcess(processes[number], pid, status_of(pid), dropping_database);
+    backend.claimed_mb = report.claimed_mb[number];
     if (backend.type == Backend::Type::kReader) backend.login = report.logins[number];
   }
   pgstat_clear_backend_activity_snapshot();

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <climits>
 #include <utility>
 
@@ -18,6 +19,7 @@ extern "C" {
 #include <access/xact.h>
 #include <miscadmin.h>
 #include <storage/ipc.h>
+#include <storage/proc.h>
 #include <utils/guc.h>
 }
 
@@ -43,6 +45,7 @@ void EndForLackOfMemory(const char* why) {
   getrlimit(RLIMIT_DATA, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_DATA, &limit);
+  if (&memory_meter != nullptr) memory_meter.least = INT64_MIN, memory_meter.most = INT64_MAX;
   ereport(FATAL, errcode(ERRCODE_OUT_OF_MEMORY), errmsg_internal("out of memory"),
           errdetail_internal("The session ends because %s.", why));
 }
@@ -55,7 +58,40 @@ void BeforeFailedAllocation(const void* caller, size_t bytes) {
   EndForLackOfMemory("a library needed more than it may have");
 }
 
+int64_t ProcessesOfQuery() {
+  PGPROC* const leader = MyProc->lockGroupLeader;
+  if (leader == nullptr) return 1;
+  int64_t count = 0;
+  LWLockAcquire(LockHashPartitionLockByProc(leader), LW_SHARED);
+  for (const dlist_node* member = leader->lockGroupMembers.head.next;
+       member != &leader->lockGroupMembers.head; member = member->next)
+    ++count;
+  LWLockRelease(LockHashPartitionLockByProc(leader));
+  return std::max<int64_t>(count, 1);
+}
+
 }  // namespace
+
+int64_t ReaderMemoryMb() { return reader_memory_mb; }
+
+int64_t SharedMemoryMapped() {
+  FILE* const maps = fopen("/proc/self/maps", "re");
+  if (maps == nullptr) return 0;
+  int64_t mapped = 0;
+  for (std::array<char, 512> line{}; fgets(line.data(), line.size(), maps) != nullptr;) {
+    if (strstr(line.data(), " /dev/shm/PostgreSQL.") == nullptr) continue;
+    char* end = nullptr;
+    const uint64_t start = strtoul(line.data(), &end, 16);
+    mapped += static_cast<int64_t>(strtoul(end + 1, nullptr, 16) - start);
+  }
+  fclose(maps);
+  return mapped;
+}
+
+bool MayShareWithinLimit(int64_t bytes) {
+  return !WorksForReader() ||
+         memory_meter.held + (SharedMemoryMapped() + bytes) / ProcessesOfQuery() <= ReaderMemoryMb() << 20;
+}
 
 void DefineReaderMemory() {
   GuardRefusals();
@@ -64,9 +100,8 @@ void DefineReaderMemory() {
         if (event == XACT_EVENT_PRE_COMMIT) EndIfMisledByLimit();
       },
       nullptr);
-  DefineCustomIntVariable("pgdiode.reader_memory",
-                          "The most private memory that a reader's process may take.", nullptr,
-                          &reader_memory_mb, INT_MAX, 1, INT_MAX, PGC_POSTMASTER,
+  DefineCustomIntVariable("pgdiode.reader_memory", "The most memory that a reader's process may take.",
+                          nullptr, &reader_memory_mb, INT_MAX, 1, INT_MAX, PGC_POSTMASTER,
                           GUC_UNIT_MB | GUC_NO_SHOW_ALL, nullptr, nullptr, nullptr);
 }
 
@@ -79,6 +114,7 @@ void LimitReaderMemory() {
   static bool limited = false;
   if (std::exchange(limited, true)) return;
   if (&before_failed_allocation != nullptr) before_failed_allocation = BeforeFailedAllocation;
+  if (&memory_meter != nullptr) memory_meter.may_share = MayShareWithinLimit;
   rlimit limit{};
   getrlimit(RLIMIT_DATA, &limit);
   limit.rlim_cur = std::min(limit.rlim_cur, static_cast<rlim_t>(reader_memory_mb) << 20);

@@ -104,8 +104,6 @@ void RestoreCounters(const ReplayState& state) {
 void RestoreTransactions(ReplayState& state) {
   const std::span xids(reinterpret_cast<TransactionId*>(&state + 1), state.running);
   const std::span assignments(reinterpret_cast<Assignment*>(xids.data() + xids.size()), state.assigned);
-  const std::span locks(reinterpret_cast<xl_standby_lock*>(assignments.data() + assignments.size()),
-                        state.locks);
 
   RunningTransactionsData running{};  // Zeros say that the list has not overflowed.
   running.xcnt = static_cast<int>(xids.size());
@@ -117,7 +115,12 @@ void RestoreTransactions(ReplayState& state) {
   standbyState = STANDBY_SNAPSHOT_PENDING;
   ProcArrayApplyRecoveryInfo(&running);
   for (Assignment& one : assignments) ProcArrayApplyXidAssignment(one.top, 1, &one.subtransaction);
+}
 
+void RestoreLocks(const ReplayState& state) {
+  const auto* const assignments =
+      reinterpret_cast<const Assignment*>(reinterpret_cast<const TransactionId*>(&state + 1) + state.running);
+  const std::span locks(reinterpret_cast<const xl_standby_lock*>(assignments + state.assigned), state.locks);
   TakePreparedLocks();
   for (const xl_standby_lock& lock : locks)
     StandbyAcquireAccessExclusiveLock(lock.xid, lock.dbOid, lock.relOid);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "pagestore/stand_in_header.h"
+#include "pgext/checked_files.h"
 #include "pgext/commit_times.h"
 #include "pgext/replay_state.h"
 #include "pgext/shared/shim.h"
@@ -45,24 +46,6 @@ ControlFileData& ReadPgControl() {
   return *control;
 }
 
-template <typename File>
-uint32 ChecksumOf(const File& file, size_t size) {
-  return InlineCrc32c(std::string_view(reinterpret_cast<const char*>(&file), size).substr(sizeof(uint32)));
-}
-
-// Null if there is none.
-template <typename File>
-File* ReadWholeFile(const char* path, size_t& size) {
-  const int file = open(path, O_RDONLY | O_CLOEXEC);
-  if (file < 0) return nullptr;
-  struct stat facts {};
-  size = fstat(file, &facts) == 0 ? facts.st_size : 0;
-  void* const bytes = MemoryContextAlloc(TopMemoryContext, size);
-  const bool whole = size >= sizeof(File) && read(file, bytes, size) == facts.st_size;
-  close(file);
-  return whole ? static_cast<File*>(bytes) : nullptr;
-}
-
 int OpenStandInFile(int flags) { return open(kStandInPath, flags | O_WRONLY | O_CLOEXEC, S_IRUSR | S_IWUSR); }
 
 // It closes the file, and does not sync it. If that is lost or torn, the next start only replays more.
@@ -80,7 +63,6 @@ XLogRecPtr StartOfRecordBefore(XLogRecPtr position) {
 }
 
 void DraftStandIn(int /*code*/, Datum /*argument*/) {
-  constexpr uint32 kMostSearchedXids = 20'000'000;
   NoteStopForWaypoints();
   if (!ReplayCanBeResumed()) return;
   const XLogRecPtr position = GetXLogReplayRecPtr(nullptr);
@@ -255,7 +237,8 @@ bool SkipsRecord(XLogReaderState* reader) {
   if (resumption.state == nullptr) return false;
   if (reader->EndRecPtr != resumption.position)
     ereport(FATAL, errmsg_internal("no record ends at the %s", resumption.name));
-  RestoreTransactions(*std::exchange(resumption.state, nullptr));
+  RestoreTransactions(*resumption.state);
+  RestoreLocks(*std::exchange(resumption.state, nullptr));
   ReplaySkippedCheckpoint(*reader);
   BoardOfMirror()->commit_before_stand_in = resumption.last_commit;
   ereport(

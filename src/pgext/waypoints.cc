@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <span>
@@ -10,6 +9,7 @@
 #include <tuple>
 #include <utility>
 
+#include "pgext/checked_files.h"
 #include "pgext/prior_images.h"
 #include "pgext/shared/shim.h"
 
@@ -164,11 +164,7 @@ bool Commit(WaypointBoard& board) {
   WaypointHeader& header = waypoint_draft->file.header;
   const std::string_view bytes(waypoint_draft->bytes.data(), waypoint_draft->size);
   header.crc = InlineCrc32c(bytes.substr(sizeof header.crc));
-  const int file = open(kWaypointDraftPath, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR);
-  const bool written =
-      file >= 0 && write(file, bytes.data(), bytes.size()) == std::ssize(bytes) && fsync(file) == 0;
-  if (file >= 0) close(file);
-  if (!written || board.state.load() != waypoint_draft->epoch ||
+  if (!WriteSyncedFile(kWaypointDraftPath, bytes) || board.state.load() != waypoint_draft->epoch ||
       rename(kWaypointDraftPath, kWaypointPath) != 0 || !SyncWalDirectory())
     return false;
   board.needed_from = header.position;

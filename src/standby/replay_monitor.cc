@@ -82,7 +82,7 @@ void ReplayMonitor::EndRound(bool connected) {
 
 void ReplayMonitor::AddRestartCauses(std::vector<RestartCause>& causes) const {
   using enum RestartCause::Urgency;
-  if (raised_limit_) causes.push_back({kDegraded, *raised_limit_});
+  if (raised_limit_) causes.push_back({kAfterAudits, *raised_limit_});
   // A session that heeds no signal cannot be ended alone.
   if (stall_ && looping_.Over(kBeforeCure))
     causes.push_back({readers_overstay() ? kImmediate : kStalled, *stall_});

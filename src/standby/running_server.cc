@@ -22,9 +22,9 @@ RunningServer::RunningServer(const Parts& parts, Limits limits, CLibrary libc,
           parts.config, directory_, parts.server, admin_, parts.feed, [this] { return AskWorker(); },
           parts.wake),
       adopter_(
-          directory_, servers_root_, [this] { return access_.guard().Reload(); },
+          directory_, servers_root_, /*keeps_removed=*/!audit(), [this] { return access_.guard().Reload(); },
           [this] { return admin_.ConnectTo(admin_.database()); }),
-      inventory_(directory_.major_version(), std::move(libc), std::move(preloaded), adopter_),
+      inventory_(directory_.major_version(), audit(), std::move(libc), std::move(preloaded), adopter_),
       guards_(audit(), parts.storage.board(), parts.wake),
       replay_(parts.config.role, directory_, parts.server, parts.storage) {
   installation_.Follow(directory_.bin_dir() / "postgres");
@@ -42,6 +42,8 @@ Result<> RunningServer::StartFeeding() {
        std::bind_front(&FileCopyGuard::MaySend, &parts_.file_copies)},
       {"readers to be locked out before a change of roles",
        [this](const Piece& piece) { return !piece.commit || access_.guard().MaySend(*piece.commit); }});
+  guards.insert(guards.begin(),
+                {"this mirror's turn to restart", [this](const Piece&) { return !holds_replay_; }});
   wal_server_ =
       TRY(WalServer::Start({.socket = &directory_.wal_socket(),
                             .pgdata = directory_.path(),
@@ -87,6 +89,7 @@ Result<> RunningServer::ObserveActivity(bool drain) {
   const bool consistent = directory_.bulletin().page().consistent;
   const auto activity = replay_.Note(seen_, consistent, guards_.taking_locks_back());
   if (!consistent) return {};
+  memory_.Renew(seen_);
   if (!seen_.in_recovery) unusable_ = "it has left recovery";
   guards_.Act(seen_, replay_.progress(), {parts_.feed.end().lsn, activity, own_query_waits_},
               replay_.readers_overstay(), drain);
@@ -126,7 +129,9 @@ Result<> RunningServer::ObserveCatalogs(const Orders& orders) {
   status_.version = session.server_version();
   status_.plant_version = orders.inventory->version;
   status_.sender_version = orders.inventory->sender_version;
-  TRY(inventory_.Check(orders.inventory, session));
+  const Result<> checked = inventory_.Check(orders.inventory, session);
+  holds_replay_ = inventory_.holds_replay();
+  TRY(checked);
   reach_ = Reach::kCatalogs;
   return {};
 }
@@ -192,6 +197,7 @@ StandbyStatus RunningServer::Act(const AdmissionPolicy::Actions& actions) {
   status_.warnings.clear();
   ReportOnReaders();
   if (const auto warning = adopter_.warning()) status_.warnings.push_back(*warning);
+  if (const auto warning = memory_.warning()) status_.warnings.push_back(*warning);
   guards_.AddWarnings(progress, status_.warnings);
   if (replay_.waits_for_disk())
     status_.warnings.emplace_back("replay waits for the disk to sync the mirror's WAL: check that disk");

@@ -6,6 +6,7 @@
 #include "standby/readers/conflict_guards.h"
 #include "standby/readers/inventory_check.h"
 #include "standby/readers/last_commit.h"
+#include "standby/readers/memory_budget.h"
 #include "standby/replay_monitor.h"
 #include "standby/standby.h"
 
@@ -80,11 +81,13 @@ class RunningServer {
   Adopter adopter_;
   InventoryCheck inventory_;
   ConflictGuards guards_;
+  ReadersBudget memory_{directory_.bulletin().page().activity};
   ReplayMonitor replay_;
   LastCommit last_commit_{directory_};
   Installation installation_{directory_.root()};
-  std::atomic<bool> quiet_ = false;        // Rounds are rare, so new WAL must wake us.
-  std::unique_ptr<WalServer> wal_server_;  // Uses the guards above.
+  std::atomic<bool> quiet_ = false;         // Rounds are rare, so new WAL must wake us.
+  std::atomic<bool> holds_replay_ = false;  // As InventoryCheck says.
+  std::unique_ptr<WalServer> wal_server_;   // Uses the guards above.
 
   // Of the latest round.
   Instant began_;

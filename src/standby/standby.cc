@@ -148,7 +148,11 @@ class SupervisedStandby final : public Standby {
   }
 
   void Run(const std::stop_token& stop) {
-    while (!stop.stop_requested() && !config_.retire.stop_requested()) {
+    while (!stop.stop_requested()) {
+      if (*config_.retire) {
+        Sleep(100ms, stop);
+        continue;
+      }
       if (const Supervisor::Actions actions = Decide(Supervisor::Down{}); !actions.start) {
         Sleep(actions.sleep, stop);
         continue;
@@ -258,7 +262,7 @@ class SupervisedStandby final : public Standby {
                                 .causes = server.RestartCauses()};
     if (auto cause = verifier_.restart_cause(caught_up)) running.causes.push_back(std::move(*cause));
     if (auto cause = owners_cause_.Get()) running.causes.push_back(std::move(*cause));
-    if (config_.retire.stop_requested())
+    if (*config_.retire)
       running.causes.push_back({RestartCause::kPlanned, "pgdiode has been told to restart"});
     running.alone = config_.peers == nullptr;
     if (!running.alone) running.poll = config_.peers->last_poll();
@@ -335,7 +339,7 @@ class SupervisedStandby final : public Standby {
   const DataDirectory directory_;
   WalFeed& own_feed_;  // For what is not the standby's stream.
   Guarded<Shared> shared_;
-  Guarded<AdmissionPolicy> admission_{AdmissionPolicy(config_.role == StandbyConfig::kAudit)};
+  Guarded<AdmissionPolicy> admission_;
   FileVerifier verifier_;
   WalFeed& feed_ = verifier_.feed();
   Guarded<StandbyStatus> status_;

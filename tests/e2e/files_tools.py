@@ -111,6 +111,11 @@ def kill(mirror: Mirror) -> None:
     wait_for(lambda: all(identify(pid) != name for pid, name in living.items()), "the standby to die")
 
 
+def forget_running_transactions(mirror: Mirror) -> None:
+    """Its next start knows only what the plant's checkpoint lists, as a new database does."""
+    (pgdata(mirror) / "pg_wal/pgdiode.running").unlink()
+
+
 def overwrite(path: Path, offset: int, data: bytes) -> None:
     with path.open("r+b", buffering=0) as file:
         os.pwrite(file.fileno(), data, offset)

@@ -78,7 +78,7 @@ class ModelStandby final : public Standby {
   StandbyStatus status_;
   std::optional<Instant> running_at_;  // None while it is down.
   Lsn position_ = 0;                   // Of the stream.
-  AdmissionPolicy admission_{/*audit=*/false};
+  AdmissionPolicy admission_;
   Tasks tasks_;
 };
 

@@ -37,8 +37,7 @@ void AddProof(const Prover::Report& report, Json& status) {
 
 class MirrorNode final : public Node {
  public:
-  MirrorNode(MirrorConfig config, std::stop_source retire)
-      : config_(std::move(config)), retire_(std::move(retire)), machine_(config_) {}
+  explicit MirrorNode(MirrorConfig config) : config_(std::move(config)), machine_(config_) {}
 
   Result<> Start(const MirrorArchives& archives) {
     TRY(machine_.CheckPostgres());
@@ -93,10 +92,6 @@ class MirrorNode final : public Node {
       lifecycle_->Overrule();
       return {};
     }
-    if (command == kRestartCommand) {
-      retire_.request_stop();
-      return {};
-    }
     if (command == VaultKeeper::kSnapshotCommand)
       return vault_ ? vault_->RequestSnapshot()
                     : Fail("the mirror keeps no vault yet", "run `pgdiode reload`");
@@ -104,6 +99,8 @@ class MirrorNode final : public Node {
     if (command == kCancelReseedCommand) lifecycle_->CancelReseed();
     return StoreCommand([this] { return lifecycle_->WriteNotes(); });
   }
+
+  void RestartInTurn(bool wanted) override { *config_.standby.retire = wanted; }
 
  private:
   void Watch(size_t index, const std::stop_token& stop) {
@@ -173,7 +170,7 @@ class MirrorNode final : public Node {
     const bool open = report && report->standby.open;
     phase_by_status_ = told.phase();
     // The process ends as at any stop, and its service manager starts it again.
-    if (retire_.stop_requested() && !(report && report->standby.admitting)) kill(getpid(), SIGTERM);
+    if (*config_.standby.retire && !(report && report->standby.admitting)) kill(getpid(), SIGTERM);
 
     Json status = StatusOf(config_.keys, health);
     status["name"] = config_.name;
@@ -226,7 +223,6 @@ class MirrorNode final : public Node {
   }
 
   const MirrorConfig config_;
-  std::stop_source retire_;  // Of StandbyConfig::retire.
   std::atomic<Presence::Phase> phase_by_status_ = Presence::kReturning;
   std::unique_ptr<VaultKeeper> vault_;  // Outlives the databases whose WAL it stores.
   std::optional<history::Keeper> history_;
@@ -250,9 +246,7 @@ Result<std::unique_ptr<Node>> StartMirror(const MirrorConfig& config, const Mirr
   MirrorConfig completed = config;
   if (config.standby.tls.key.empty())
     completed.standby.tls = TRY(KeepOwnIdentity(config.data_dir, config.name));
-  const std::stop_source retire;
-  completed.standby.retire = retire.get_token();
-  auto node = std::make_unique<MirrorNode>(std::move(completed), retire);
+  auto node = std::make_unique<MirrorNode>(std::move(completed));
   TRY(node->Start(archives));
   return node;
 }

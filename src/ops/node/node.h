@@ -19,8 +19,8 @@ class Node {
   virtual void TakeUpKeys() {}  // They have just changed.
   // Set if it cannot go on, and no retry would help.
   virtual std::optional<Error> Fatal() { return std::nullopt; }
-  // Whether its turn has come after kRestartCommand. It is called from another thread.
-  virtual bool HasRetired() const { return false; }
+  // While that is `wanted`, a mirror waits for its turn among its siblings, and then ends its process.
+  virtual void RestartInTurn(bool /*wanted*/) {}
 };
 
 // Calls `save` until it succeeds, for a few seconds: a node whose disk is full may be about to make room.

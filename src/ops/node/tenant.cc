@@ -4,6 +4,7 @@
 
 #include "base/text/toml_file.h"
 #include "ops/node/data_dir.h"
+#include "ops/node/trial.h"
 
 namespace pgdiode {
 namespace {
@@ -117,6 +118,16 @@ Result<> Tenant::RunClaimed(NodeSetup& setup, ControlSocket& control, const std:
                config.keys.verifier.historian());
   NoteStart({});
   const auto take_up_keys = [&] { node->TakeUpKeys(); };
+  bool restarts = false;
+  std::optional<std::string> ordered;  // The file's text when an operator asked for the restart.
+  const auto act = [&](const std::string& command) -> Result<> {
+    if (command != kRestartCommand) return node->Act(command);
+    const std::string text = NodeSetup::TextOf(file_);
+    TRY(TryNextStart(*setup.launch, text));
+    restarts = true;
+    ordered = text;
+    return {};
+  };
   std::optional<Error> fatal;
   while (!(fatal = node->Fatal()) && !stop.stop_requested()) {
     while (std::optional<GivenCommand> command = control.Next()) {
@@ -124,7 +135,7 @@ Result<> Tenant::RunClaimed(NodeSetup& setup, ControlSocket& control, const std:
         NoteCommand(*config.logbook, "export --copy");
         node->Export(std::move(*command));
       } else {
-        Obey(std::move(*command), std::bind_front(&Node::Act, node.get()), config.logbook);
+        Obey(std::move(*command), act, config.logbook);
       }
     }
     const uint64_t question = asked_.count();
@@ -132,7 +143,12 @@ Result<> Tenant::RunClaimed(NodeSetup& setup, ControlSocket& control, const std:
     setup.keys->Poll(Now(), take_up_keys);
     if (outdated_.exchange(false)) {
       spdlog::info("{} has changed, so the node restarts", file_.string());
-      std::ignore = node->Act(kRestartCommand);
+      restarts = true;
+    }
+    if (restarts) {
+      const Result<> trial = TryNextStart(*setup.launch, ordered);
+      ProcessTroubles().Note("the restart is put off", trial);
+      node->RestartInTurn(trial.has_value());
     }
     asked_.Wait(question, Now() + kTick, stop);
   }
@@ -141,6 +157,17 @@ Result<> Tenant::RunClaimed(NodeSetup& setup, ControlSocket& control, const std:
   std::ignore = config.logbook->Flush();
   if (fatal) return Fail(*fatal);
   return {};
+}
+
+// The next process reads the file as it is then. An operator may have `ordered` the restart to get another
+// release or another sandbox, so this process cannot judge that text's keys or read-only directories.
+Result<> Tenant::TryNextStart(const Launch& running, const std::optional<std::string>& ordered) const {
+  const std::shared_ptr<NodeSetup> next = NodeSetup::Read(file_, load_);
+  const bool trusted = next->text == ordered;
+  if (!next->launch) return trusted ? Result<>() : Fail(next->launch.error());
+  TRY(TryClaims(*next->launch, {running}));
+  const Result<> tried = TryLaunch(*next->launch);
+  return trusted && !tried && tried.error().code == kReadOnlyDirectory ? Result<>() : tried;
 }
 
 void Tenant::NoteStart(const Result<>& outcome) {

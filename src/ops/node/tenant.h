@@ -35,11 +35,8 @@ class Tenant {
   std::optional<Result<>> first_start() const { return first_start_.Get(); }
   // Set from a failure until the next start that succeeds.
   std::optional<Error> failure() const { return failure_.Get(); }
-  // A mirror waits for its turn among its siblings, and then retires.
+  // A mirror waits for its turn among its siblings, and for as long as its file would not start.
   void RestartInTurn() { outdated_ = true; }
-  bool HasRetired() {
-    return node_.With([](Node* node) { return node && node->HasRetired(); });
-  }
 
   // Asks whether the node runs, with the keys that its key file has now. One that has failed tries again
   // first.
@@ -61,6 +58,7 @@ class Tenant {
   void Supervise(const std::stop_token& stop);
   Result<> Run(NodeSetup& setup, std::optional<Claim>& held, const std::stop_token& stop);
   Result<> RunClaimed(NodeSetup& setup, ControlSocket& control, const std::stop_token& stop);
+  Result<> TryNextStart(const Launch& running, const std::optional<std::string>& ordered) const;
   void NoteStart(const Result<>& outcome);
   void ObeyAfterFailure(Claim& claim, const Result<>& failure) const;
   void Obey(GivenCommand command, const ControlSocket::Act& act,

@@ -73,9 +73,13 @@ Result<> TryDirectory(Path directory) {
   directory = absolute(directory);
   while (eaccess((directory / "").c_str(), W_OK | X_OK) != 0) {
     if (errno != ENOENT || !directory.has_relative_path()) {
-      return FailErrno("cannot write in " + directory.string(),
-                       "give the directory to the user pgdiode. Outside /var/lib/pgdiode, also add "
-                       "ReadWritePaths= to the service with `systemctl edit`, and restart that");
+      const bool read_only = errno == EROFS;
+      Result<> failure =
+          FailErrno("cannot write in " + directory.string(),
+                    "give the directory to the user pgdiode. Outside /var/lib/pgdiode, also add "
+                    "ReadWritePaths= to the service with `systemctl edit`, and restart that");
+      if (read_only) failure.error().code = kReadOnlyDirectory;
+      return failure;
     }
     directory = directory.parent_path();
   }

@@ -8,6 +8,7 @@ namespace pgdiode {
 // Whether this machine has the address. The port is left out, since a program that is about to stop may still
 // hold it.
 Result<> TryAddress(const Endpoint& listen);
+inline constexpr const char* kReadOnlyDirectory = "read-only directory";  // An Error::code.
 // Whether this process could make the directory, and write in it.
 Result<> TryDirectory(Path directory);
 // Looks for the node's addresses, directories and programs, and whether its data directory takes its keys.

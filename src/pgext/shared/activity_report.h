@@ -56,6 +56,7 @@ struct Backend {
   uint32_t role, database;
   uint32_t awaited_relation;       // The one whose lock it waits for, or 0.
   uint32_t locks;                  // How many it has, if ServerActivity::locks_counted.
+  uint32_t claimed_mb;             // Of the readers' memory.
   uint32_t untracked_transaction;  // With track_activities off, the local ID of its transaction. Otherwise 0.
   int64_t backend_start, xact_start, query_start;  // In microseconds since 1970, or 0.
   Login login;                                     // Of a session.
@@ -98,6 +99,11 @@ struct ActivityReport {
   std::array<Backend::Login, kMostBackends> logins;  // By the number of the PGPROC.
   std::array<std::atomic<int64_t>, 2> lock_peaks;    // The most entries seen in the LOCK and PROCLOCK tables.
   std::atomic<bool> replay_lacks_lock_room;
+
+  // See pgext/memory_budget.h. The mirror writes the first.
+  std::atomic<int64_t> budget_mb, all_claimed_mb;
+  std::array<std::atomic<uint32_t>, kMostBackends> claimed_mb;  // By the number of the PGPROC.
+  std::atomic<uint32_t> refused_claims;
 };
 
 }  // namespace pgdiode

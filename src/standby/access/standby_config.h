@@ -49,7 +49,8 @@ struct StandbyConfig {
   Duration scrub_within = 24h;  // Damage under a running standby is found within this time.
   OpenWalAhead wal_ahead;       // Where to look for revocations while replay stands still.
   Peers* peers = nullptr;       // If there are any. They must outlive the standby.
-  std::stop_token retire;       // Asks the standby to stop in its turn, for a restart of pgdiode.
+  // While it is set, the standby stops in its turn and stays down, for a restart of pgdiode.
+  std::shared_ptr<std::atomic<bool>> retire = std::make_shared<std::atomic<bool>>();
 };
 
 }  // namespace pgdiode

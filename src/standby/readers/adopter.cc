@@ -40,9 +40,13 @@ bool IsOf051(const Inventory& inventory) {
 
 }  // namespace
 
-Adopter::Adopter(const DataDirectory& directory, const RootDirectory& root, std::function<Result<>()> reload,
-                 std::function<Result<Connection>()> connect)
-    : directory_(directory), root_(root), reload_(std::move(reload)), connect_(std::move(connect)) {}
+Adopter::Adopter(const DataDirectory& directory, const RootDirectory& root, bool keeps_removed,
+                 std::function<Result<>()> reload, std::function<Result<Connection>()> connect)
+    : directory_(directory),
+      root_(root),
+      keeps_removed_(keeps_removed),
+      reload_(std::move(reload)),
+      connect_(std::move(connect)) {}
 
 Result<> Adopter::Adopt(const Inventory& inventory, std::set<std::string> unlike_providers,
                         const std::set<std::string>& locales, Connection& session) {
@@ -53,9 +57,14 @@ Result<> Adopter::Adopt(const Inventory& inventory, std::set<std::string> unlike
   // A hub's demands on a plant begin with its sender's upgrade.
   choice.values["pgdiode.old_sender"] = IsOf051(inventory) ? "on" : "off";
   choice.values["pgdiode.locales"] = fmt::to_string(fmt::join(locales, " "));
-  removed_ = custom_;
-  std::erase_if(removed_, [&](const std::string& name) { return choice.values.contains(name); });
-  if (!removed_.empty()) choice.values["jit"] = "off";  // Compiled expressions would bypass the library.
+  removed_.clear();
+  for (const auto& [name, value] : custom_) {
+    if (choice.values.contains(name)) continue;
+    removed_.insert(name);
+    if (keeps_removed_) choice.values[name] = value;
+  }
+  if (!removed_.empty() && !keeps_removed_)
+    choice.values["jit"] = "off";  // Compiled expressions would bypass the library.
   unlike_providers_ = std::move(unlike_providers);
   inventory_ = inventory;
   older_release_ = WarningOfOlderRelease(inventory, session.server_version());
@@ -67,7 +76,7 @@ Result<> Adopter::Adopt(const Inventory& inventory, std::set<std::string> unlike
   }
 
   for (const auto& [name, value] : choice.values) {
-    if (!known.contains(name)) custom_.insert(name);
+    if (!known.contains(name)) custom_[name] = value;
   }
   adopted_.reset();
   has_zones_ = true;
@@ -181,7 +190,7 @@ Result<> Adopter::Shade(Connection& session) {
   const auto add_list = [&](const char* name, const auto& lines) {
     if (!lines.empty()) choice.files[name] = fmt::format("{}\n", fmt::join(lines, "\n"));
   };
-  add_list("list/removed", removed_);
+  if (!keeps_removed_) add_list("list/removed", removed_);
   add_list("list/providers", unlike_providers_);
   add_list("list/formats", unlike_formats_);
   if (choice == shaded_) return {};

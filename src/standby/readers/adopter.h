@@ -13,9 +13,10 @@ namespace pgdiode {
 class Adopter {
  public:
   // `reload` returns once every new session would get what the files hold now. `root` must be the
-  // server's own by the time that there is a session.
-  Adopter(const DataDirectory& directory, const RootDirectory& root, std::function<Result<>()> reload,
-          std::function<Result<Connection>()> connect);
+  // server's own by the time that there is a session. If it `keeps_removed`, those settings keep their
+  // values.
+  Adopter(const DataDirectory& directory, const RootDirectory& root, bool keeps_removed,
+          std::function<Result<>()> reload, std::function<Result<Connection>()> connect);
 
   // Afterwards new sessions have the inventory's settings, unless there is an objection. Queries fail if
   // their tables have a collation of one of `unlike_providers`.
@@ -32,8 +33,8 @@ class Adopter {
   bool stale_zone() const { return stale_zone_; }
   // Whether it cannot load a locale that was installed after it had looked, since glibc looks only once.
   bool stale_locales() const { return stale_locales_; }
-  // Custom settings that the plant has no more. A reload leaves them empty, so until a restart the library in
-  // the standby makes them NULL.
+  // Custom settings that the plant has no more. A reload leaves them empty, so unless they are kept, the
+  // library in the standby makes them NULL until a restart.
   const std::set<std::string>& removed() const { return removed_; }
 
  private:
@@ -46,10 +47,11 @@ class Adopter {
 
   const DataDirectory& directory_;
   const RootDirectory& root_;
+  const bool keeps_removed_;
   const std::function<Result<>()> reload_;
   const std::function<Result<Connection>()> connect_;
   std::optional<SettingValues> adopted_;  // If the server has taken all that it had to.
-  std::set<std::string> custom_;
+  SettingValues custom_;                  // With their last values.
   std::set<std::string> removed_;
   std::set<std::string> unlike_providers_;
   std::vector<std::string> unlike_formats_;  // Keys of Inventory::format_digests.

@@ -32,6 +32,7 @@ void ConflictGuards::Act(const Observation& seen, const WalServer::Progress& pro
   const auto end = [](const Terminations& sessions) { std::ranges::for_each(sessions, Terminate); };
   end(buffer_room_.Decide(seen, PrivateMemory));
   end(blocked_clients_.Decide(seen, sight.activity == kWaitingForReader && readers_overstay));
+  end(blocked_clients_.FindSuspended(seen, sight.activity == kWaitingForReader));
   audits_.WantDrained(drain || stranded_lock_.recalling());
   if (engaged_) {
     end(lock_room_.Decide(seen));

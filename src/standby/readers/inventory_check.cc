@@ -55,6 +55,9 @@ void InventoryCheck::WatchCLibrary(const RootDirectory& servers_root) {
 Result<> InventoryCheck::CheckLibraries(const Inventory& inventory, Connection& session) {
   const std::vector<std::string> wanted = inventory.LibrariesToPreload();
   std::set<std::string> awaited;
+  for (const Inventory::Extension& extension : inventory.extensions) {
+    if (!inventory.Preloads(extension.name)) dormant_.insert(extension.name);
+  }
   std::erase_if(preloaded_.unloadable,
                 [&](const std::string& library) { return std::ranges::count(wanted, library) == 0; });
   for (const std::string& library : wanted) {
@@ -77,7 +80,7 @@ std::vector<RestartCause> InventoryCheck::RestartCauses() const {
   using enum RestartCause::Urgency;
   std::vector<RestartCause> causes;
   if (libc_replaced_) causes.push_back({kPrompt, "another version of the C library has been installed"});
-  if (adopter_.stale_zone()) causes.push_back({kPrompt, "the rules of the plant's time zone have changed"});
+  if (adopter_.stale_zone()) causes.push_back({kDegraded, "the rules of the plant's time zone have changed"});
   if (adopter_.stale_locales())
     causes.push_back({kAfterAudits, "one of the plant's locales has been installed"});
   if (!awaited_.empty()) causes.push_back({kAfterAudits, "the plant now preloads " + *awaited_.begin()});
@@ -86,9 +89,15 @@ std::vector<RestartCause> InventoryCheck::RestartCauses() const {
   return causes;
 }
 
+bool InventoryCheck::holds_replay() const {
+  return adopter_.stale_zone() || (!audit_ && (!awaited_.empty() || !adopter_.removed().empty()));
+}
+
 void InventoryCheck::Describe(LoginProbe::Orders& orders) const {
   orders.unloaded = preloaded_.unloadable;
   orders.awaited = awaited_;
+  if (!audit_)
+    std::erase_if(orders.awaited, [&](const std::string& name) { return dormant_.contains(name); });
   orders.unfit = unfit_;
   orders.libc_version = libc_version_;
   orders.plant = checked_;

@@ -16,8 +16,9 @@ class InventoryCheck {
   };
 
   // `libc` was asked for its version before the postmaster started.
-  InventoryCheck(int major_version, CLibrary libc, Libraries preloaded, Adopter& adopter)
+  InventoryCheck(int major_version, bool audit, CLibrary libc, Libraries preloaded, Adopter& adopter)
       : major_version_(major_version),
+        audit_(audit),
         libc_(std::move(libc)),
         preloaded_(std::move(preloaded)),
         adopter_(adopter) {}
@@ -33,6 +34,10 @@ class InventoryCheck {
   // Why this machine would answer otherwise than the plant, in every database.
   const std::optional<Error>& objection() const { return objection_; }
   std::vector<RestartCause> RestartCauses() const;
+  // Whether the plant has changed in a way that needs a restart. Until its turn, the standby then answers as
+  // the plant did before. An audit mirror's restart may be hours away, so it refuses what it cannot answer
+  // instead.
+  bool holds_replay() const;
   // Fills in what concerns single databases, once Check() has succeeded.
   void Describe(LoginProbe::Orders& orders) const;
 
@@ -41,6 +46,7 @@ class InventoryCheck {
   Result<> CheckLibraries(const Inventory& inventory, Connection& session);
 
   const int major_version_;
+  const bool audit_;
   const CLibrary libc_;
   std::string libc_version_;
   std::optional<std::filesystem::file_time_type> getconf_time_;  // When the version was last compared.
@@ -50,6 +56,7 @@ class InventoryCheck {
   Adopter& adopter_;
   std::set<std::string> absent_;   // Unloadable libraries that no start has tried.
   std::set<std::string> awaited_;  // Libraries that are installed, for the next start to try.
+  std::set<std::string> dormant_;  // Extensions that the plant has been seen to have without their library.
   std::shared_ptr<const Inventory> checked_;
   uint64_t inventories_ = 0;
   std::optional<Error> objection_;

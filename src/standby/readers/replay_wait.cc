@@ -44,4 +44,20 @@ Terminations BlockedClients::Decide(const Observation& seen, bool too_long) {
   return ended;
 }
 
+Terminations BlockedClients::FindSuspended(const Observation& seen, bool replay_waits) {
+  const auto before = std::exchange(silent_since_, {});
+  Terminations ended;
+  for (const Backend& backend : seen.backends) {
+    if (backend.type != Type::kOwnSession || (!backend.has_snapshot && backend.xact_start == 0) ||
+        (backend.wait != Wait::kClientWrite && backend.wait != Wait::kClient))
+      continue;
+    const std::pair statement(backend.pid, backend.query_start);
+    const Instant since = silent_since_[statement] =
+        before.contains(statement) ? before.at(statement) : seen.at;
+    if (replay_waits && seen.at > since + 1s)
+      ended.emplace_back(backend.pid, "its program has stopped in a transaction, and replay waits");
+  }
+  return ended;
+}
+
 }  // namespace pgdiode

@@ -18,8 +18,12 @@ class BlockedClients {
   // Call with each observation. While replay has waited for a reader `too_long`, this picks the likeliest of
   // them, and twice as many each time.
   Terminations Decide(const Observation& seen, bool too_long);
+  // Another program on the private socket, such as `pgdiode restore`, may have been suspended in a
+  // transaction. Replay has no cause to spare that, even on an audit mirror.
+  Terminations FindSuspended(const Observation& seen, bool replay_waits);
 
  private:
+  std::map<std::pair<pid_t, int64_t>, Instant> silent_since_;  // By process, and the start of its statement.
   size_t count_ = 1;
   std::map<pid_t, Instant> logins_;  // When each was first seen.
 };

@@ -4,25 +4,8 @@ import time
 
 import pytest
 from small_labs import FOR_READERS, bring_up
-from steps import add_readings, ask, brief, serving, within
+from steps import brief, serving, within
 from verdict import open_bug, promise
-
-
-@open_bug("PostgreSQL lets nobody in until that transaction has ended")
-def test_a_mirror_opens_again_during_a_transaction_with_many_subtransactions(new_lab):
-    lab = new_lab(FOR_READERS)
-    h, mirror = lab.historian, lab.historian.mirrors[0]
-    add_readings(h)
-    bring_up(lab)
-    with h.primary.connect() as plant, plant.transaction():
-        for _ in range(70):
-            plant.execute("SAVEPOINT s; INSERT INTO readings DEFAULT VALUES")
-        h.primary.sql("CHECKPOINT")
-        h.sync(120)
-        mirror.stop()
-        mirror.start()
-        opened = within(20, lambda: ask(mirror)[0], 0.5)
-        promise(opened, f"20 s after its start: {brief(mirror)}")
 
 
 @pytest.mark.parametrize(

@@ -2,11 +2,11 @@
 
 import struct
 
-from files_tools import DAMAGE, PAGE, ask, file_of, fill, flip, kill, make_visible, settle
+from files_tools import DAMAGE, PAGE, file_of, fill, flip, kill, make_visible, settle
 from kits.damage import SCRUB_OFTEN
 from kits.plant_files import file_on_the_plant, overwrite_on_the_plant
 from small_labs import FOR_COPIES, bring_up
-from steps import brief, lsn_number, serving, within
+from steps import brief, lsn_number, serving
 from verdict import open_bug, promise
 
 from lab import wait_for
@@ -53,27 +53,3 @@ def test_a_page_whose_lsn_is_ahead_on_the_plant_is_no_damage(new_lab):
         last = scrubbed_at()
         wait_for(lambda: DAMAGE in mirror.log() or scrubbed_at() not in (None, last), "a scrub", 120)
     promise(DAMAGE not in mirror.log(), brief(mirror))
-
-
-@open_bug("only a start clears the bit, and that start waits for the plant's subtransactions", race=True)
-def test_a_wrong_bit_from_the_plant_does_not_close_a_mirror(new_lab):
-    lab = new_lab(FOR_COPIES)
-    h = lab.historian
-    (mirror,) = h.mirrors
-    fill(h)
-    bring_up(lab)
-    path = file_on_the_plant(h, "samples", "_vm")
-    h.primary.sql("CHECKPOINT")
-    old = path.read_bytes()
-    h.primary.sql("DELETE FROM samples WHERE id = 1")
-    right = ask(h.primary)
-    overwrite_on_the_plant(h, path, old)
-    h.primary.sql("UPDATE samples SET value = value WHERE id = 100000")
-    make_visible(h, "samples")  # This ships the map's page.
-    with h.primary.connect() as plant, plant.transaction():
-        for _ in range(70):
-            plant.execute("SAVEPOINT s; INSERT INTO late VALUES (1)")
-        settle(h)
-        wait_for(lambda: "wrong bits" in mirror.log() or "not, and a start" in mirror.log(), "a finding")
-        closed = within(15, lambda: "64 subtransactions" in mirror.status().get("reason", ""))
-        promise(not closed and ask(mirror) == right, brief(mirror))

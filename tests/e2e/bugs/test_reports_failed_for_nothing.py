@@ -4,11 +4,10 @@ import psycopg
 import pytest
 from files_tools import settle
 from small_labs import FOR_PLANT, FOR_READERS, bring_up
-from steps import add_readings, ended, filler, restart_cleanly, within
+from steps import add_readings, filler, restart_cleanly
 from story import commit
 from verdict import open_bug, promise
 
-from lab import wait_for
 from lab.plant import PATIENCE
 
 BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"
@@ -70,20 +69,3 @@ def test_a_report_outlasts_a_reindex_during_which_the_mirror_restarted(new_lab):
             admin.execute("COMMIT")
             h.sync(PATIENCE)
             promise_100_rows(report, "readings")
-
-
-@pytest.mark.long
-@open_bug("it admits audits while it waits 30 s for its turn to restart, and does not drain them")
-def test_an_audit_outlasts_a_raised_limit_while_the_sibling_is_down(new_lab):
-    lab = new_lab(FOR_READERS, audit_mirrors=1)
-    h, (live, mirror) = lab.historian, lab.historian.mirrors
-    bring_up(lab)
-    live.stop()
-    h.primary.configure({"max_locks_per_transaction": 1024})
-    h.primary.restart()
-    lsn = h.primary.lsn()
-    wait_for(lambda: mirror.has_replayed(lsn) or "insufficient parameter" in mirror.log(), "replay", PATIENCE)
-    with wait_for(lambda: within(1, mirror.connect), "a session", PATIENCE) as audit:
-        audit.execute(BEGIN)
-        why = within(45, lambda: ended(audit))
-        promise(not why, why)

@@ -10,6 +10,7 @@ from pathlib import Path
 import psutil
 import psycopg
 import pytest
+from files_tools import forget_running_transactions
 from plant_extras import LOCALE, add_library, add_locale, as_extension
 from plant_tools import PATIENCE, answer, assert_mirrored, reload, wait_for_answer
 
@@ -297,6 +298,7 @@ def test_a_start_that_waits_for_the_plants_subtransactions_says_so(start_lab: St
         h.primary.sql("CHECKPOINT")
         h.sync(PATIENCE)
         mirror.stop()
+        forget_running_transactions(mirror)
         mirror.start()
         status = mirror.wait_until(lambda s: "64 subtransactions" in s["reason"], "name the cause", NOTICE)
         assert status["state"] == "catching_up" and status["closed_because"] == status["reason"]

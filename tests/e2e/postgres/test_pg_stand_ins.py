@@ -8,7 +8,7 @@ import subprocess
 
 import psycopg
 import pytest
-from files_tools import as_superuser, builds, file_of, overwrite, pgdata, settle
+from files_tools import as_superuser, builds, file_of, kill, overwrite, pgdata, settle
 from kits.damage import set_full_page_writes
 from plant_tools import PATIENCE, answer, assert_mirrored, wait_for_answer
 from steps import ended, filler, lsn_number, missed, replayed
@@ -255,3 +255,34 @@ def test_a_killed_mirrors_standby_gives_up_a_shutdown_that_hangs(lab):
     wait_for(
         lambda: not any(p.is_running() and identify(p.pid) for p in standby), "the standby to end", PATIENCE
     )
+
+
+@pytest.mark.every_version
+def test_a_start_from_a_checkpoint_opens_though_subtransactions_have_overflowed(lab):
+    h = lab.historian
+    primary, mirror = h.primary, h.mirrors[0]
+    primary.sql("CREATE TABLE t AS SELECT 0 n; CREATE TABLE locked ()")
+    with primary.connect() as kept, primary.connect() as undone:
+        kept.execute("BEGIN; LOCK locked")
+        undone.execute("BEGIN")
+        for first in (1, 201):
+            for n in range(first, first + 100):
+                kept.execute(f"SAVEPOINT s; INSERT INTO t VALUES ({n})")
+                undone.execute(f"SAVEPOINT s; INSERT INTO t VALUES (-{n})")
+            kept.execute("ROLLBACK TO s")
+            primary.sql("INSERT INTO t VALUES (1000)")
+            settle(h)
+            kill(mirror)
+            start(mirror)
+            assert mirror.sql(STATE) == primary.sql(STATE)
+            with pytest.raises(psycopg.errors.LockNotAvailable):
+                mirror.sql("BEGIN; LOCK locked IN ACCESS SHARE MODE NOWAIT")
+        with mirror.connect() as report:
+            report.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            rows = report.execute("SELECT count(*) FROM t").fetchone()
+            undone.execute("ROLLBACK")
+            kept.execute("COMMIT")
+            h.sync()
+            assert report.execute("SELECT count(*) FROM t").fetchone() == rows == (3,)
+    assert mirror.sql("TABLE t ORDER BY n") == primary.sql("TABLE t ORDER BY n")
+    assert not stand_ins(mirror)

@@ -6,10 +6,12 @@ import signal
 
 import pytest
 from kits.audits import BEGIN, start
+from small_labs import FOR_READERS, bring_up
 from steps import ask, ended, within
 from verdict import promise
 
 from lab import wait_for
+from lab.plant import PATIENCE
 
 TABLES = "CREATE TABLE tags (n int); CREATE ROLE other LOGIN PASSWORD 'other' IN ROLE pgdiode_readers"
 
@@ -45,3 +47,20 @@ def test_the_restart_for_a_new_extension_waits_for_an_audit(start_lab):
         why = ended(audit)
     promise(not why, f"the audit: {why or 'goes on'}")
     wait_for(lambda: ask(mirror, "SELECT count(*) > 0 FROM pg_stat_statements")[0], "the extension to work")
+
+
+@pytest.mark.long
+def test_an_audit_outlasts_a_raised_limit_while_the_sibling_is_down(new_lab):
+    lab = new_lab(FOR_READERS, audit_mirrors=1)
+    h, (live, mirror) = lab.historian, lab.historian.mirrors
+    bring_up(lab)
+    live.stop()
+    h.primary.configure({"max_locks_per_transaction": 1024})
+    h.primary.restart()
+    lsn = h.primary.lsn()
+    wait_for(lambda: mirror.has_replayed(lsn) or "insufficient parameter" in mirror.log(), "replay", PATIENCE)
+    with wait_for(lambda: within(1, mirror.connect), "a session", PATIENCE) as audit:
+        audit.execute(BEGIN)
+        why = within(45, lambda: ended(audit))
+        promise(not why, why)
+    h.sync(PATIENCE)

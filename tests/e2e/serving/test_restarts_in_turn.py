@@ -5,11 +5,16 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import pytest
+from files_tools import forget_running_transactions
 from kits.clients import one_is_open
+from kits.zone_files import own_copy, zone_directory
 from small_labs import FOR_READERS, bring_up
-from steps import add_readings, serving
+from steps import add_readings, ask, serving, shows
+from story import commit
 
 from lab import wait_for
+from lab.plant import PATIENCE
 
 
 def install_postgresql(bin_dir, root):
@@ -77,6 +82,7 @@ def test_the_last_open_mirror_waits_for_one_that_subtransactions_keep_closed(new
         first.run("restart")
         wait_for(lambda: not first.running, "the first mirror to exit", 60)
         last.run("restart")
+        forget_running_transactions(first)
         first.start()
         first.wait_until(lambda s: "64 subtransactions" in s["closed_because"], "be kept closed")
         last.wait_until(
@@ -92,3 +98,40 @@ def test_the_last_open_mirror_waits_for_one_that_subtransactions_keep_closed(new
     first.wait_until(lambda s: "which does not answer" in str(s["warnings"]), "wait for its sibling")
     first.process_titled("mirror --config").terminate()
     wait_for(lambda: not first.running, "a plain stop, which takes no turn", 60)
+
+
+@pytest.mark.parametrize("change", ["library", "setting", "zone"])
+def test_a_mirror_answers_as_before_a_change_of_the_plant_until_its_turn(new_lab, monkeypatch, change):
+    lab = new_lab(FOR_READERS, mirrors=2, primary_settings={"timezone": "Asia/Tokyo"})
+    h, (mirror, sibling) = lab.historian, lab.historian.mirrors
+    zones = own_copy(h.primary, zone_directory(h.primary), monkeypatch)
+    h.primary.sql("CREATE EXTENSION pg_stat_statements")
+    h.primary.configure({"app.site": "north"})
+    h.primary.restart()
+    bring_up(lab)
+    query = """SELECT concat_ws(' ', quote_nullable(current_setting('app.site', true)), to_timestamp(1e9),
+        (SELECT 'loaded' FROM pg_settings WHERE name = 'pg_stat_statements.track'))"""
+    before = h.primary.value(query)
+    if change == "zone":
+        (zones / "Asia/Tokyo").unlink()
+        shutil.copy(zones / "Asia/Kathmandu", zones / "Asia/Tokyo")
+    elif change == "library":
+        h.primary.configure({"shared_preload_libraries": "pg_stat_statements"})
+    else:
+        file = h.primary.data_dir / "postgresql.conf"
+        file.write_text(file.read_text().replace("app.site", "#"))
+    sibling.stop()
+    h.primary.restart()
+    after = h.primary.value(query)
+    assert after != before
+
+    wait_for(lambda: "waits for the sibling" in mirror.log(), "the mirror to wait for its turn", PATIENCE)
+    row = commit(h)
+    sibling.start()
+
+    def has_followed():
+        has_row = shows(mirror, row)
+        assert ask(mirror, query)[0] in ({after, None} if has_row else {before, after, None})
+        return has_row
+
+    wait_for(has_followed, "the mirror to show the row", PATIENCE)

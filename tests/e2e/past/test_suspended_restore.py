@@ -1,4 +1,4 @@
-"""A server of the past holds up the mirror beside it."""
+"""A server of the past that is suspended does not hold up the mirror beside it."""
 
 import random
 import signal
@@ -9,11 +9,10 @@ from restore_tools import KEEPS_PAST, restore, wait_until_kept
 from small_labs import FOR_READERS, bring_up
 from steps import add_readings, missed, shows, state, within
 from story import commit, during
-from verdict import open_bug, promise
+from verdict import promise
 
 
 @pytest.mark.long
-@open_bug("a session on the private socket is never ended for blocking replay", race=True)
 def test_a_suspended_restore_does_not_halt_the_mirror(new_lab):
     lab = new_lab(FOR_READERS, config=KEEPS_PAST)
     h, mirror = lab.historian, lab.historian.mirrors[0]
