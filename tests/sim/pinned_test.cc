@@ -276,7 +276,7 @@ TEST(PinnedScenarioTest, ANewDatabaseThatCannotFetchItsLostWalIsGivenUp) {
 TEST(PinnedScenarioTest, NoMirrorWaitsForTheBackfillOfAnEarlierFailover) {
   ExpectToPassThrough(Plan::FromSeed(540017328),
                       {"the earlier WAL has been shipped", "FAULT failover at 0/2EE3E0",
-                       "shipping earlier WAL", "cannot be proven"},
+                       "shipping earlier WAL", "halted at 0/2EE3E0: WAL from 0/2EE3E0 to 0/300000"},
                       /*maintenance=*/true);
 }
 
