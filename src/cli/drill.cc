@@ -2,7 +2,7 @@
 
 #include "base/units.h"
 #include "cli/restore_options.h"
-#include "past/restore/target.h"
+#include "past/moments/target.h"
 #include "past/vault/doubts.h"
 #include "past/vault/reference.h"
 

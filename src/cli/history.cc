@@ -6,7 +6,7 @@
 #include "cli/progress.h"
 #include "ops/node/config.h"
 #include "past/history/revision.h"
-#include "past/restore/target.h"
+#include "past/moments/target.h"
 
 namespace pgdiode {
 namespace {

@@ -1,12 +1,11 @@
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
 
 #include "base/units.h"
 #include "cli/history.h"
 #include "cli/restore_options.h"
 #include "past/history/packing.h"
-#include "past/restore/target.h"
+#include "past/moments/target.h"
+#include "past/restore/server_limits.h"
 
 namespace pgdiode {
 namespace {
@@ -18,13 +17,6 @@ constexpr uint64_t kBuffersMb = 128;  // Each page is read about once.
 // a moment five minutes away is tried, and next four times as far each time, but no day is passed over.
 constexpr Micros kFirstShiftsInADay = 288;
 constexpr Micros kShiftGrowth = 4;
-
-void YieldToTheMirror() {
-  constexpr int kProcess = 1;
-  constexpr int kLastOfBestEffort = 2 << 13 | 7;
-  setpriority(PRIO_PROCESS, 0, 10);
-  syscall(SYS_ioprio_set, kProcess, 0, kLastOfBestEffort);
-}
 
 history::OnPackingProgress ShowRows(const std::string& name) {
   return [name, next = Now() + 10s](uint64_t rows, uint64_t all_rows) mutable {

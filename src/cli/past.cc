@@ -1,3 +1,5 @@
+#include "base/signals.h"
+#include "cli/restore_options.h"
 #include "cli/vault_options.h"
 #include "ops/node/control.h"
 #include "ops/node/data_dir.h"
@@ -31,7 +33,12 @@ Action DeclarePast(CLI::App& app) {
                              ->description("Have the mirror take a snapshot now, and wait for it")
                              ->needs(config)
                              ->excludes(json);
+  const auto* serve = app.add_flag("--serve")->group("")->needs(config);  // Only a mirror gives it.
   return [=]() -> Result<> {
+    if (*serve) {
+      BlockEndingSignals();  // Ctrl-C is for the mirror.
+      RunSharedServer([&] { return LoadRestoreSetup(Value(config)); });
+    }
     const vault::Store store = TRY(vault.Open());
     if (*snapshot) return TakeSnapshot(TRY(LoadMirrorConfig(Value(config))).data_dir);
     const Json description = TRY(DescribeVault(store));

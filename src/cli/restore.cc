@@ -4,8 +4,8 @@
 #include "base/units.h"
 #include "cli/for_plant.h"
 #include "cli/restore_options.h"
+#include "past/moments/target.h"
 #include "past/restore/plain_directory.h"
-#include "past/restore/target.h"
 
 namespace pgdiode {
 namespace {
@@ -73,7 +73,7 @@ Action DeclareRestore(CLI::App& app) {
       const Endpoint address = TRY(Endpoint::Parse(Value(listen)));
       setup.server.standby.host = address.host;
       setup.server.standby.port = address.port;
-      setup.server.allowed = {allow->results().begin(), allow->results().end()};
+      setup.server.allowed.insert(allow->results().begin(), allow->results().end());
       use = "for readers at " + address.Text();
       for (const std::string& name : setup.server.allowed) use += ", allowing " + name;
     }

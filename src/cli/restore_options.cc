@@ -5,28 +5,21 @@
 #include "base/signals.h"
 #include "cli/progress.h"
 #include "cli/receivers.h"
+#include "link/plants/primary_clock.h"
 #include "ops/node/data_dir.h"
 #include "ops/node/past_settings.h"
-#include "past/restore/target.h"
+#include "past/moments/target.h"
 
 namespace pgdiode {
 namespace {
 
-// Commits bear the primary's time. A beacon says how far that is from the sender's, and the receivers know
-// how far the sender's is from this machine's.
 Result<WallTime> ReadPlantClock(const Path& config) {
   if (config.empty()) return Fail("no --config names a receiver that hears it");
   Receivers receivers = TRY(Receivers::Of(config));
   const Duration max_skew = TRY(LoadMirrorConfig(config)).max_skew;
   BeaconTracker tracker(receivers.verifier(), max_skew);
   TRY(receivers.Listen(100ms, tracker));
-  const auto& heard = tracker.latest();
-  if (!heard || !heard->beacon.plant || heard->beacon.plant->clock == WallTime())
-    return Fail("no receiver has word of the primary's time");
-  const Duration ahead = heard->skew + heard->held_up;
-  if (!heard->timely && abs(ahead - tracker.offset().value) > max_skew)
-    return Fail("it differs from this machine's by more than has been accepted");
-  return WallNow() + ahead + (heard->beacon.plant->clock - heard->beacon.time);
+  return ReadPrimaryClock(tracker.latest(), tracker.offset(), max_skew);
 }
 
 // Either `config` or `vault` may be empty.
@@ -46,6 +39,8 @@ Result<RestoreSetup> SetUp(const MirrorConfig& mirror, const Path& config, const
       .keys = {mirror.keys.verifier.OfThePast(), mirror.keys.exports},
       .server = {.standby = mirror.standby, .work_dir = "/var/tmp", .mirror_data_dir = mirror.data_dir}};
   setup.server.standby.port = 0;
+  if (!config.empty()) setup.moments = TRY(moments::LoadConfig(config));
+  setup.server.allowed = setup.moments.allowed;
   if (!config.empty() && VetDataDir(mirror.data_dir, DataDirOwner(mirror)).value_or(false)) {
     setup.server.work_dir = mirror.data_dir;
     setup.logbook = mirror.logbook;
@@ -99,12 +94,7 @@ Result<RestoreSetup> RestoreOptions::Load() const {
 Result<PinnedMoment> RestoreOptions::Pin(const RestoreSetup& setup, Trust trust,
                                          const std::stop_token& stop) const {
   std::optional<RestoreTarget> target;
-  const auto plant_now = [&]() -> Result<WallTime> {
-    const Result<WallTime> now = ReadPlantClock(Value(config));
-    return now ? now
-               : Fail("that counts from the plant's clock, and " + now.error().message,
-                      "give the time itself, with its zone");
-  };
+  const auto plant_now = [&] { return ReadPlantClock(Value(config)); };
   if (*at) target = {TRY(ParseRestoreTarget(Value(at), plant_now)), *period_ ? period_->as<uint32_t>() : 0};
   return PinMoment(setup.vault_directory, setup.keys, target, trust, setup.server,
                    ShowProgress("Writing the database before the gap"), stop);

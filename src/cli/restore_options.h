@@ -2,18 +2,10 @@
 #pragma once
 
 #include "cli/commands.h"
-#include "ops/audit/logbook.h"
 #include "past/restore/moment.h"
-#include "past/restore/past_server.h"
+#include "past/restore/shared_server.h"
 
 namespace pgdiode {
-
-struct RestoreSetup {
-  Path vault_directory;
-  VaultKeys keys;
-  PastServer::Options server;        // With no port.
-  std::shared_ptr<Logbook> logbook;  // The mirror's, unless its data directory is not on this machine.
-};
 
 // For the vault of the mirror whose configuration file this is.
 Result<RestoreSetup> LoadRestoreSetup(const Path& config);

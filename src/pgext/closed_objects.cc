@@ -151,7 +151,7 @@ void RefuseIfClosed(char kind, Oid object, char* (*name_of)(Oid)) {
   ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
           errmsg_internal("permission denied for %s on a server of the past", name_of(object)),
           errdetail_internal("It may show what the plant hides today."),
-          errhint("The operator can open it with pgdiode restore --allow."));
+          errhint("The operator can open it with the mirror's past.allow, or pgdiode restore --allow."));
 }
 
 // In the past, what is read through a view, with its owner's rights, is open if that view is.

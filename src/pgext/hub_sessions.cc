@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "pgext/compat/logins.h"
+#include "pgext/moment_sessions.h"
 #include "pgext/moved_rows.h"
 #include "pgext/reader_log.h"
 #include "pgext/refusals.h"
@@ -94,16 +95,10 @@ void CheckRoleForHub(Port& port) {
 void ReportStateAtLogin(XactEvent event, void* /*argument*/) {
   static bool reported = false;
   if (event != XACT_EVENT_PRE_COMMIT || std::exchange(reported, true)) return;
-  const auto report = [](const char* name, const char* value) {
-    StringInfoData message;
-    pq_beginmessage(&message, 'S');
-    pq_send_ascii_string(&message, name);
-    pq_send_ascii_string(&message, value);
-    pq_endmessage(&message);
-  };
   for (const char* name : {"pgdiode.state", "pgdiode.reason"})
-    report(name, GetConfigOptionByName(name, nullptr, false));
-  report(kReplayedParameter, psprintf(UINT64_FORMAT, GetXLogReplayRecPtr(nullptr)));
+    ReportParameter(name, GetConfigOptionByName(name, nullptr, false));
+  ReportParameter(kReplayedParameter, psprintf(UINT64_FORMAT, GetXLogReplayRecPtr(nullptr)));
+  ReportParameter(kTicketParameter, TicketOfServer());
 }
 
 void BeginRoute(const char* kind) {
@@ -154,7 +149,10 @@ List* PolicyRows(Oid table, Snapshot snapshot) {
 }  // namespace
 
 std::optional<uint32_t> AuthenticateHub(Port& port) {
-  if (strcmp(port.user_name, kHubUser) != 0) return std::nullopt;
+  if (strcmp(port.user_name, kHubUser) != 0) {
+    if (IsReader()) CheckKindOfSession(nullptr);
+    return std::nullopt;
+  }
   const HubRequest request = TakeHubRequest(port);
   std::optional<HubAccess::Key> key = FindHubKey(request.key_id);
   if (!key || !ExchangeScram(port, key->scram_secret.data())) {
@@ -164,10 +162,13 @@ std::optional<uint32_t> AuthenticateHub(Port& port) {
   // In place, since InitPostgres() has been given this pointer.
   strlcpy(port.user_name, request.role, NAMEDATALEN);
   NotePersonAtHub(request.person, request.address);
+  CheckKindOfSession(request.kind);
   CheckRoleForHub(port);
   NoteAuthenticated(port);
   if (strcmp(request.kind, kScanSession) == 0) {
     MarkRefusalsForHub();
+  } else if (strcmp(request.kind, kMomentSession) == 0) {
+    AskForMomentAtLogin(request.person);
   } else {
     BeginRoute(request.kind);
   }

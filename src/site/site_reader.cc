@@ -40,6 +40,8 @@ bool IsHost(const std::string& host) {
          (!mistyped_address && !host.starts_with('-') && std::ranges::all_of(host, plain));
 }
 
+constexpr double kFirstPortOfThePast = 31001;  // After the last of the services' own.
+
 // Sets a value that the site file does not give.
 void Derive(SiteService& service, const std::string& key, ConfigValues::Value value) {
   if (!service.values.Has(key)) service.values.Set(key, std::move(value));
@@ -293,8 +295,10 @@ class SiteReader {
     Derive(service, "name",
            fmt::format("{}-{}{}", historian.name, audit ? "audit-" : "", service.machine->name));
     Derive(service, "role", audit ? "audit" : "live");
-    if (auto roles = hub_tables_.RolesAt(historian.name); !roles.empty())
+    if (auto roles = hub_tables_.RolesAt(historian.name); !roles.empty()) {
       Derive(service, "hub.roles", std::move(roles));
+      if (service.values.Has("past.keep_days")) Derive(service, "past.first_port", kFirstPortOfThePast);
+    }
     Derive(service, "channel.receivers", ReceiversOf(service, historian));
     Derive(service, "channel.siblings", Channels(historian, "mirror", service));
   }

@@ -7,9 +7,13 @@
 #include "pgext/reader_log.h"
 #include "pgext/shared/hub_login.h"
 
+#undef ENABLE_GSS  // As in pgext/compat/server.h.
+
 extern "C" {
 #include <common/hashfn.h>
+#include <libpq/libpq-be.h>
 #include <storage/fd.h>
+#include <storage/ipc.h>
 }
 
 namespace pgdiode::hub {
@@ -17,6 +21,7 @@ namespace {
 
 // A mirror that is frozen is given up much sooner, so this is for one that many logins keep busy.
 constexpr int kRouteLoginLimitMs = 30'000;
+constexpr int kBetweenNoticesMs = 5000;
 
 // A session on a mirror, or why there is none.
 struct Entry {
@@ -57,22 +62,31 @@ Entry ReadLoginError(const char* text) {
 const char* AwaitLogin(PGconn* session) {
   constexpr int kCheckEveryMs = 100;
   const int64 deadline_ms = MonotonicMs() + kRouteLoginLimitMs;
+  int64 notice_at_ms = MonotonicMs() + kBetweenNoticesMs;
   Liveness liveness;
   liveness.Heard();
   const char* trouble = nullptr;
   for (int16 wanted = POLLOUT;
        trouble == nullptr && PQstatus(session) != CONNECTION_OK && PQstatus(session) != CONNECTION_BAD;) {
-    std::array<pollfd, 2> sockets{{{PQsocket(session), wanted}, liveness.Wanted()}};
+    std::array<pollfd, 3> sockets{
+        {{PQsocket(session), wanted}, liveness.Wanted(), {MyProcPort->sock, POLLRDHUP}}};
     const int64 polled_at_ms = MonotonicMs();
     const int ready = poll(sockets.data(), sockets.size(), kCheckEveryMs);
     CHECK_FOR_INTERRUPTS();
     if (ready < 0) continue;
+    if (sockets[2].revents != 0) proc_exit(0);
+    // A restore takes as long as it takes, and its mirror sees to it that it moves.
+    const char* const progress = PQparameterStatus(session, kProgressParameter);
+    if (progress != nullptr && polled_at_ms >= notice_at_ms) {
+      notice_at_ms = polled_at_ms + kBetweenNoticesMs;
+      ereport(NOTICE, errmsg("the mirror is %s", progress));
+    }
     if (sockets[0].revents != 0) {
       wanted = PQconnectPoll(session) == PGRES_POLLING_READING ? POLLIN : POLLOUT;
       liveness.Heard();
     } else if (!liveness.Check(sockets[0].fd, sockets[1].revents, polled_at_ms)) {
       trouble = psprintf("no sign of life for %d ms", Liveness::kSilenceLimitMs);
-    } else if (polled_at_ms > deadline_ms) {
+    } else if (progress == nullptr && polled_at_ms > deadline_ms) {
       trouble = psprintf("the login took over %d ms", kRouteLoginLimitMs);
     }
   }
@@ -80,10 +94,13 @@ const char* AwaitLogin(PGconn* session) {
   return trouble;
 }
 
-Entry Enter(const Route& route, const MirrorAddress& mirror) {
-  const SessionRequest request{
-      psprintf("%s%s%s", kRoutedSession, route.strict ? kStrictRoute : "", route.logged ? kLoggedRoute : ""),
-      route.options};
+SessionRequest RequestOf(const Route& route) {
+  return {psprintf("%s%s%s%s", kRoutedSession, route.strict ? kStrictRoute : "",
+                   route.moment_options != nullptr ? kPastRoute : "", route.logged ? kLoggedRoute : ""),
+          route.options};
+}
+
+Entry Enter(const Route& route, const MirrorAddress& mirror, const SessionRequest& request) {
   Entry failure{.message = "the hub has no key for this historian"};
   // While a key is being rotated, the mirror may have only an older one.
   for (int tried = 0; const std::optional<HubKey> key = ReadHubKey(route.login.key_file, tried); ++tried) {
@@ -124,13 +141,74 @@ std::span<const MirrorAddress*> InOrderOfChoice(const List* mirrors) {
                                               route.historian, failure.message));
 }
 
+// The mirror has just admitted that role, but its server of the past learns of a new right a little later.
+Entry EnterServerOfThePast(const Route& route, const MirrorAddress& mirror, const char* ticket) {
+  constexpr int kTries = 6;
+  constexpr int kBetweenTriesUs = 500'000;
+  const auto port = static_cast<int>(strtol(ticket, nullptr, 10));
+  const MirrorAddress server{psprintf("%s port=%d", mirror.conninfo, port), mirror.label};
+  Entry entry = Enter(route, server, RequestOf(route));
+  for (int tries = 1; tries < kTries && (entry.sqlstate == ERRCODE_INVALID_AUTHORIZATION_SPECIFICATION ||
+                                         entry.sqlstate == ERRCODE_CANNOT_CONNECT_NOW);
+       ++tries) {
+    pg_usleep(kBetweenTriesUs);
+    entry = Enter(route, server, RequestOf(route));
+  }
+  if (entry.session == nullptr && entry.sqlstate == 0) {
+    return {nullptr, ERRCODE_CONNECTION_FAILURE,
+            psprintf("the server of that moment cannot be reached on port %d: %s", port, entry.message),
+            nullptr, "A firewall must let the hub reach the 32 ports from the mirror's past.first_port on."};
+  }
+  if (entry.session == nullptr || strcmp(entry.Parameter(kTicketParameter), ticket) == 0) return entry;
+  entry.Close();
+  return {nullptr, ERRCODE_CANNOT_CONNECT_NOW, "the server of that moment has just ended", nullptr,
+          "Try again."};
+}
+
+// Of several mirrors' failures, the person is told the one that says most.
+int Weight(const Entry& failure) {
+  if (failure.message == nullptr || strcmp(failure.message, kServesNoPast) == 0) return 0;
+  if (failure.sqlstate == 0 || failure.sqlstate == ERRCODE_CANNOT_CONNECT_NOW) return 1;
+  return failure.sqlstate == ERRCODE_PROTOCOL_VIOLATION ? 2 : 3;
+}
+
+// Everybody asks the mirrors in the same order, and so shares one server even if several keep a vault.
+PGconn* LogInToThePast(const Route& route) {
+  Entry failure;
+  for (const bool unhealthy : {false, true}) {
+    for (const MirrorAddress* mirror : Each<MirrorAddress>(route.mirrors)) {
+      if (IsUnhealthy(*mirror) != unhealthy) continue;
+      // The server keeps its place while this session lasts.
+      Entry asking = Enter(route, *mirror, {kMomentSession, route.moment_options});
+      const Entry entry = asking.session == nullptr
+                              ? asking
+                              : EnterServerOfThePast(route, *mirror, asking.Parameter(kTicketParameter));
+      asking.Close();
+      if (entry.session != nullptr) return entry.session;
+      if (entry.sqlstate == ERRCODE_INVALID_DATETIME_FORMAT) RefuseRoute(route, entry);
+      if (Weight(entry) > Weight(failure)) failure = entry;
+    }
+  }
+  if (failure.sqlstate != 0) RefuseRoute(route, failure);
+  if (failure.message != nullptr) {
+    ereport(FATAL, errcode(ERRCODE_CANNOT_CONNECT_NOW),
+            errmsg("no mirror that keeps the past of historian \"%s\" can be reached: %s", route.historian,
+                   failure.message));
+  }
+  ereport(FATAL, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+          errmsg("no mirror of historian \"%s\" serves the past", route.historian),
+          errhint("One of them needs past.keep_days, and past.servers must not be 0."));
+  pg_unreachable();
+}
+
 }  // namespace
 
 PGconn* LogInForRoute(const Route& route) {
+  if (route.moment_options != nullptr) return LogInToThePast(route);
   Entry freshest;
   Entry failure;
   for (const MirrorAddress* mirror : InOrderOfChoice(route.mirrors)) {
-    Entry entry = Enter(route, *mirror);
+    Entry entry = Enter(route, *mirror, RequestOf(route));
     if (entry.session == nullptr) {
       if (failure.sqlstate == 0) failure = entry;
       continue;

@@ -9,14 +9,16 @@ struct Route {
   const char* historian = nullptr;
   bool strict = false;
   bool audit = false;
-  bool logged = false;  // The mirror must log its statements.
+  bool logged = false;                   // The mirror must log its statements.
+  const char* moment_options = nullptr;  // For the login that asks for a moment of the past, if it names one.
   const List* mirrors = NIL;
   Login login;
   const char* options = "";
 };
 
 // Returns an idle session on a mirror that is live, or else on the freshest, with a warning. Any audit mirror
-// will do. If no mirror admits it, this ends the process with a mirror's own error.
+// will do. For a moment, it is on a server of the past. If no mirror admits it, this ends the process with a
+// mirror's own error.
 PGconn* LogInForRoute(const Route& route);
 
 }  // namespace pgdiode::hub

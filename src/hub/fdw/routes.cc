@@ -5,6 +5,7 @@
 #include "hub/fdw/route_login.h"
 #include "hub/fdw/route_relay.h"
 #include "hub/fdw/session_settings.h"
+#include "pgext/shared/hub_login.h"
 
 #undef ENABLE_GSS  // As in pgext/compat/server.h.
 
@@ -94,10 +95,16 @@ const char* OptionsForMirror() {
 
 // `name` is a historian's, perhaps with ".PORT" or "@TIME" after it.
 Route FindRoute(const char* name) {
-  // PostgreSQL has cut a longer name to this length, and so might have dropped ".strict".
-  if (strlen(name) >= NAMEDATALEN - 1)
-    ereport(FATAL, errcode(ERRCODE_NAME_TOO_LONG),
-            errmsg("a route's name may have at most %d bytes", NAMEDATALEN - 2));
+  // PostgreSQL has cut a longer name to this length, and so might have dropped ".strict" or part of a time.
+  if (strlen(name) >= NAMEDATALEN - 1) {
+    ereport(
+        FATAL, errcode(ERRCODE_NAME_TOO_LONG),
+        errmsg("a route's name may have at most %d bytes", NAMEDATALEN - 2),
+        strchr(name, '@') != nullptr
+            ? errhint(
+                  "Write the moment with an offset, as in \"2027-01-05 14:03-05\", or in seconds since 1970.")
+            : 0);
+  }
   Route route{.historian = pnstrdup(name, strcspn(name, ".@"))};
   const char* const rest = name + strlen(route.historian);
   const char* const server = TextOption(OptionsIn(routing.servers), route.historian);
@@ -106,16 +113,13 @@ Route FindRoute(const char* name) {
             errhint("Give \"%s\" for all historians, or one historian's name, in its letter case.",
                     routing.hubs_database));
   }
-  if (strchr(rest, '@') != nullptr) {
-    ereport(FATAL, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-            errmsg("a hub cannot route a session to a past moment, as \"%s\" asks", name),
-            errhint("Ask an operator to run \"pgdiode restore\"."));
-  }
   route.strict = pg_strcasecmp(rest, ".strict") == 0;
   route.audit = pg_strcasecmp(rest, ".audit") == 0;
-  if (*rest != '\0' && !route.strict && !route.audit && pg_strcasecmp(rest, ".ordinary") != 0) {
-    ereport(FATAL, errcode(ERRCODE_UNDEFINED_DATABASE), errmsg("database \"%s\" does not exist", name),
-            errhint("Only \".ordinary\", \".strict\" or \".audit\" may follow a historian's name."));
+  if (*rest == '.' && !route.strict && !route.audit && pg_strcasecmp(rest, ".ordinary") != 0) {
+    ereport(
+        FATAL, errcode(ERRCODE_UNDEFINED_DATABASE), errmsg("database \"%s\" does not exist", name),
+        errhint("Only \".ordinary\", \".strict\" or \".audit\" may come straight after a historian's name, "
+                "or else \"@\" and a moment."));
   }
 
   const char* const role = RoleOfRoute(routing.roles, route.historian);
@@ -126,6 +130,12 @@ Route FindRoute(const char* name) {
   }
   const List* const options = OptionsIn(server);
   route.mirrors = MirrorsOption(options, route.audit ? "audit_mirrors" : "mirrors");
+  if (*rest == '@') {
+    route.mirrors = list_concat_copy(route.mirrors, MirrorsOption(options, "audit_mirrors"));
+    StringInfo asking = makeStringInfo();
+    AddOption(asking, kMomentOption, rest + 1);
+    route.moment_options = asking->data;
+  }
   route.login = {role, TextOption(options, "dbname"), TextOption(options, "key_file")};
   return route;
 }

@@ -1,1 +1,1 @@
-pgdiode_library(mirror_node USES mirror_proof past_history past_keeper TEST_USES testing)
+pgdiode_library(mirror_node USES mirror_proof past_history past_keeper past_moments TEST_USES testing)

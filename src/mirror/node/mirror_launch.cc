@@ -38,7 +38,8 @@ Result<> TryPrograms(const MirrorConfig& config) {
 
 Result<Launch> LoadMirror(const Path& file) {
   const MirrorConfig config = TRY(LoadMirrorConfig(file));
-  const MirrorArchives archives{TRY(LoadPastConfig(file)), TRY(history::LoadConfig(file)), absolute(file)};
+  const MirrorArchives archives{TRY(LoadPastConfig(file)), TRY(history::LoadConfig(file)), absolute(file),
+                                TRY(moments::LoadConfig(file))};
   Launch launch{config, [config, archives] { return StartMirror(config, archives); }};
   launch.listeners.push_back({config.standby.host, config.standby.port});
   if (config.channel) launch.listeners.push_back(*config.channel);

@@ -8,12 +8,14 @@
 #include "base/units.h"
 #include "link/channel/client.h"
 #include "link/channel/server.h"
+#include "link/plants/primary_clock.h"
 #include "mirror/node/real_machine.h"
 #include "mirror/node/shared_memory.h"
 #include "mirror/node/transfers.h"
 #include "ops/status/freshest.h"
 #include "past/history/keeper.h"
 #include "past/keeper/vault_keeper.h"
+#include "past/moments/pool.h"
 
 namespace pgdiode {
 namespace {
@@ -41,6 +43,8 @@ class MirrorNode final : public Node {
 
   Result<> Start(const MirrorArchives& archives) {
     TRY(machine_.CheckPostgres());
+    moments_ = TRY(moments::Pool::Open(archives.moments, archives.config_file, config_.data_dir,
+                                       config_.standby.host, config_.standby.moments_socket));
     auto memory = OpenBootMemory(config_.name, config_.keys.states.at(0).id, config_.data_dir);
     lifecycle_ = TRY(
         Lifecycle::Open({config_.name, config_.data_dir, Names(config_.receivers), Names(config_.siblings),
@@ -75,6 +79,12 @@ class MirrorNode final : public Node {
       threads_.Start("vault", [this](const std::stop_token& stop) { vault_->Maintain(*lifecycle_, stop); });
       threads_.Start("vault-scrub", std::bind_front(&VaultKeeper::Scrub, vault_.get()));
     }
+    threads_.Start("moments", [this](const std::stop_token& stop) {
+      const Sources& sources = lifecycle_->context().sources;
+      moments_->Run(
+          [&] { return ReadPrimaryClock(sources.outlook(Now()).heard, sources.offset(), config_.max_skew); },
+          stop);
+    });
     if (history_) threads_.Start("history", std::bind_front(&history::Keeper::Run, &*history_));
     threads_.Every("certificate", 1s, [this] { NoteFingerprint(); });
     threads_.Start("notes", std::bind_front(&MirrorNode::SaveNotes, this));
@@ -216,6 +226,7 @@ class MirrorNode final : public Node {
                             {"bytes", building->bytes},
                             {"estimated_bytes", building->estimated_bytes}};
     if (vault_) vault_->Describe(status);
+    moments_->Describe(status);
     if (history_) history_->Describe(status);
     status["receivers_answering"] = outlook.answering;
     status["plant"] = ToJson(outlook.heard, now);
@@ -226,6 +237,7 @@ class MirrorNode final : public Node {
   std::atomic<Presence::Phase> phase_by_status_ = Presence::kReturning;
   std::unique_ptr<VaultKeeper> vault_;  // Outlives the databases whose WAL it stores.
   std::optional<history::Keeper> history_;
+  std::unique_ptr<moments::Pool> moments_;
   RealMachine machine_;
   std::unique_ptr<Lifecycle> lifecycle_;
   std::optional<Prover> prover_;
@@ -246,6 +258,7 @@ Result<std::unique_ptr<Node>> StartMirror(const MirrorConfig& config, const Mirr
   MirrorConfig completed = config;
   if (config.standby.tls.key.empty())
     completed.standby.tls = TRY(KeepOwnIdentity(config.data_dir, config.name));
+  if (archives.moments.servers > 0) completed.standby.moments_socket = moments::Pool::NewSocketName();
   auto node = std::make_unique<MirrorNode>(std::move(completed));
   TRY(node->Start(archives));
   return node;

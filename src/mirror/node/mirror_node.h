@@ -3,6 +3,7 @@
 
 #include "ops/node/node.h"
 #include "past/history/config.h"
+#include "past/moments/config.h"
 #include "past/vault/past_config.h"
 
 namespace pgdiode {
@@ -11,7 +12,8 @@ namespace pgdiode {
 struct MirrorArchives {
   std::optional<PastConfig> past;
   std::optional<history::Config> history;  // Only with a vault.
-  Path config_file;                        // For the command that packs history.
+  Path config_file;                        // For the commands that pack history and serve moments.
+  moments::Config moments;
 };
 
 Result<std::unique_ptr<Node>> StartMirror(const MirrorConfig& config, const MirrorArchives& archives);

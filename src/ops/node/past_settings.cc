@@ -17,7 +17,8 @@ Result<std::optional<PastConfig>> LoadPastConfig(const Path& path) {
       mirror.Has("past.directory") ? mirror.File("past.directory") : values.File("data_dir") / "vault",
       FromSeconds(86400 * mirror.Number("past.keep_days")),
       mirror.Has("past.max_gb") ? static_cast<uint64_t>(1e9 * mirror.Number("past.max_gb")) : UINT64_MAX,
-      FromSeconds(60 * mirror.Number("past.snapshot_minutes"))};
+      FromSeconds(60 * mirror.Number("past.snapshot_minutes")),
+      static_cast<uint64_t>(1e9 * mirror.Number("past.snapshot_wal_gb"))};
 }
 
 }  // namespace pgdiode

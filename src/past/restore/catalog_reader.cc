@@ -73,9 +73,10 @@ constexpr const char* kTrees = R"(
 // `pure` has the functions that read no table and no setting of the plant's own. An extension is believed if
 // it says IMMUTABLE. A tree is `plain` if it passes on columns of one relation as they are, and if no value
 // of a row decides whether a row is shown. It is `by_row` if only that row's own values do, and none
-// is composite, since a row's text lacks the names of fields. A function has only its caller's rights if its
-// language is trusted, or its extension. A child counts as a part of its parent if it has no column of its
-// own.
+// is composite, since a row's text lacks the names of fields. Neither may read the `clock`, which stands at
+// the restored moment, so that a right which has run out since would hold again. A function has only its
+// caller's rights if its language is trusted, or its extension. A child counts as a part of its parent if it
+// has no column of its own.
 constexpr const char* kTraits = R"(,
   members AS (
     SELECT objid AS oid, extname IN (
@@ -89,8 +90,14 @@ constexpr const char* kTraits = R"(,
         OR proname ~ '^(\w*to_jsonb?|jsonb?_build_\w+)$'
         OR provolatile = 's' AND proargtypes::oid[] || prorettype &&
           ARRAY(SELECT t.oid FROM pg_type t WHERE typcategory IN ('D', 'T')) END),
+  clock AS (
+    SELECT p.oid FROM pg_proc p JOIN pg_type t ON t.oid = prorettype WHERE p.oid < 16384 AND provolatile <> 'i' AND (
+      typcategory = 'D' AND (pronargs = 0 OR 'cstring'::regtype = ANY (proargtypes)) OR proname = 'age' AND pronargs = 1)),
   forms AS (
     SELECT relation,
+      bool_and(tree !~ '\{SQLVALUEFUNCTION :op [0-8] ' AND NOT EXISTS (
+        SELECT FROM regexp_matches(tree, ' :(?:funcid|opfuncid) (\d+)', 'g') called
+        WHERE called[1]::oid IN (TABLE clock))) AS timeless,
       bool_and(NOT EXISTS (
         SELECT FROM regexp_matches(tree, ' :(?:funcid|opfuncid|aggfnoid|winfnoid) (\d+)', 'g') called
         WHERE called[1]::oid NOT IN (TABLE pure))) AS pure,
@@ -108,8 +115,8 @@ constexpr const char* kTraits = R"(,
   SELECT 'r', c.oid,
     CASE WHEN (SELECT option_value FROM pg_options_to_table(reloptions) WHERE option_name = 'security_invoker')::bool
         THEN 'c'
-      WHEN relkind IN ('r', 'p', 'S', 'v') AND coalesce(pure AND plain, true) THEN 'p'
-      WHEN relkind = 'r' AND NOT relhassubclass AND pure AND by_row THEN 'o'
+      WHEN relkind IN ('r', 'p', 'S', 'v') AND coalesce(pure AND timeless AND plain, true) THEN 'p'
+      WHEN relkind = 'r' AND NOT relhassubclass AND pure AND timeless AND by_row THEN 'o'
       WHEN relkind IN ('v', 'm') THEN 't' ELSE 'n' END,
     relkind,
     coalesce((SELECT inhparent FROM pg_inherits WHERE inhrelid = c.oid AND inhseqno = 1 AND NOT relrowsecurity

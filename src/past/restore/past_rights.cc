@@ -37,7 +37,9 @@ std::map<std::string, std::string> RenamedRoles(const std::map<std::string, Oid>
 std::string ClosedWarning(const std::string& database, const std::vector<std::string>& names) {
   return fmt::format(
       "in database {}, some or all readers may not read {}: dropped or redefined since, or perhaps "
-      "restricted by rows that have changed. Hint: --allow NAME opens one to those who could read it then",
+      "restricted by rows that have changed. Hint: --allow NAME or the mirror's past.allow opens one to "
+      "those "
+      "who could read it then",
       database, fmt::join(names, ", "));
 }
 
@@ -88,8 +90,11 @@ Result<> PastRights::Write(const TodaysRights& today, Connection& session, const
       originals_[database] = std::move(original);
     }
     Original& then = originals_[database];
-    for (const auto& [id, object] : then.objects) {
-      if (id.kind == ObjectId::kRelation || id.kind == ObjectId::kFunction) unknown.erase(object.name);
+    std::set<std::string> allowed;
+    for (const std::string& pattern : allowed_) {
+      std::set<std::string> names = AllowedNames(then.objects, pattern);
+      if (!names.empty()) unknown.erase(pattern);
+      allowed.merge(names);
     }
     if (!then.rows.empty() && !today.unchanged_tables.contains(database)) continue;
     for (const RowsDigest& rows : then.rows) {
@@ -98,7 +103,7 @@ Result<> PastRights::Write(const TodaysRights& today, Connection& session, const
                                                                    : CatalogObject::kItsRows;
     }
     PrivilegePlan plan = PlanPrivileges(then.objects, then.dependents, today.databases.at(database),
-                                        today.roles, allowed_, renamed);
+                                        today.roles, allowed, renamed);
     TRY(WritePrivileges(inside, plan));
     std::set<std::string>& named = named_[database];
     std::erase_if(plan.closed, [&](const std::string& name) { return !named.insert(name).second; });
@@ -106,7 +111,7 @@ Result<> PastRights::Write(const TodaysRights& today, Connection& session, const
   }
   for (const std::string& name : unknown)
     Warn(
-        fmt::format("--allow {} names no table, view or function of that time. Hint: give SCHEMA.NAME, "
+        fmt::format("the allowed {} names no table, view or function of that time. Hint: give SCHEMA.NAME, "
                     "without quotes, or SCHEMA.NAME(TYPE,TYPE)",
                     name));
   return {};

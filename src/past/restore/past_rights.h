@@ -7,7 +7,7 @@ namespace pgdiode {
 // Keeps the catalogs of one postmaster of the past in step with today's rights.
 class PastRights final : public RightsOverride {
  public:
-  // `allowed` is as for PlanPrivileges(). `poller` must outlive this.
+  // `allowed` has patterns for AllowedNames(). `poller` must outlive this.
   PastRights(RightsPoller& poller, std::set<std::string> allowed)
       : poller_(poller), allowed_(std::move(allowed)) {}
 

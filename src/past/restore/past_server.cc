@@ -3,8 +3,8 @@
 #include <fmt/ranges.h>
 
 #include "base/net/endpoint.h"
+#include "past/moments/target.h"
 #include "past/restore/past_rights.h"
-#include "past/restore/target.h"
 #include "standby/past_standby.h"
 #include "standby/process/own_session.h"
 #include "standby/process/running_standby.h"
@@ -54,9 +54,9 @@ Result<> PastServer::Start(Options options) {
   config.pgdata = pgdata();
   config.layout = plan_.layout;
   config.role = StandbyConfig::kAudit;
-  config.hub_roles.clear();  // A hub asks for the present.
+  if (options.ticket.empty()) config.hub_roles.clear();
   config.node_name += " at " + FormatExactTime(plan_.time);
-  PastInstance past{FormatExactTime(plan_.time), [this] { return LayOutFiles(); },
+  PastInstance past{FormatExactTime(plan_.time), plan_.time, options.ticket, [this] { return LayOutFiles(); },
                     std::bind_front(&PastServer::NoteLimit, this)};
   if (config.port != 0) {
     rights_.emplace(options.mirror_data_dir);
@@ -151,8 +151,10 @@ std::optional<Error> PastServer::vault_failure() const {
 }
 
 std::string PastServer::OperatorsConninfo() const {
-  return fmt::format("{} options='-c session_preload_libraries= -c local_preload_libraries={}'",
-                     private_conninfo(), inventory_.Get().version >= 170000 ? " -c event_triggers=off" : "");
+  return fmt::format(
+      "{} options='-c session_preload_libraries= -c local_preload_libraries= "
+      "-c pgdiode.past_clock=on{}'",
+      private_conninfo(), inventory_.Get().version >= 170000 ? " -c event_triggers=off" : "");
 }
 
 }  // namespace pgdiode

@@ -18,7 +18,8 @@ class PastServer {
     StandbyConfig standby;  // Without a directory or a layout. With a port, readers log in by today's rights.
     Path work_dir;          // It makes a directory of its own there, and removes it at the end.
     Path mirror_data_dir;   // Of the mirror that knows today's rights.
-    std::set<std::string> allowed;  // As for PlanPrivileges().
+    std::set<std::string> allowed;  // As for AllowedNames().
+    std::string ticket;             // With one, hubs' routes may log in, and nobody else.
   };
 
   // Returns once the server has replayed exactly to the plan's stop, and a login works there. If it cannot,

@@ -10,9 +10,9 @@
 
 #include "pagestore/control_file.h"
 #include "pagestore/new_pgdata.h"
+#include "past/moments/target.h"
 #include "past/restore/snapshot_files.h"
 #include "past/restore/stock_settings.h"
-#include "past/restore/target.h"
 #include "standby/access/settings_choice.h"
 #include "standby/feed/wal_filter.h"
 #include "standby/process/conf_files.h"

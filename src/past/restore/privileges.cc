@@ -1,5 +1,7 @@
 #include "past/restore/privileges.h"
 
+#include <fnmatch.h>
+
 #include <algorithm>
 
 #include "past/restore/rights_in_rows.h"
@@ -91,6 +93,20 @@ void ListForRenamedRoles(ObjectId id, const CatalogObject& then, const Successor
 }
 
 }  // namespace
+
+std::set<std::string> AllowedNames(const CatalogObjects& then, const std::string& pattern) {
+  const size_t arguments = pattern.find('(');
+  std::string glob = pattern.substr(0, arguments).find('.') == std::string::npos ? "public." : "";
+  for (const char c : pattern) glob += c == '*' ? std::string("*") : std::string{'\\', c};
+  std::set<std::string> names;
+  for (const auto& [id, object] : then) {
+    const bool may_match =
+        id.kind == ObjectId::kRelation || (id.kind == ObjectId::kFunction && arguments != std::string::npos);
+    if (may_match && (object.name == pattern || fnmatch(glob.c_str(), object.name.c_str(), 0) == 0))
+      names.insert(object.name);
+  }
+  return names;
+}
 
 PrivilegePlan PlanPrivileges(const CatalogObjects& then, const Dependents& dependents,
                              const CatalogObjects& today, const RoleDefinitions& roles,

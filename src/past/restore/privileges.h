@@ -103,6 +103,10 @@ struct PrivilegePlan {
   std::vector<std::string> closed;  // The names of what is closed to somebody who has a grant on it.
 };
 
+// The relations and functions that the operator means. In a pattern, `*` stands for any text. One without a
+// schema is of `public`, and only one with a parenthesis matches functions.
+std::set<std::string> AllowedNames(const CatalogObjects& then, const std::string& pattern);
+
 // The privileges that today's give to the objects of the past, by the rules of docs/past.md. `allowed` names
 // the relations and functions that the operator has opened. `renamed` gives the name that an old role's OID
 // has today, if that is another. No I/O.

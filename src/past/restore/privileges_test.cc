@@ -188,5 +188,17 @@ TEST_F(JoinTest, APlainViewIsOnlyAsSafeAsWhatItShows) {
   EXPECT_EQ(ReadersOf(kView), "");
 }
 
+TEST(Privileges, APatternOpensFunctionsOnlyIfItHasAParenthesis) {
+  const CatalogObjects then = {{{ObjectId::kRelation, 20001}, {"public.sqlt_data_1"}},
+                               {{ObjectId::kRelation, 20002}, {"other.sqlt_data_2"}},
+                               {{ObjectId::kFunction, 20003}, {"public.sqlt_data_of(integer[])"}},
+                               {{ObjectId::kSchema, 20004}, {"public.sqlt_data_3"}}};
+  using Names = std::set<std::string>;
+  EXPECT_EQ(AllowedNames(then, "sqlt_data_*"), Names{"public.sqlt_data_1"});
+  EXPECT_EQ(AllowedNames(then, "*.sqlt_data_*"), (Names{"other.sqlt_data_2", "public.sqlt_data_1"}));
+  EXPECT_EQ(AllowedNames(then, "sqlt_*(integer[])"), Names{"public.sqlt_data_of(integer[])"});
+  EXPECT_EQ(AllowedNames(then, "public.sqlt_data_?"), Names{});
+}
+
 }  // namespace
 }  // namespace pgdiode

@@ -279,7 +279,7 @@ TEST(ScheduleTest, ASnapshotWaitsForItsTimeAndForEnoughWal) {
   const PastConfig config{.keep = 35 * 24h};
   EXPECT_FALSE(SnapshotIsDue(config, 14min, 1 << 30));
   EXPECT_TRUE(SnapshotIsDue(config, 15min, 1 << 30));
-  EXPECT_TRUE(SnapshotIsDue(config, 1min, uint64_t{20} << 30));
+  EXPECT_TRUE(SnapshotIsDue(config, 1min, uint64_t{2} << 30));
   EXPECT_FALSE(SnapshotIsDue(config, 23h, 1 << 20));
   EXPECT_TRUE(SnapshotIsDue(config, 24h, 1 << 20));
   EXPECT_FALSE(SnapshotIsDue(config, 100h, 0));

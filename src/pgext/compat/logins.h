@@ -58,6 +58,14 @@ inline bool ExchangeScram(Port& port, char* secret) {
 #endif
 }
 
+inline void ReportParameter(const char* name, const char* value) {
+  StringInfoData message;
+  pq_beginmessage(&message, 'S');
+  pq_send_ascii_string(&message, name);
+  pq_send_ascii_string(&message, value);
+  pq_endmessage(&message);
+}
+
 // As after a login with the user's password. A policy can read it as SYSTEM_USER.
 inline void NoteAuthenticated(Port& port) {
 #if PG_VERSION_NUM >= 160000

@@ -24,11 +24,22 @@ inline constexpr const char* kHubOptionsToScan =
 // The kinds of session. The hub writes the statements of the first, and the person those of a route.
 inline constexpr const char* kScanSession = "hub";
 inline constexpr const char* kRoutedSession = "route";
-// A route's word may go on with these: it has the strict port's promise; the mirror must log its statements.
+// A route's word may go on with these: it has the strict port's promise; it is to a server of the past; the
+// mirror must log its statements.
 inline constexpr const char* kStrictRoute = ",strict";
+inline constexpr const char* kPastRoute = ",past";
 inline constexpr const char* kLoggedRoute = ",logged";
 // At a route's login, the mirror reports this as a parameter, with pgdiode.state and pgdiode.reason.
 inline constexpr const char* kReplayedParameter = "pgdiode.replayed";  // The WAL position, in decimal.
+
+// A third kind only asks a mirror for a server of the past, whose moment is in this option.
+inline constexpr const char* kMomentSession = "moment";
+inline constexpr const char* kMomentOption = "pgdiode.moment";
+inline constexpr const char* kServesNoPast = "this mirror serves no past";  // Its error, if it has no vault.
+// That login reports the first parameter while it waits, and then the second: the server's port, a space and
+// a random word. The server reports its ticket too, since another may have got its port meanwhile.
+inline constexpr const char* kProgressParameter = "pgdiode.progress";
+inline constexpr const char* kTicketParameter = "pgdiode.ticket";
 
 // What a hub's statements call each member of a family of tables. See member_bounds.h.
 inline constexpr const char* kMemberAlias = "pgdiode member";

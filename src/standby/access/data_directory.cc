@@ -131,6 +131,7 @@ std::string Settings(const StandbyConfig& config, int major, const Limits& limit
   set("log_min_error_statement", "panic");  // Readers' queries are their own business.
   set("pgdiode.log_readers", config.log_readers);
   set("pgdiode.node", config.node_name);
+  set("pgdiode.moments_socket", config.moments_socket);
   // Those are only in the bulletin.
   for (const char* name : {kRefused, kPlant}) text += fmt::format("include_if_exists '{}'\n", name);
   for (const auto& [name, value] : config.settings) set(name, value);
@@ -139,7 +140,9 @@ std::string Settings(const StandbyConfig& config, int major, const Limits& limit
 
 // No start uses an earlier one's files, so nothing need be synced.
 std::string PastSettings(const PastInstance& past) {
-  return fmt::format("fsync = off\npgdiode.past_time = {}\n", QuoteForConf(past.time));
+  return fmt::format(
+      "fsync = off\npgdiode.past_time = {}\npgdiode.past_micros = {}\npgdiode.past_ticket = {}\n",
+      QuoteForConf(past.time), past.clock.time_since_epoch() / 1us, QuoteForConf(past.ticket));
 }
 
 }  // namespace

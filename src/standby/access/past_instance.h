@@ -26,7 +26,9 @@ class RightsOverride {
 
 // What makes a standby a server of the past: see docs/internals/restore.md.
 struct PastInstance {
-  std::string time;  // For SHOW pgdiode.past_time.
+  std::string time;    // For SHOW pgdiode.past_time.
+  WallTime clock;      // The same, for now().
+  std::string ticket;  // If it has one, it admits hubs and nobody else: see pgext/shared/hub_login.h.
   // Readies the data directory for a start, in place of the checks of a mirror's files. Returns the
   // descriptor of that start's SnapshotOverlay.
   std::function<Result<int>()> lay_out_files;

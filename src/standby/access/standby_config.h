@@ -34,6 +34,7 @@ struct StandbyConfig {
   Role role = kLive;
   std::string reader_group = "pgdiode_readers";  // A role made on the plant.
   std::vector<std::string> hub_roles;            // The readers that a hub may log in as.
+  std::string moments_socket;                    // Where a hub's session asks for a server of the past.
   KeyRing channel_keys{std::vector<Secret>()};   // A hub's keys are derived from these.
   std::string log_readers = "logins";            // Or "statements", or "none".
   std::string node_name;                         // For those records.

@@ -142,7 +142,7 @@ def test_each_refusal_names_its_cause(hub):
         refused(hub, name, f'database "{name}" does not exist\nHINT:  Give "historian" for all')
     refused(hub, "n" * 63 + ".strict", "at most 62 bytes")
     refused(hub, "north.audits", 'Only ".ordinary", ".strict" or ".audit"')
-    refused(hub, "north@2027-01-05 14:03-05", "cannot route a session to a past moment")
+    refused(hub, "north@2027-01-05 14:03-05", 'no mirror of historian "north" serves the past')
     refused(
         hub,
         "north",

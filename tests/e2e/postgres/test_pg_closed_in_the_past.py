@@ -245,6 +245,7 @@ def test_an_ordinary_past_stays_open_after_retention_and_a_deployment(start_lab)
     h.sync()
     expected = {
         "SELECT count(*) FROM good": 3,
+        "SELECT ARRAY[now(), current_timestamp, 'now', clock_timestamp()]": [then] * 4,
         "SELECT max FROM peaks": 100,
         "SELECT count(*) FROM readings_0": 50,
         "SELECT length(gen_random_bytes(4)) + upper(span(1, 2))": 6,

@@ -16,6 +16,18 @@ using PlantNow = std::function<Result<WallTime>()>;
 // for `plant_now`.
 Result<std::variant<WallTime, Lsn>> ParseRestoreTarget(std::string_view text, const PlantNow& plant_now);
 
+// What follows the @ in a route's name.
+struct NamedMoment {
+  std::variant<WallTime, Lsn> at;
+  uint32_t period = 0;  // As in RestoreTarget.
+
+  bool operator==(const NamedMoment&) const = default;
+};
+
+// The same forms, which "period 2" may follow.
+Result<NamedMoment> ParseNamedMoment(std::string text, const PlantNow& plant_now);
+std::string FormatMoment(const NamedMoment& moment);
+
 // As PostgreSQL prints it in UTC, with every microsecond: "2027-01-05 19:03:00.25+00".
 std::string FormatExactTime(WallTime time);
 

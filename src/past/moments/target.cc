@@ -1,4 +1,4 @@
-#include "past/restore/target.h"
+#include "past/moments/target.h"
 
 #include <fmt/chrono.h>
 
@@ -21,6 +21,7 @@ constexpr const char* kExamples =
     "give one like \"2027-01-05 14:03:00-05\", \"2027-01-05 14:03 America/New_York\", 2027-01-05T19:03:00Z, "
     "\"20 minutes ago\" or 2A/7F000000";
 constexpr std::string_view kMonths = "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec";
+constexpr std::string_view kOrdinal = "(?:st|nd|rd|th)?";
 
 auto AnyOf(std::string_view characters) {
   return [characters](char c) { return characters.find(c) != std::string_view::npos; };
@@ -47,10 +48,11 @@ std::optional<chrono::year_month_day> ExtractDate(std::string& text) {
   if (const auto iso = Extract(text, R"(^(\d{4})[-/](\d\d?)[-/](\d\d?)(?!\d))"))
     return date(iso->at(0), Number(iso->at(1)), iso->at(2));
   Extract(text, "^(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*");
-  if (const auto mail = Extract(text, fmt::format(R"(^(\d\d?)[ -]({})[a-z]*[ -](\d{{4}})(?!\d))", kMonths)))
+  if (const auto mail = Extract(
+          text, fmt::format(R"(^(\d\d?){}\.?[ -]({})[a-z]*,?[ -](\d{{4}})(?!\d))", kOrdinal, kMonths)))
     return date(mail->at(2), month(mail->at(1)), mail->at(0));
   // `date` prints the year after the zone.
-  const auto day = Extract(text, fmt::format(R"(^({})[a-z]* +(\d\d?)(?!\d))", kMonths));
+  const auto day = Extract(text, fmt::format(R"(^({})[a-z]*\.? +(\d\d?)(?!\d){})", kMonths, kOrdinal));
   const auto year = day ? Extract(text, R"((?:^| )(\d{4})(?!\d))") : std::nullopt;
   if (!year) return std::nullopt;
   return date(year->at(0), month(day->at(0)), day->at(1));
@@ -58,7 +60,8 @@ std::optional<chrono::year_month_day> ExtractDate(std::string& text) {
 
 // Since midnight.
 Result<std::optional<Duration>> ExtractTimeOfDay(std::string& text) {
-  const auto time = Extract(text, R"([ T_](\d\d?):(\d\d)(?::(\d\d)(?:[.,](\d+))?)?(?: *([ap])m\b)?)");
+  auto time = Extract(text, R"((?: at)?[ T_](\d\d?):(\d\d)(?::(\d\d)(?:[.,](\d+))?)?(?: *([ap])m\b)?)");
+  if (!time) time = Extract(text, R"((?: at)? (\d\d?)()()() *([ap])m\b)");
   if (!time) return std::nullopt;
   int64_t hour = Number(time->at(0));
   const std::string half = boost::to_lower_copy(time->at(4));
@@ -98,6 +101,20 @@ Result<WallTime> InNamedZone(WallTime local, const std::string& name, const Zone
                           WithOffset(local, offsets.at(1))));
 }
 
+// Its name may be in any letter case.
+std::optional<ZoneRules> FindZone(const std::string& name) {
+  Path path = "/usr/share/zoneinfo";
+  for (const Path& part : Path(name)) {
+    const std::vector<std::string> names = RealDisk().List(path).value_or(std::vector<std::string>());
+    const auto found = std::ranges::find_if(
+        names, [&](const std::string& each) { return boost::iequals(each, part.string()); });
+    if (found == names.end()) return std::nullopt;
+    path /= *found;
+  }
+  const auto rules = ParseZoneFile(RealDisk().ReadFile(path).value_or(""));
+  return rules ? std::optional(*rules) : std::nullopt;
+}
+
 Result<WallTime> InZone(WallTime local, std::string zone) {
   // Hours east. Those with several meanings, such as CST, CDT, PST, IST and BST, are left out.
   static const std::map<std::string, int> abbreviations = {
@@ -115,9 +132,12 @@ Result<WallTime> InZone(WallTime local, std::string zone) {
   }
   if (const auto known = abbreviations.find(boost::to_upper_copy(zone)); known != abbreviations.end())
     return local - known->second * 1h;
-  if (std::regex_match(zone, std::regex(R"(\w+(/[-+\w]+)*)"))) {
-    if (const auto rules = ParseZoneFile(RealDisk().ReadFile("/usr/share/zoneinfo/" + zone).value_or("")))
-      return InNamedZone(local, zone, *rules);
+  // That one is this machine's.
+  if (const auto rules = boost::iequals(zone, "localtime") ? std::nullopt : FindZone(zone))
+    return InNamedZone(local, zone, *rules);
+  if (std::regex_match(zone, std::regex(R"([01]?\d(:?[0-5]\d)?)"))) {
+    return Fail(fmt::format("the offset {} has no sign", zone),
+                "put + or - before it. In a URL, a + stands for a space, so write %2B");
   }
   // PostgreSQL takes UTC+2 for two hours west of Greenwich, and most people take it for east.
   return Fail(fmt::format("{} is not a time zone, or has more than one meaning", Quoted(zone)),
@@ -125,15 +145,28 @@ Result<WallTime> InZone(WallTime local, std::string zone) {
 }
 
 Result<WallTime> ParseTime(std::string text, const PlantNow& plant_now) {
-  static const std::map<char, Duration> units = {{'s', 1s}, {'m', 1min}, {'h', 1h}, {'d', 24h}};
-  if (const auto ago =
-          Extract(text, R"(^(\d{1,4}) *(s|secs?|seconds?|mins?|minutes?|m|h|hours?|d|days?) +ago$)"))
-    return chrono::floor<chrono::microseconds>(TRY(plant_now())) -
-           Number(ago->at(0)) * units.at(boost::to_lower_copy(ago->at(1))[0]);
+  static const std::map<char, Duration> units = {
+      {'s', 1s}, {'m', 1min}, {'h', 1h}, {'d', 24h}, {'w', 7 * 24h}};
+  if (const auto ago = Extract(
+          text,
+          R"(^(?:(\d{1,4}) *|an? +)(s|secs?|seconds?|mins?|minutes?|m|h|hours?|d|days?|weeks?) +ago$)")) {
+    const Result<WallTime> now = plant_now();
+    if (!now) {
+      return Fail("that counts from the plant's clock, and " + now.error().message,
+                  "give the time itself, with its zone");
+    }
+    return chrono::floor<chrono::microseconds>(*now) -
+           (ago->at(0).empty() ? 1 : Number(ago->at(0))) * units.at(boost::to_lower_copy(ago->at(1))[0]);
+  }
   if (const auto epoch = Extract(text, R"(^@?([1-3]\d{9})(?:\.(\d+))?$)"))
     return WallTime(Number(epoch->at(0)) * 1s + Fraction(epoch->at(1)));
   if (Extract(text, R"(^\d\d?[-/.]\d\d?[-/.]\d\d)"))
     return Fail("it may have the day or the month first", "put the year first, as in 2027-01-05");
+
+  if (Extract(text, R"(^(yesterday|today|last|now)\b)"))
+    return Fail("that may mean another day or moment to the plant than to you");
+  text = std::regex_replace(text, std::regex(R"(^(\d{4})(\d\d)(\d\d)[Tt](\d\d)(\d\d)(\d\d))"),
+                            "$1-$2-$3 $4:$5:$6");
 
   const std::optional<Duration> time_of_day = TRY(ExtractTimeOfDay(text));
   const std::optional<chrono::year_month_day> date = ExtractDate(text);
@@ -154,6 +187,18 @@ Result<std::variant<WallTime, Lsn>> ParseRestoreTarget(std::string_view text, co
   const Result<WallTime> time = WithHint(ParseTime(trimmed, plant_now), kExamples);
   if (time) return *time;
   return Fail(fmt::format("cannot restore {}: {}", Quoted(text), time.error().message), time.error().hint);
+}
+
+Result<NamedMoment> ParseNamedMoment(std::string text, const PlantNow& plant_now) {
+  const auto period = Extract(text, R"(\bperiod +([1-9]\d{0,8}) *$)");
+  return NamedMoment{TRY(ParseRestoreTarget(text, plant_now)),
+                     static_cast<uint32_t>(period ? Number(period->at(0)) : 0)};
+}
+
+std::string FormatMoment(const NamedMoment& moment) {
+  const WallTime* const time = std::get_if<WallTime>(&moment.at);
+  return (time != nullptr ? FormatExactTime(*time) : FormatLsn(std::get<Lsn>(moment.at))) +
+         (moment.period != 0 ? fmt::format(" period {}", moment.period) : "");
 }
 
 std::string FormatExactTime(WallTime time) {

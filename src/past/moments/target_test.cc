@@ -1,4 +1,4 @@
-#include "past/restore/target.h"
+#include "past/moments/target.h"
 
 #include <gmock/gmock.h>
 
@@ -41,6 +41,11 @@ TEST(RestoreTarget, ReadsATimeAsPeopleAndProgramsWriteIt) {
                            "January 5, 2027, 2:03 pm EST",
                            "05-Jan-2027 19:03:00 UTC",
                            "@1799175780",
+                           "2027-01-05 14:03 america/new_york",
+                           "20270105T190300Z",
+                           "Jan. 5th, 2027 at 2:03 pm EST",
+                           "5th January 2027 19:03 UTC",
+                           "an hour ago",
                            "1 hour ago",
                            "60min ago",
                            "3600 seconds ago"}) {
@@ -52,6 +57,15 @@ TEST(RestoreTarget, ReadsATimeAsPeopleAndProgramsWriteIt) {
   EXPECT_EQ(Read("2027-01-05 Europe/Berlin"), "2027-01-04 23:00:00+00");
   EXPECT_EQ(Read("2027-07-05 14:03 MET"), "2027-07-05 13:03:00+00");  // As PostgreSQL reads it.
   EXPECT_EQ(Read("2a/7F000000"), "2A/7F000000");
+  EXPECT_EQ(Read("2027-01-05 2pm EST"), "2027-01-05 19:00:00+00");
+  EXPECT_EQ(Read("2 weeks ago"), "2026-12-22 20:03:00+00");
+}
+
+TEST(RestoreTarget, APeriodMayFollowTheMomentOfARoute) {
+  for (const char* text :
+       {"2027-01-05 19:03:00+00", "2027-01-05 19:03:00.5+00 period 2", "2A/7F000000 period 12"})
+    EXPECT_EQ(FormatMoment(ParseNamedMoment(text, {}).value()), text);
+  EXPECT_FALSE(ParseNamedMoment("2A/7F000000 period 0", {}));
 }
 
 TEST(RestoreTarget, RefusesWhatCouldMeanTwoMoments) {
@@ -59,11 +73,12 @@ TEST(RestoreTarget, RefusesWhatCouldMeanTwoMoments) {
               AllOf(HasSubstr("no time zone"), HasSubstr("2027-01-05 14:03:00+00:00")));
   EXPECT_THAT(Read("2026-11-01 01:30 America/New_York"),
               AllOf(HasSubstr("occurred twice"), HasSubstr("01:30:00-04:00"), HasSubstr("01:30:00-05:00")));
+  EXPECT_THAT(Read("2027-01-05T14:03 01:00"), AllOf(HasSubstr("has no sign"), HasSubstr("%2B")));
   EXPECT_THAT(Read("01/05/2027 14:03 UTC"), HasSubstr("the day or the month first"));
   for (const char* text : {"2027-01-05-14:03", "2027-01-05+14:03", "2027-01-05-1403", "2027-01-05 -05"})
     EXPECT_THAT(Read(text), HasSubstr("a time of day or an offset"));
   for (const char* zone :
-       {"CST", "CDT", "PST", "IST", "UTC+2", "Mars/Olympus", "../../../etc/localtime", "+25"})
+       {"CST", "CDT", "PST", "IST", "UTC+2", "Mars/Olympus", "../../../etc/localtime", "localtime", "+25"})
     EXPECT_THAT(Read(std::string("2027-01-05 14:03 ") + zone), HasSubstr("is not a time zone, or has more"));
 }
 

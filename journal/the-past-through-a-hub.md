@@ -1,0 +1,42 @@
+# The past through a hub
+
+## The problem
+
+A question about last Tuesday needed an operator, a shell on the vault's machine and a free port, for each site. That server refused the hub, so people with a corporate account could not read it.
+Its `now()` was today's, so a view of recent rows gave none where the plant had shown 200. Each month that Ignition had pruned needed its own `--allow`.
+
+## Choices
+
+The losers were not built, except for a prototype where that is said.
+
+| Matter | Chosen | Rejected, and why |
+|---|---|---|
+| How a person names a moment | In the database's name | `SET pgdiode.as_of` would have to move a session to another server, and Grafana cannot run `SET` |
+| How the hub asks | By a login at the live standby, which checks its key and the role as for any route | A port and a protocol of its own, as the prototype in Python had, need their own authentication. The hub must not have the key of the nodes' channel |
+| When that login waits | At its first `ReadyForQuery` | Within the login's transaction it would hold a snapshot, and replay would wait for it or cancel it. Polling by SQL would fill the log of statements |
+| How the hub reaches the server | On a port of its own | A second relay in the live standby needs no port. But the session would end with each restart of that standby, and would reach the server by the private socket, where all are trusted |
+| Where a server runs | In a process of its own | As threads of the mirror, a crash or a leak would be the mirror's, and its priority could not be lowered as a whole |
+| How a server ends | Always by `SIGKILL` and a sweep | A clean stop saves nothing here, and would be a second path that a crash never takes |
+| Who parses the time | The mirror | In the server's process, two spellings of one moment would not share it, and a typing mistake would cost a place |
+| Memory | `RLIMIT_DATA` for each process, and a watch on the sum | A control group needs delegation, which a service in a container may lack |
+| Who may | Whoever has a route | A second grant would add little: today's rights already decide what is read, and `past.servers = 0` turns it off |
+
+## The clock
+
+| Option | Outcome |
+|---|---|
+| Replace `now()` | It misses `CURRENT_DATE`, `'yesterday'`, `age()` and TimescaleDB's planner, which read the transaction's start directly |
+| Freeze `gettimeofday()` in the shim | No timeout would fire, and `pg_sleep` would never end |
+| Shift `gettimeofday()` | `now()` would drift from the moment, so two runs of one report would differ |
+| **Set the transaction's start** | Chosen. It has to be repeated at each way into SQL, since no hook runs at that start |
+
+A stopped clock is also a way to old rights. A policy such as `USING (until > now())` counted as going by the row's own columns, and with the old clock it would show a row whose time has run out.
+So a view or policy that reads the clock proves nothing, which closes such a table in the past.
+
+## Traps
+
+- `plpgsql.h` redefines the domain of error messages. The extension is one translation unit, so a function could then catch the refusal of a closed table and go on to a short total. An existing test found that.
+- A port that is found free and then given to PostgreSQL can be taken in between. The mirror now binds it exclusively, allows reuse afterwards, and holds it for the server's life.
+- After a crash, another moment's server can have the port that the hub was just given. So each server reports a random ticket.
+- A `+` in a URL is a space, so `14:03+01` arrives as `14:03 01`. That is refused with `%2B` as its hint.
+- `localtime` was taken as a zone's name, and meant that of the mirror's machine.

@@ -1,0 +1,1 @@
+pgdiode_library(past_moments USES node TEST_USES testing)

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "base/disk.h"
+#include "base/net/endpoint.h"
+#include "past/moments/orders.h"
+
+namespace pgdiode::moments {
+
+// Ends every PostgreSQL that works within `directory`, and removes that.
+Result<> Sweep(const Path& directory);
+
+// A process that runs one server of the past, with its port and its directory. It is always ended by force,
+// so that a crash of the mirror leaves nothing that Sweep() does not remove. It dies with the thread that
+// started it.
+class ServerProcess {
+ public:
+  struct Setup {
+    Path config_file;
+    Path parent;  // Of its directory.
+    std::string host;
+    uint16_t first_port = 0;  // As in Config.
+  };
+
+  static Result<std::unique_ptr<ServerProcess>> Start(const Setup& setup, const NamedMoment& moment,
+                                                      const std::string& person);
+  ~ServerProcess();
+
+  uint16_t port() const { return port_; }
+  const std::string& ticket() const { return ticket_; }
+  // Readable when there is news for TakeReport().
+  const Fd& reports() const { return reports_; }
+  // Nothing if there is no further one yet. If the process has ended, one that says so.
+  std::optional<Report> TakeReport() const;
+
+ private:
+  ServerProcess() = default;
+
+  Fd port_holder_;
+  uint16_t port_ = 0;
+  std::string ticket_;
+  Path directory_;
+  Fd reports_;
+  pid_t pid_ = 0;
+};
+
+}  // namespace pgdiode::moments
