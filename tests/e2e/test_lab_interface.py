@@ -174,5 +174,6 @@ def test_the_demo_shows_lag_and_prints_a_psql_command_that_works():
         wait_for(shows_readings, "the printed command to show readings")
         rest = demo.stdout.read()
     assert demo.returncode == 0, rest
-    assert all(f"\n h{number} " in rest for number in (1, 2, 3)), rest
+    assert all(rest.count(f"\n h{number} ") == 2 for number in (1, 2, 3)), rest
+    assert "dbname='h3@" in rest and "(1 row)" in rest, rest
     assert "live" in rest and "commits reached every mirror, in order" in rest

@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import psutil
+from psycopg.conninfo import make_conninfo
 
 from lab import arguments, build, fleet
 from lab.historian import Historian
@@ -18,21 +19,41 @@ from lab.waiting import wait_for
 _QUERY = "SELECT ts, now() - ts AS age, value FROM readings WHERE tag = {} ORDER BY ts DESC LIMIT 5"
 _BUSIEST = "SELECT mode() WITHIN GROUP (ORDER BY tag) FROM (SELECT tag FROM readings LIMIT 10000) AS sample"
 _ACROSS = (
-    "SELECT historian, count(*) AS readings, now() - max(ts) AS age FROM readings"
+    "SELECT historian, count(*) AS readings, max(ts) AS newest FROM readings"
     " WHERE ts > now() - interval '10 s' GROUP BY 1 ORDER BY 1"
 )
+_TAGS = """
+CREATE TABLE tags AS
+  SELECT id, format('BAY%s.%s', id / 4, (ARRAY['MW', 'MVAR', 'KV', 'AMPS'])[id % 4 + 1]) AS name
+  FROM generate_series(1, 20000) id;
+ALTER TABLE tags ADD PRIMARY KEY (id)"""
+_JOIN = (
+    "SELECT r.historian, count(*) AS readings, round(max(value)) AS peak FROM readings r"
+    " JOIN tags t ON (t.historian, t.id) = (r.historian, r.tag)"
+    " WHERE name LIKE '%.MW' AND ts > now() - interval '10 s' GROUP BY 1 ORDER BY 1"
+)
+_THEN = "SELECT now(), count(*) AS readings, max(ts) FROM readings WHERE ts > now() - interval '10 s'"
+
+
+def show_query(lab: Lab, heading: str, dsn: str, query: str, rows: int) -> None:
+    def answer() -> str:
+        """Empty until the hub has followed every plant's new table, and the vault has the moment."""
+        psql = [str(Path(lab.options.pg_bin, "psql")), "-X", dsn, "-c", query]
+        table = subprocess.run(psql, capture_output=True, text=True).stdout
+        return table if f"({rows} row" in table else ""
+
+    print(f'{heading}:\n\n  psql "{dsn}" \\\n    -c "{query}"\n', flush=True)
+    print(wait_for(answer, "the hub's answer", 180, interval=0.3), end="")
 
 
 def ask_the_hub(lab: Lab) -> None:
-    def answer() -> str:
-        """Empty until the hub has followed every plant's new table."""
-        psql = [str(Path(lab.options.pg_bin, "psql")), "-X", lab.hubs[0].dsn, "-c", _ACROSS]
-        table = subprocess.run(psql, capture_output=True, text=True).stdout
-        return table if f"({len(lab.historians)} row" in table else ""
-
-    print("The hub answers for all historians at once:\n")
-    print(f'  psql {shlex.quote(lab.hubs[0].dsn)} \\\n    -c "{_ACROSS}"\n', flush=True)
-    print(wait_for(answer, "the hub to show every plant's readings", interval=0.3), end="")
+    dsn, everybody, last = lab.hubs[0].dsn, len(lab.historians), lab.historians[-1]
+    show_query(lab, "The hub answers for all historians at once", dsn, _ACROSS, everybody)
+    show_query(lab, "Each plant's mirror joins its own tags", dsn, _JOIN, everybody)
+    last.mirrors[0].wait_until(lambda status: status["past"]["until_ms"], "have a snapshot", 180)
+    moment = last.primary.value("SELECT clock_timestamp()::timestamptz(3)::text")
+    then = make_conninfo(dsn, dbname=f"{last.name}@{moment}")
+    show_query(lab, f"{last.name} has a vault, so any moment of its past is a database too", then, _THEN, 1)
 
 
 def introduce(lab: Lab, page: str) -> None:
@@ -81,6 +102,11 @@ def main() -> int:
     args = parser.parse_args()
     if args.baseline or not args.mirrors:
         args.hubs = 0
+    if args.hubs:
+        vault = {"keep_days": 1, "max_gb": 4, "server_memory_mb": 256}
+        args.set = [
+            (f"h{args.historians}-mirror-1.past.{key}", value) for key, value in vault.items()
+        ] + args.set
 
     build.program("pgdiode-load")
     print("Starting plants, diodes, receivers, mirrors and a hub.", flush=True)
@@ -90,6 +116,8 @@ def main() -> int:
         page = stack.enter_context(fleet.serve(lab.fleet_file))[0] if lab.historian.mirrors else ""
         historian = lab.historian
         rate = args.wal_mb_s
+        for each in lab.historians:
+            each.primary.sql(_TAGS)
         for other in lab.historians[1:]:
             stack.enter_context(
                 Load(other, wal_mb_s=rate / 10, seed=args.seed + int(other.name[1:]), retain_seconds=60)
