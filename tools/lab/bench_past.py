@@ -21,7 +21,7 @@ from lab.options import Options
 from lab.waiting import LabError, wait_for
 
 _PATIENCE = 3600
-_PEAK_MB_S = 50
+PEAK_MB_S = 50
 
 
 @contextlib.contextmanager
@@ -35,7 +35,7 @@ def plant(args: argparse.Namespace, mirrors: int) -> Iterator[Lab]:
         primary_settings={"max_wal_size": "3GB", "checkpoint_timeout": "30min"},
         config={
             "sender": {"copy.max_mb_per_s": 300},
-            "h1-mirror-1": {"past.keep_days": 35, "past.snapshot_minutes": 600},
+            "h1-mirror-1": {"past.keep_days": 35, "past.snapshot_minutes": 600, "past.snapshot_wal_gb": 1000},
         },
     )
     lab = Lab.create(Path(args.dir, "lab"), options)
@@ -48,7 +48,7 @@ def plant(args: argparse.Namespace, mirrors: int) -> Iterator[Lab]:
 
 def write_wal(historian: Historian, megabytes: float, seed: int) -> None:
     query, start = "SELECT pg_current_wal_lsn() - %s::pg_lsn", historian.primary.lsn()
-    with Load(historian, wal_mb_s=_PEAK_MB_S, writers=4, seed=seed) as load:
+    with Load(historian, wal_mb_s=PEAK_MB_S, writers=4, seed=seed) as load:
         wait_for(
             lambda: float(historian.primary.value(query, start)) >= megabytes * 1e6, "the WAL", _PATIENCE
         )
@@ -178,7 +178,7 @@ def measure_lag(args: argparse.Namespace) -> None:
         lab.start()
         lab.wait_until_ready()
         began, start = time.monotonic(), h.primary.lsn()
-        with Load(h, h.mirrors, wal_mb_s=_PEAK_MB_S, seed=args.seed) as load:
+        with Load(h, h.mirrors, wal_mb_s=PEAK_MB_S, seed=args.seed) as load:
             for third in (1, 2, 3):
                 time.sleep(max(0, began + args.seconds * third / 3 - time.monotonic()))
                 if third < 3:
