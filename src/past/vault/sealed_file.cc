@@ -122,10 +122,10 @@ Result<> SealedWriter::Finish(ByteView trailer) {
   ByteWriter(end).U32(size_);
   TRY(Append(end));
   TRY(file_->Sync());
-  TRY(store_.disk->Rename(draft_, path_));
-  TRY(store_.disk->SyncDirectory(path_.parent_path()));
+  // First, since a crash must leave no file in place whose sum is unlisted.
   if (store_.finished) store_.finished(path_.lexically_relative(store_.directory), sum_.value());
-  return {};
+  TRY(store_.disk->Rename(draft_, path_));
+  return store_.disk->SyncDirectory(path_.parent_path());
 }
 
 Result<SealedReader> SealedReader::Open(const Period& period, const std::string& name, const char* suffix) {

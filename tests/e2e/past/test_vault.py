@@ -59,8 +59,11 @@ def test_one_span_outlasts_kills_and_a_new_database_and_a_copy_of_the_vault_show
     listed = pgdiode(lab, "past", "--vault", copy, "--keys", h.key_file("mirror")).stdout
     assert listed == mirror.run("past").stdout and "Period 1" in listed
     assert verify(lab, copy) == []
-    sums = ["sha256sum", "--check", "--ignore-missing", mirror.data_dir / "vault.sha256"]
-    assert ".wal: OK" in subprocess.check_output(sums, cwd=copy, text=True)
+    # A file that is written again after a kill has two lines, and `sha256sum --check` would fail the first.
+    listed = set((mirror.data_dir / "vault.sha256").read_text().splitlines())
+    files = sorted({line[66:] for line in listed if (copy / line[66:]).exists()})
+    sums = subprocess.check_output(["sha256sum", *files], cwd=copy, text=True).splitlines()
+    assert set(sums) <= listed and any(file.endswith(".wal") for file in files)
 
 
 @pytest.mark.parametrize("copy_is_held", [True, False], ids=["copy_held", "copy_evicted"])
