@@ -29,8 +29,7 @@ bool IsTooOld(const Entry& entry) {
 }
 
 // The planner opens every index of a table. The count may include the session's last few transactions.
-bool HasScanned(const Entry& entry) {
-  const Oid index = RelationOfFile(entry.tablespace, entry.relation);
+bool HasScanned(Oid index) {
   return HasOpened(index) && (!pgstat_track_counts ||
                               DirectFunctionCall1(pg_stat_get_xact_numscans, ObjectIdGetDatum(index)) > 0);
 }
@@ -78,11 +77,21 @@ bool BeganAfterWritersWereLockedOut(const Entry& entry, Oid table) {
   });
 }
 
+// The planner keeps its lock on every index of a table, but only the executor keeps one open.
+bool IsOpenInQuery(Oid index) {
+  Relation opened = RelationIdGetRelation(index);
+  if (opened == nullptr) return false;
+  const bool by_another = opened->rd_refcnt > 1;
+  RelationClose(opened);
+  return by_another;
+}
+
 // No lock is kept on a TOAST table or its index.
 bool NeedsOlderFile(const Entry& entry) {
-  if (entry.tablespace != 0) return false;
+  if (entry.tablespace != 0 || entry.peril == Entry::kNothing) return false;
   const Oid owner = OwnerOfToast(entry.relation);
   if (!HasOpened(entry.relation) && (owner == 0 || !HasOpened(owner))) return false;
+  if (entry.peril == Entry::kScanning && owner == 0 && !IsOpenInQuery(entry.relation)) return false;
   return !BeganAfterWritersWereLockedOut(entry, owner != 0 ? owner : TableOf(entry.relation));
 }
 
@@ -169,8 +178,13 @@ void CheckRangeTable(List* range_table) {
 // A later rebuild into a new file cannot reach it.
 void CheckStartedQuery() { Check(NeedsOlderFile); }
 
+// An extension's node may open a new index only as it runs.
 void CheckRunQuery() {
-  Check([](const Entry& entry) { return entry.tablespace != 0 && HasScanned(entry); });
+  Check([](const Entry& entry) {
+    if (entry.tablespace != 0) return HasScanned(RelationOfFile(entry.tablespace, entry.relation));
+    return entry.peril == Entry::kScanning && HasScanned(entry.relation) &&
+           !BeganAfterWritersWereLockedOut(entry, TableOf(entry.relation));
+  });
 }
 
 void CheckFunctionCall(Oid function) {

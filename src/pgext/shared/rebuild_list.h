@@ -28,6 +28,8 @@ struct RebuildList {
     uint32_t locked_after;
     uint32_t locked_file;
     bool only_copies;  // Each file that `author` made holds the same rows as the one that it replaces.
+    // What a transaction that is too old must not do with the relation.
+    enum Peril : uint8_t { kOpening, kScanning, kNothing } peril;
   };
 
   void Post(const Entry& entry) {

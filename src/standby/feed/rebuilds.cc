@@ -190,7 +190,12 @@ RebuildFinder::Deeds RebuildFinder::Conclude(uint32_t xid, const TransactionEnd&
 std::optional<Rebuild> RebuildFinder::Judge(const Deeds& deeds, const TransactionEnd& end, Moment after,
                                             Moment at) {
   const Invalidations invalid(end.invalidations, format_);
-  Moment safe_from = LastRebuiltFile(deeds, end, invalid);
+  Moment safe_from;
+  std::set<uint32_t> rebuilt;
+  for (const auto& [number, created] : RebuiltFiles(deeds, end, invalid)) {
+    safe_from = std::max(safe_from, created);
+    rebuilt.insert(number);
+  }
   for (const auto& [number, file] : deeds.files) {
     if (!file.dropped && file.database == end.database && invalid.CreatesOrDropsTable(number))
       whole_.NoteCreated(end.database, number);
@@ -221,6 +226,10 @@ std::optional<Rebuild> RebuildFinder::Judge(const Deeds& deeds, const Transactio
   if (!plans && LocksOnlyCatalogs(deeds)) safe_from.position = 0;
   const bool shared =
       std::ranges::any_of(deeds.files, [](const auto& file) { return file.second.database == 0; });
+  const bool only_new_indexes =
+      !plans && !rows_go && !deeds.partial && std::ranges::all_of(rebuilt, [&](uint32_t number) {
+        return invalid.ChangesIndex(number) && deeds.locks.contains(number);
+      });
   return Rebuild{
       .after = after.position,
       .end = at.position,
@@ -232,7 +241,8 @@ std::optional<Rebuild> RebuildFinder::Judge(const Deeds& deeds, const Transactio
       .author = at.commit,
       .relations = invalid.Affected(),
       .locked_out = plans || rows_go ? std::map<uint32_t, FileUnderLock>() : WhenLockedOut(deeds, end),
-      .only_copies = only_copies};
+      .only_copies = only_copies,
+      .new_indexes = only_new_indexes ? rebuilt : std::set<uint32_t>()};
 }
 
 // A lock on a table keeps its writers out. So does the ShareLock, which is not logged, that index_create()
@@ -271,18 +281,18 @@ bool RebuildFinder::LocksOnlyCatalogs(const Deeds& deeds) {
 
 // Whoever deleted a row that such a file lacks had committed before it was created, since writers are locked
 // out.
-Moment RebuildFinder::LastRebuiltFile(const Deeds& deeds, const TransactionEnd& end,
-                                      const Invalidations& invalid) const {
-  Moment last;
+std::map<uint32_t, Moment> RebuildFinder::RebuiltFiles(const Deeds& deeds, const TransactionEnd& end,
+                                                       const Invalidations& invalid) const {
+  std::map<uint32_t, Moment> rebuilt;
   for (const auto& [number, file] : deeds.files) {
     const uint32_t table = invalid.TableOfNewIndex(number);
     const bool harmless = invalid.ChangesIndex(number)
                               ? deeds.files.contains(table) || whole_.Contains(end.database, table)
                               : invalid.CreatesOrDropsTable(number);
     if (!harmless && !file.sequence && !file.dropped && (file.database == end.database || file.database == 0))
-      last = std::max(last, file.created);
+      rebuilt[number] = file.created;
   }
-  return last;
+  return rebuilt;
 }
 
 // As after VACUUM FULL or REINDEX. A table that is new and has an index is a copy's TOAST table, which is

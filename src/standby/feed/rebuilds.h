@@ -34,6 +34,8 @@ struct Rebuild {
   // of an index's table, if the file is that index's.
   std::map<uint32_t, FileUnderLock> locked_out;
   bool only_copies = false;  // It replaces files, and each new one holds the same rows as the old.
+  // If it has only built indexes that are new, those. A query that scans none of them has nothing to fear.
+  std::set<uint32_t> new_indexes;
 };
 
 // Finds those records. Most are commits. When the plant builds a table or an index anew, it leaves out the
@@ -81,7 +83,8 @@ class RebuildFinder {
   std::optional<Rebuild> FindAtEnd(const WalRecord& record, ByteView bytes, Lsn after);
   Deeds Conclude(uint32_t xid, const TransactionEnd& end, std::optional<Moment> committed);
   std::optional<Rebuild> Judge(const Deeds& deeds, const TransactionEnd& end, Moment after, Moment at);
-  Moment LastRebuiltFile(const Deeds& deeds, const TransactionEnd& end, const Invalidations& invalid) const;
+  std::map<uint32_t, Moment> RebuiltFiles(const Deeds& deeds, const TransactionEnd& end,
+                                          const Invalidations& invalid) const;
   static std::map<uint32_t, FileUnderLock> WhenLockedOut(const Deeds& deeds, const TransactionEnd& end);
   static bool HasOnlyCopies(const Deeds& deeds, const Invalidations& invalid);
   static bool LocksOnlyCatalogs(const Deeds& deeds);

@@ -59,7 +59,8 @@ bool RebuildGuard::Post(const Rebuild& rebuild, const Shared& shared) {
            .locked_from = 0,
            .locked_after = 0,
            .locked_file = 0,
-           .only_copies = rebuild.only_copies};
+           .only_copies = rebuild.only_copies,
+           .peril = RebuildList::Entry::kOpening};
   if (any) return list_.Post(entry), true;
   for (const uint32_t relation : rebuild.relations) {
     const FileUnderLock file =
@@ -68,6 +69,9 @@ bool RebuildGuard::Post(const Rebuild& rebuild, const Shared& shared) {
     entry.locked_from = file.created.position;
     entry.locked_after = file.created.commit;
     entry.locked_file = file.number;
+    if (!rebuild.new_indexes.empty())
+      entry.peril = rebuild.new_indexes.contains(relation) ? RebuildList::Entry::kScanning
+                                                           : RebuildList::Entry::kNothing;
     list_.Post(entry);
   }
   return true;

@@ -47,9 +47,12 @@ TEST_F(RebuildGuardTest, ALiveMirrorEndsOnlyTheSnapshotsFromBeforeTheBuild) {
   Connection newer = Report();
   ASSERT_TRUE(builder.Query("COMMIT"));
   ASSERT_TRUE(Replays(Ship()));
-  EXPECT_FALSE(older.Query("SELECT count(*) FROM u"));
-  EXPECT_EQ(Answer(newer, "SELECT count(*) FROM u"), "60");
-  EXPECT_EQ(Answer(no_snapshot, "SELECT count(*) FROM u"), "60");
+  EXPECT_EQ(Answer(older, "SELECT count(*) FROM u"), "100");
+  for (Connection* session : {&older, &newer, &no_snapshot})
+    ASSERT_TRUE(session->Query("SET enable_seqscan = off"));
+  EXPECT_TRUE(Conflicts(older, "DECLARE c CURSOR FOR SELECT count(*) FROM u WHERE n > 0"));
+  EXPECT_EQ(Answer(newer, "SELECT count(*) FROM u WHERE n > 0"), "60");
+  EXPECT_EQ(Answer(no_snapshot, "SELECT count(*) FROM u WHERE n > 0"), "60");
 }
 
 TEST_F(RebuildGuardTest, AnOlderTransactionFailsOnlyIfItOpensWhatWasRebuilt) {
@@ -255,6 +258,8 @@ TEST_F(RebuildGuardTest, ARangeThatIsSummarizedUnderARunningQueryFailsItOnlyIfIt
 }
 
 TEST_F(RebuildGuardTest, AStatementThatWaitsForTheLockIsSparedOnlyIfItsSnapshotIsYetToCome) {
+  plant_.Sql("CREATE INDEX ON u (n)");
+  Ship();
   ASSERT_TRUE(Opens());
   Connection plain = Login("alice").value();
   Connection report = Begin("SET default_transaction_isolation = 'repeatable read'");
@@ -269,7 +274,7 @@ TEST_F(RebuildGuardTest, AStatementThatWaitsForTheLockIsSparedOnlyIfItsSnapshotI
   Connection onlooker = Login("alice").value();
   while (Answer(onlooker, "SELECT count(*) FROM pg_locks WHERE NOT granted") != "3" && !HasFailure())
     Sleep(10ms, {});
-  EXPECT_TRUE(builder.Query("DELETE FROM u WHERE n <= 40; CREATE INDEX ON u (n); COMMIT"));
+  EXPECT_TRUE(builder.Query("DELETE FROM u WHERE n <= 40; REINDEX TABLE u; COMMIT"));
   EXPECT_TRUE(Replays(Ship()));
 }
 

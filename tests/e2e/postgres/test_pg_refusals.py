@@ -51,7 +51,7 @@ def test_no_handler_hides_a_conflict_with_a_rebuild(plant):
     seasoned.execute("ROLLBACK")
     for session in sessions:
         session.execute(OLDER)
-    h.primary.sql("CREATE INDEX ON t (n)")
+    h.primary.sql("VACUUM FULL t")
     h.sync()
     assert outcome_in(plain, handled(TOTAL)) == "FATAL 40001"
     assert outcome_in(planned, "EXPLAIN SELECT folded()") == "FATAL 40001"
