@@ -55,7 +55,7 @@ Result<int> ShowStatus(const Options& options) {
     if (fleet.members.empty())
       return Fail(fmt::format("{} lists no historian \"{}\"", options.config, options.historian));
   }
-  std::vector<Report> reports(CountReports(fleet));
+  std::vector<Report> reports(ListReporters(fleet).size());
   PollReports(fleet, FromSeconds(options.timeout), std::nullopt,
               [&](size_t index, Json report) { reports[index] = std::make_shared<Json>(std::move(report)); });
   const Json whole = FleetSnapshot(reports).ToJson();

@@ -45,8 +45,12 @@ frontend readers
     tcp-request content set-var(txn.cancel) req.payload(0,0) if cancel {{ req.len ge 16 }}
     tcp-request content use-service lua.cancel if {{ var(txn.cancel) -m found }}
     tcp-request content accept if checked {{ req.len ge 8 }}
-    # A probe, such as the fleet page's, ends its stream at once. That needs no mirror.
-    tcp-request content reject if WAIT_END {{ req.len eq 0 }} {{ date(0,ms),sub(sess.began) lt 1500 }}
+    # A probe, such as the fleet page's, ends its stream at once. It gets a byte if no mirror would take it.
+    acl empty req.len eq 0
+    acl early date(0,ms),sub(sess.began) lt 1500
+    tcp-request content set-log-level silent if WAIT_END empty early
+    tcp-request content use-service lua.no_mirror if WAIT_END empty early {{ so_name,nbsrv eq 0 }}
+    tcp-request content reject if WAIT_END empty early
     tcp-request content accept if WAIT_END
     use_backend %[so_name]
 )";
@@ -91,6 +95,12 @@ backend ready
 constexpr const char* kCancelScript =
 #include "cancel_script.inc"
     ;
+
+constexpr const char* kProbeScript = R"lua(-- For HAProxy. It tells a probe that the port leads to no mirror.
+core.register_service("no_mirror", "tcp", function(applet)
+    applet:send("-")
+end)
+)lua";
 
 constexpr const char* kAddressScript =
     R"lua(-- For HAProxy. It follows the addresses that the site's service finds for the mirrors' names.
@@ -166,7 +176,8 @@ std::string Backends(const SiteHistorian& historian, Balancer::NamedServers& nam
 }  // namespace
 
 Balancer Balancer::Of(const SiteHistorian& historian, const SiteService& service, const Path& state_dir) {
-  Balancer balancer{.scripts = {{"balancer/cancel.lua", kCancelScript}}};
+  Balancer balancer{
+      .scripts = {{"balancer/cancel.lua", kCancelScript}, {"balancer/probe.lua", kProbeScript}}};
   const std::string backends = Backends(historian, balancer.named_servers);
   std::string scripts;
   if (!balancer.named_servers.empty()) {

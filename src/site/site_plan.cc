@@ -73,6 +73,7 @@ Fleet SitePlan::ToFleet() const {
         fleet.members.push_back(
             {historian.name, role, service.Reached("status_listen"),
              role == "mirror" ? service.values.Text("name") : "receiver " + service.machine->name});
+        if (role == "mirror") fleet.members.back().listen = service.Reached("postgres.listen");
       } else if (service.kind == &Kinds().balancer && service.values.Has("ordinary_listen")) {
         // Any machine may ask for the status, and a loopback address would lead each to itself.
         const Endpoint address = service.Reached("ordinary_listen");

@@ -86,9 +86,9 @@ class Target {
   void Probe() {
     ErrorCode ignored;
     socket_.shutdown(Tcp::socket::shutdown_send, ignored);
-    socket_.async_read_some(asio::buffer(&ignored_byte_, 1), Then([this](const ErrorCode&) {
+    socket_.async_read_some(asio::buffer(&first_byte_, 1), Then([this](const ErrorCode& error) {
                               Close();
-                              Finish(std::string());
+                              Finish(std::string(error ? 0 : 1, first_byte_));
                             }));
   }
 
@@ -170,7 +170,7 @@ class Target {
   uint64_t connects_ended_ = 0;
   Instant began_;
   bool reused_ = false;
-  char ignored_byte_ = 0;
+  char first_byte_ = 0;
 };
 
 }  // namespace

@@ -17,8 +17,8 @@ struct PollPlan {
   std::optional<Duration> interval;  // Without it, each server is asked once.
   size_t max_bytes = 256 << 10;      // Of an answer.
   // Servers of any protocol, whose indexes follow those of `servers`. They are sent only the end of the
-  // stream, and answer by closing the connection. For a frozen one, the kernel accepts it and no more
-  // happens.
+  // stream, and answer by closing the connection, or with a byte. For a frozen one, the kernel accepts it and
+  // no more happens.
   std::vector<Endpoint> probed;
 };
 

@@ -14,7 +14,8 @@ struct Fleet {
     std::string historian;  // Empty for a hub, or if any node will do.
     std::string role;       // Empty if any node will do.
     Endpoint address;
-    std::string name;  // For a node that gives none, or does not answer. It may be empty.
+    std::string name;                // For a node that gives none, or does not answer. It may be empty.
+    std::optional<Endpoint> listen;  // Likewise, for readers.
   };
 
   std::optional<Endpoint> listen;

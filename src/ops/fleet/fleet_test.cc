@@ -90,7 +90,8 @@ TEST(SummaryTest, SilenceIsOneProblemAndShowsNeitherLossNorHoles) {
                        {"holes", {{"count", 0}, {"bytes", 0}}},
                        {"link", {{"recent", {{"loss_ratio", 0}}}}}};
   Json summary = Sum({Node("receiver", "stale", silent), Mirror("a", "stale", 9, silent)});
-  EXPECT_EQ(summary["problems"], Json::parse(R"([{"text": "stale: cut", "nodes": ["a", "receiver a:1"]}])"));
+  EXPECT_EQ(summary["problems"],
+            Json::parse(R"([{"text": "stale: cut", "nodes": ["a", "receiver a:1"], "state": "stale"}])"));
   EXPECT_EQ(summary["plant"]["state"], "silent");
   EXPECT_TRUE(summary["link"].is_null() && summary["holes"].is_null());
 }
@@ -107,6 +108,49 @@ TEST(SummaryTest, AReceiverHasOneNameThoughItsPeersKnowAnotherPort) {
   Json summary = Sum({Node("receiver", "live", {{"listen", "a:22"}}),
                       Mirror("m", "live", 0, {{"trouble", "receiver a:22: reset; receiver a:222: reset"}})});
   EXPECT_EQ(summary["problems"][0]["text"], "receiver a:1: reset; receiver a:222: reset");
+}
+
+TEST(SummaryTest, ReadersAreRefusedUnlessSomeBalancerLeadsToAMirror) {
+  const Json mirror = Mirror("a", "live", 0.2, {{"listen", "a:2"}});
+  Json summary = Sum({Dead("receiver"), Mirror("b", "halted", 9), mirror, Dead("balancer")});
+  EXPECT_EQ(summary["readers"]["refused"], true);
+  EXPECT_EQ(summary["problems"][0]["nodes"], Json::array({"balancer b:2"}));
+  EXPECT_EQ(summary["problems"][1]["nodes"][0], "b");
+  EXPECT_EQ(Sum({mirror, Node("balancer", "live", {{"open", false}})})["readers"]["refused"], true);
+  summary = Sum({mirror, Dead("balancer"), Node("balancer", "live", {{"open", true}})});
+  EXPECT_EQ(summary["readers"], Json::parse(R"({"mirrors": 1, "serving": 1, "addresses": ["a:1"],
+                                                "refused_at": ["b:2"], "refused": false})"));
+}
+
+TEST(OnsetsTest, AProblemDatesFromTheNodeThatHasHadItLongest) {
+  const auto dead = [](const char* name, const char* since, const char* reason = "refused") {
+    return Node("receiver", "unreachable",
+                {{"name", name}, {"unreachable_since", since}, {"reason", reason}});
+  };
+  const auto warning = [](const char* text) { return Mirror("m", "live", 0, {{"warnings", {text}}}); };
+  Onsets onsets;
+  const auto problems_of = [&](const std::vector<Json>& nodes) {
+    Json summary = Sum(nodes);
+    onsets.Date(summary);
+    return summary["problems"];
+  };
+  EXPECT_EQ(problems_of({warning("9 s late")})[0]["since"]["or_earlier"], true);
+  Json problems = problems_of({dead("b", "2026-02"), dead("a", "2026-03"), warning("10 s late")});
+  EXPECT_EQ(problems[0]["since"], Json::parse(R"({"time": "2026-02", "or_earlier": false})"));
+  EXPECT_EQ(problems[1]["since"]["or_earlier"], true);
+  problems = problems_of({dead("a", "", "silent"), warning("its disk is full")});
+  EXPECT_EQ(problems[0]["since"]["time"], "2026-03");
+  EXPECT_EQ(problems[1]["since"]["or_earlier"], false);
+}
+
+TEST(SummaryTest, AHubNamesMirrorsAndKeepsAllItsProblems) {
+  const Json hub =
+      Node("hub", "live", {{"historian", ""}, {"warnings", {"a", "b", "c", "mirror a:2: refused"}}});
+  const std::array reports = {std::make_shared<const Json>(Mirror("m", "live", 0, {{"listen", "a:2"}})),
+                              std::make_shared<const Json>(hub)};
+  Json summary = FleetSnapshot(reports).ToJson()["hubs"][0];
+  EXPECT_EQ(summary["more_problems"], 1);
+  EXPECT_EQ(summary["further_problems"][0]["text"], "mirror m of h1: refused");
 }
 
 TEST(ReportTest, ANodeThatListensEverywhereIsFoundWhereItsStatusIs) {

@@ -33,7 +33,7 @@ Json ForOverview(Json summary) {
 }  // namespace
 
 Monitor::Monitor(Fleet fleet, const Monitor* before)
-    : fleet_(std::move(fleet)), heard_(CountReports(fleet_)) {
+    : fleet_(std::move(fleet)), heard_(ListReporters(fleet_).size()) {
   for (const Fleet::Member& member : fleet_.members) {
     if (member.role == "hub") continue;
     const auto [entry, is_new] = pasts_.try_emplace(member.historian);
@@ -44,6 +44,16 @@ Monitor::Monitor(Fleet fleet, const Monitor* before)
     past.number = pasts_.size() - 1;
     for (const auto& [name, span] : kSpans) past.spans.try_emplace(name, span);
   }
+  if (before == nullptr) return;
+  hub_onsets_ = before->hub_onsets_;
+  const auto identity = [](const Fleet::Member& member) {
+    return std::tuple(member.historian, member.role, member.address.Text(), member.name);
+  };
+  std::map<decltype(identity({})), Heard> known;
+  for (size_t index = 0; const Fleet::Member& member : ListReporters(before->fleet_))
+    known[identity(member)] = before->heard_.at(index++);
+  for (size_t index = 0; const Fleet::Member& member : ListReporters(fleet_))
+    heard_.at(index++) = known[identity(member)];
 }
 
 void Monitor::Note(size_t member, Json report, Instant now) {
@@ -74,28 +84,33 @@ void Monitor::Tick(Instant now) {
 }
 
 void Monitor::Amend(Json& summary) {
-  const std::string name = TextAt(summary, "name");
-  if (Is(summary["nodes"].back(), "role", "receiver")) {
+  if (Is(summary, "role", "hub")) return hub_onsets_[TextAt(summary, "address")].Date(summary);
+  const auto lists = [&](const char* role) {
+    return std::ranges::any_of(summary["nodes"], [&](const Json& node) { return Is(node, "role", role); });
+  };
+  if (lists("receiver") && !lists("mirror")) {
     summary["problems"].push_back({{"text", "no mirror is listed, so nobody knows what readers get"},
                                    {"nodes", Json::array({"fleet file"})},
                                    {"hint", "list this historian's mirrors"}});
     if (Is(summary, "state", "live")) summary["state"] = "degraded";
   }
 
-  Past& past = pasts_.at(name);
-  const Health health = Is(summary, "state", "live")       ? Health::kLive
-                        : Is(summary, "state", "degraded") ? Health::kDegraded
-                                                           : Health::kNotCurrent;
-  if (past.health != health) {
+  Past& past = pasts_.at(TextAt(summary, "name"));
+  past.onsets.Date(summary);
+  const bool current = Is(summary, "state", "live") || Is(summary, "state", "degraded");
+  if (past.current != current) {
     // Data stops being current when the trouble begins, which may be before we began to watch.
     constexpr double kOldestData = 1e9;
-    const double age = health == Health::kNotCurrent ? NumberAt(summary, "data_age_seconds").value_or(0) : 0;
+    const double age = current ? 0 : NumberAt(summary, "data_age_seconds").value_or(0);
     const Duration known = FromSeconds(std::clamp(age, 0.0, kOldestData));
-    past.change_seen = std::exchange(past.health, health).has_value();
+    past.change_seen = std::exchange(past.current, current).has_value();
     past.since = Ago(past.change_seen ? std::min(known, kOldest) : known);
   }
-  if (health != Health::kLive)
+  if (!current) {
     summary["since"] = {{"time", FormatTime(past.since)}, {"or_earlier", !past.change_seen}};
+  } else if (!summary["problems"].empty()) {
+    summary["since"] = Json(summary["problems"].front()["since"]);
+  }
 }
 
 HttpResponse Monitor::Answer(std::string_view path, Instant now) {

@@ -4,6 +4,7 @@
 
 #include "base/http/server.h"
 #include "ops/fleet/history.h"
+#include "ops/fleet/onsets.h"
 #include "ops/fleet/reports.h"
 #include "ops/fleet/summary.h"
 
@@ -16,7 +17,7 @@ class Monitor {
   static constexpr Duration kPollInterval = 1s;
   static constexpr Duration kTick = 500ms;
 
-  // The historians that `before` watched too keep their past.
+  // The historians and nodes that `before` watched too keep their past.
   explicit Monitor(Fleet fleet, const Monitor* before = nullptr);
 
   void Note(size_t member, Json report, Instant now);
@@ -29,13 +30,13 @@ class Monitor {
     Report report;
     Instant at;
   };
-  enum class Health { kLive, kDegraded, kNotCurrent };
   struct Past {
     size_t number = 0;  // In the fleet file, from 0.
     std::map<std::string, History> spans;
-    std::optional<Health> health;
-    WallTime since;            // Of that health.
+    std::optional<bool> current;
+    WallTime since;            // It has been current, or has not.
     bool change_seen = false;  // If not, it may have begun earlier.
+    Onsets onsets;
   };
 
   // Adds what only the fleet file, or one who has been watching, can know.
@@ -45,7 +46,8 @@ class Monitor {
 
   const Fleet fleet_;
   std::vector<Heard> heard_;
-  std::map<std::string, Past> pasts_;  // By historian.
+  std::map<std::string, Past> pasts_;         // By historian.
+  std::map<std::string, Onsets> hub_onsets_;  // By address.
   std::optional<FleetSnapshot> snapshot_;
   Instant snapshot_at_;
   // Of this snapshot, by path, so that a hundred screens cost what one does.

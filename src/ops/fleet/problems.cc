@@ -26,6 +26,9 @@ std::string HintFor(const Json& report) {
        "by themselves once the link is back"},
       {"plant_down", "run pgdiode check with the sender's file, on the plant's side"},
       {"receivers_down", "start a receiver"}};
+  if (Is(report, "role", "balancer"))
+    return "restart its service, and check its machine and the network. The service's log says why it cannot "
+           "start";
   const auto hint = hints.find(TextAt(report, "cause"));
   return hint == hints.end() ? "" : hint->second;
 }
@@ -49,13 +52,16 @@ class Problems {
  public:
   explicit Problems(Reports reports) : reports_(reports) {}
 
-  void Add(const std::string& who, const std::string& said, const std::string& hint = "") {
+  void Add(const std::string& who, const std::string& said, const std::string& hint = "",
+           const std::string& state = "") {
     if (said.empty()) return;
     const std::string text = WithReceiversNamed(said, reports_);
-    const auto same = std::ranges::find_if(list_, [&](const Json& known) { return Is(known, "text", text); });
+    const auto same = std::ranges::find_if(
+        list_, [&](const Json& known) { return Is(known, "text", text) && Is(known, "hint", hint); });
     if (same == list_.end()) {
       list_.push_back({{"text", text}, {"nodes", Json::array({who})}});
       if (!hint.empty()) list_.back()["hint"] = hint;
+      if (!state.empty()) list_.back()["state"] = state;
       return;
     }
     Json& nodes = (*same)["nodes"];
@@ -79,10 +85,17 @@ bool HasLongBursts(const Json& recent, const Json& plant) {
 
 Json ProblemsOf(Reports reports, const Json& representative, const Json& plant) {
   std::vector<Report> ordered(reports.begin(), reports.end());
-  std::ranges::stable_sort(
-      ordered, {}, [&](const Report& r) { return std::pair(r.get() != &representative, RankOf(*r)); });
+  // First what readers get, then what keeps them out, and then what will not pass by itself.
+  std::ranges::stable_sort(ordered, {}, [&](const Report& r) {
+    return std::tuple(r.get() != &representative, !Is(*r, "role", "balancer"), !Is(*r, "state", "halted"),
+                      RankOf(*r));
+  });
   Problems problems(reports);
   for (const Report& r : ordered) {
+    if (Is(*r, "role", "balancer") && At(*r, "open") == false && IsTrueAt(representative, "open")) {
+      problems.Add(NameOf(*r), "it has no mirror for its readers",
+                   "check that a live mirror is open, and that the balancer's machine can reach it");
+    }
     if (Is(*r, "state", "live") || Is(*r, "state", "spare") || (IsAudit(*r) && Is(*r, "cause", "backlog")))
       continue;
     const std::string state = boost::replace_all_copy(TextAt(*r, "state"), "_", " ");
@@ -90,7 +103,7 @@ Json ProblemsOf(Reports reports, const Json& representative, const Json& plant) 
     const std::string text = reason.empty()                    ? state
                              : reason.starts_with(state + " ") ? reason
                                                                : fmt::format("{}: {}", state, reason);
-    problems.Add(NameOf(*r), text, HintFor(*r));
+    problems.Add(NameOf(*r), text, HintFor(*r), TextAt(*r, "state"));
   }
   if (Is(plant, "state", "trouble")) problems.Add("plant", TextAt(plant, "trouble"));
   for (const Report& r : reports) {

@@ -33,6 +33,7 @@ bool IsModest(const std::string& text) {
 Json Located(Json status, const Fleet::Member& member) {
   status["address"] = member.address.Text();
   if (!member.name.empty() && TextAt(status, "name").empty()) status["name"] = member.name;
+  if (member.listen && TextAt(status, "listen").empty()) status["listen"] = member.listen->Text();
   // A node that listens on every address can be reached at the one that we know.
   if (const auto listen = Endpoint::Parse(TextAt(status, "listen"));
       listen && (listen->host == "0.0.0.0" || listen->host == "::"))
@@ -49,9 +50,14 @@ Json Unreachable(const Fleet::Member& member, const char* cause, const std::stri
                  member);
 }
 
+// A site's balancer answers a probe with a byte if it has no mirror to offer.
 Json BalancerReport(const Fleet::Member& balancer, const Result<std::string>& answer) {
   if (!answer) return Unreachable(balancer, "no_answer", answer.error().message);
-  return Located({{"role", balancer.role}, {"historian", balancer.historian}, {"state", "live"}}, balancer);
+  return Located({{"role", balancer.role},
+                  {"historian", balancer.historian},
+                  {"state", "live"},
+                  {"open", answer->empty()}},
+                 balancer);
 }
 
 // Nodes on several machines can have one address, such as a loopback one. Only a name tells which has
@@ -80,10 +86,12 @@ Json ReportOf(const Fleet::Member& member, const Result<std::string>& answer) {
   return Located(std::move(status), member);
 }
 
-size_t CountReports(const Fleet& fleet) {
-  size_t count = fleet.members.size();
-  for (const auto& [historian, balancers] : fleet.balancers) count += balancers.size();
-  return count;
+std::vector<Fleet::Member> ListReporters(const Fleet& fleet) {
+  std::vector<Fleet::Member> all = fleet.members;
+  for (const auto& [historian, addresses] : fleet.balancers) {
+    for (const Endpoint& address : addresses) all.push_back({historian, "balancer", address});
+  }
+  return all;
 }
 
 void PollReports(const Fleet& fleet, Duration patience, std::optional<Duration> interval,
@@ -96,17 +104,14 @@ void PollReports(const Fleet& fleet, Duration patience, std::optional<Duration> 
     plan.servers.push_back(member.address);
     ++users[member.address.Text()];
   }
-  std::vector<Fleet::Member> balancers;
-  for (const auto& [historian, addresses] : fleet.balancers) {
-    for (const Endpoint& address : addresses) balancers.push_back({historian, "balancer", address});
-    plan.probed.insert(plan.probed.end(), addresses.begin(), addresses.end());
-  }
+  const std::vector<Fleet::Member> reporters = ListReporters(fleet);
+  for (const Fleet::Member& balancer : std::span(reporters).subspan(fleet.members.size()))
+    plan.probed.push_back(balancer.address);
   PollHttp(
       plan,
       [&](size_t index, const Result<std::string>& answer) {
-        if (index >= fleet.members.size())
-          return heard(index, BalancerReport(balancers[index - fleet.members.size()], answer));
-        const Fleet::Member& member = fleet.members[index];
+        const Fleet::Member& member = reporters[index];
+        if (index >= fleet.members.size()) return heard(index, BalancerReport(member, answer));
         heard(index, users[member.address.Text()] > 1 ? SharedAddressReport(member, answer)
                                                       : ReportOf(member, answer));
       },

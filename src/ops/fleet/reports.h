@@ -14,9 +14,10 @@ inline constexpr Duration kStatusPatience = 2s;
 // `answer` may be anything at all. Another node's is refused, lest it vouch for the one that was meant.
 Json ReportOf(const Fleet::Member& member, const Result<std::string>& answer);
 
-size_t CountReports(const Fleet& fleet);
-// Asks all members at once: again at each `interval`, if there is one. `heard` gets an index and a report.
-// The balancers are tried too, and their indexes follow the members'.
+// The members, and then the balancers.
+std::vector<Fleet::Member> ListReporters(const Fleet& fleet);
+// Asks all members at once: again at each `interval`, if there is one. `heard` gets a report, and its index
+// in ListReporters().
 void PollReports(const Fleet& fleet, Duration patience, std::optional<Duration> interval,
                  const std::function<void(size_t, Json)>& heard, const std::stop_token& stop = {});
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cfloat>
 #include <cmath>
+#include <map>
 #include <set>
 
 #include "base/units.h"
@@ -25,8 +26,8 @@ const Json& Highest(Reports reports, Score score) {
 const Json& Representative(Reports reports) {
   return Highest(reports, [](const Json& r) {
     const double lag = Is(r, "state", "live") ? LagOf(r) : -LagOf(r);
-    return std::tuple(Is(r, "role", "mirror"), Is(r, "role", "receiver"), IsTrueAt(r, "open"), RankOf(r),
-                      !IsAudit(r), lag);
+    return std::tuple(Is(r, "role", "mirror"), Is(r, "role", "receiver"), !Is(r, "role", "balancer"),
+                      IsTrueAt(r, "open"), RankOf(r), !IsAudit(r), lag);
   });
 }
 
@@ -89,6 +90,7 @@ std::optional<double> DataAgeOf(const Json& report) {
   return std::max(0.0, Seconds(WallNow().time_since_epoch()) - *from_ms / 1000);
 }
 
+// Readers are sent to the balancers that lead to a mirror, or else to the mirrors.
 Json ReadersOf(Reports reports) {
   std::vector<Report> best_first(reports.begin(), reports.end());
   std::ranges::stable_sort(best_first, std::greater(),
@@ -103,7 +105,16 @@ Json ReadersOf(Reports reports) {
     ++serving;
     if (!TextAt(*r, "listen").empty()) addresses.push_back(TextAt(*r, "listen"));
   }
-  return {{"mirrors", mirrors}, {"serving", serving}, {"addresses", std::move(addresses)}};
+  Json open = Json::array();
+  Json refusing = Json::array();
+  for (const Report& r : reports) {
+    if (Is(*r, "role", "balancer")) (IsTrueAt(*r, "open") ? open : refusing).push_back(At(*r, "address"));
+  }
+  return {{"mirrors", mirrors},
+          {"serving", serving},
+          {"addresses", open.empty() ? addresses : open},
+          {"refused_at", refusing},
+          {"refused", open.empty() && !refusing.empty() && serving > 0}};
 }
 
 Json VersionsOf(Reports reports) {
@@ -120,45 +131,48 @@ Json VersionsOf(Reports reports) {
 }
 
 // Lower is worse. Ages count only as they double, so historians that failed together keep their order.
-std::pair<size_t, int> PlaceOf(const Json& summary) {
+std::tuple<size_t, bool, int> PlaceOf(const Json& summary) {
   const bool current = Is(summary, "state", "live") || Is(summary, "state", "degraded");
   const double age = current ? 0 : NumberAt(summary, "data_age_seconds").value_or(HUGE_VAL);
-  return {RankOf(summary), -std::ilogb(std::max(age, 1.0))};
+  // One that keeps its readers out stands among the halted, however current it is.
+  const bool refused = IsTrueAt(summary, "readers.refused");
+  const size_t rank = refused ? std::min(RankOf(summary), RankOf({{"state", "halted"}})) : RankOf(summary);
+  return {rank, current, -std::ilogb(std::max(age, 1.0))};
 }
 
-// A hub warns of each historian that is unwell, so only the first problems are kept.
-Json SummarizeHub(const Report& report) {
-  constexpr size_t kMostProblems = 3;
-  const Json summary = Summarize({&report, 1});
-  std::vector<Json> problems = At(summary, "problems");
-  const size_t count = problems.size();
-  problems.resize(std::min(count, kMostProblems));
+// A hub knows a mirror by its readers' address, and begins a warning with that.
+void NameMirrors(Json& problems, Reports all) {
+  if (problems.empty()) return;
+  std::map<std::string, std::string> names;
+  for (const Report& r : all) {
+    if (Is(*r, "role", "mirror") && !TextAt(*r, "name").empty())
+      names["mirror " + TextAt(*r, "listen")] =
+          fmt::format("mirror {} of {}", NameOf(*r), TextAt(*r, "historian"));
+  }
+  for (Json& problem : problems) {
+    const std::string text = TextAt(problem, "text");
+    const auto found = names.find(text.substr(0, text.find(": ")));
+    if (found != names.end()) problem["text"] = found->second + text.substr(found->first.size());
+  }
+}
+
+// A hub warns of each historian that is unwell, so only the first problems are prominent.
+Json SummarizeHub(const Report& report, Reports all, const std::function<void(Json&)>& amend) {
+  constexpr ptrdiff_t kMostProblems = 3;
+  Json summary = Summarize({&report, 1});
+  summary["role"] = "hub";
+  summary["address"] = At(*report, "address");
+  NameMirrors(summary["problems"], all);
+  amend(summary);
+  const Json& problems = summary["problems"];
+  const auto rest = problems.begin() + std::min(std::ssize(problems), kMostProblems);
   return {{"name", NameOf(*report)},
           {"state", At(summary, "state")},
           {"address", At(*report, "address")},
           {"listen", At(*report, "listen")},
-          {"problems", problems},
-          {"more_problems", count - problems.size()}};
-}
-
-// Readers are sent to the balancers that answer, or else to the mirrors.
-void AddBalancers(Json& summary, Reports balancers) {
-  const std::string historian = TextAt(summary, "name");
-  Json answering = Json::array();
-  for (const Report& r : balancers) {
-    if (!Is(*r, "historian", historian)) continue;
-    if (Is(*r, "state", "live")) {
-      answering.push_back(At(*r, "address"));
-      continue;
-    }
-    summary["problems"].push_back({{"text", "unreachable: " + TextAt(*r, "reason")},
-                                   {"nodes", Json::array({NameOf(*r)})},
-                                   {"hint",
-                                    "restart its service, and check its machine and the network. The "
-                                    "service's log says why it cannot start"}});
-    if (Is(summary, "state", "live")) summary["state"] = "degraded";
-  }
-  if (!answering.empty()) summary["readers"]["addresses"] = std::move(answering);
+          {"problems", Json(problems.begin(), rest)},
+          {"more_problems", problems.end() - rest},
+          {"further_problems", Json(rest, problems.end())}};
 }
 
 }  // namespace
@@ -180,8 +194,11 @@ Json Summarize(Reports reports) {
   Json problems = ProblemsOf(reports, representative, plant);
   const std::string_view state = kFleetStates[RankOf(representative)];
   Json nodes = Json::array();
-  for (const Report& r : reports)
+  for (const Report& r : reports) {
     nodes.push_back({{"name", NameOf(*r)}, {"role", TextAt(*r, "role")}, {"state", TextAt(*r, "state")}});
+    if (const std::string since = TextAt(*r, "unreachable_since"); !since.empty())
+      nodes.back()["unreachable_since"] = since;
+  }
   // A receiver that hears nothing cannot know what it lacks.
   const bool heard = !Is(plant, "state", "silent") && !Is(plant, "state", "unknown");
   Json holes = heard ? At(Highest(reports, [](const Json& r) { return NumberAt(r, "holes.bytes"); }), "holes")
@@ -212,23 +229,18 @@ Json FleetSnapshot::Historian::InFull() const {
 
 FleetSnapshot::FleetSnapshot(Reports reports, const std::function<void(Json&)>& amend)
     : time_(FormatTime(WallNow())) {
-  const Reports all = reports;
-  while (reports.size() > 1 && Is(*reports.back(), "role", "balancer"))
-    reports = reports.first(reports.size() - 1);
-  const Reports balancers = all.subspan(reports.size());
-  // A hub that is asked alone is summed up like any other node.
-  for (; reports.size() > 1 && Is(*reports.back(), "role", "hub");
-       reports = reports.first(reports.size() - 1))
-    hubs_.insert(hubs_.begin(), SummarizeHub(reports.back()));
-  for (auto first = reports.begin(); first != reports.end();) {
-    const std::string name = TextAt(**first, "historian");
-    const auto end =
-        std::find_if(first, reports.end(), [&](const Report& r) { return !Is(*r, "historian", name); });
-    historians_.push_back({Summarize({first, end}), {first, end}});
-    AddBalancers(historians_.back().summary, balancers);
-    amend(historians_.back().summary);
-    first = end;
+  std::map<std::string, size_t> places;
+  for (const Report& report : reports) {
+    // A hub that is asked alone is summed up like any other node.
+    if (Is(*report, "role", "hub") && report != reports.front()) {
+      hubs_.push_back(SummarizeHub(report, reports, amend));
+      continue;
+    }
+    const auto [place, is_new] = places.try_emplace(TextAt(*report, "historian"), historians_.size());
+    if (is_new) historians_.emplace_back();
+    historians_[place->second].reports.push_back(report);
   }
+  for (Historian& historian : historians_) amend(historian.summary = Summarize(historian.reports));
   std::ranges::stable_sort(historians_, {},
                            [](const Historian& historian) { return PlaceOf(historian.summary); });
 }

@@ -41,8 +41,7 @@ class FleetSnapshot {
     Json InFull() const;
   };
 
-  // Each historian's reports must be together, then come hubs', and last balancers'. `amend` may change each
-  // summary.
+  // `amend` may change each summary. That of a hub has the `role` "hub".
   explicit FleetSnapshot(
       std::span<const Report> reports, const std::function<void(Json&)>& amend = [](Json&) {});
 

@@ -3,7 +3,7 @@
 import contextlib
 import tomllib
 
-from browser import start_browser
+from kits.browser import start_browser
 from mock_fleet import MockFleet
 
 from lab import fleet

@@ -89,6 +89,7 @@ function plantSide({ plant }) {
 
 const field = (path, format) => (node) => format(at(node, path));
 const spool = (node) => usage(at(node, "spool.bytes"), at(node, "spool.quota_bytes"));
+const version = ["pgdiode", field("version", position)];
 const yesOrNo = (value) => (value ? "yes" : "no");
 
 const ROLES = [
@@ -101,6 +102,7 @@ const ROLES = [
     ["Receivers answering", field("receivers_answering", count)],
     ["Readers' address", field("listen", position)],
     ["PostgreSQL", field("postgres_version", position)],
+    version,
   ]],
   ["receiver", "Receivers", [
     ["Loss", field("link.recent.loss_ratio", percent)],
@@ -112,20 +114,38 @@ const ROLES = [
     ["From peers", field("repair.frames_from_peers", count)],
     ["Can seed", field("spool.can_seed", yesOrNo)],
     ["Spool", spool],
+    version,
   ]],
+  ["balancer", "Balancers", [["Leads to a mirror", field("open", yesOrNo)]]],
   ["sender", "Senders", [
     ["Sent", field("link.wire_bytes", bytes)],
     ["Send errors", field("link.send_errors", count)],
     ["Spool", spool],
+    version,
   ]],
 ];
+
+const moment = (time) => (time == null ? "–" : clock(time, 0));
+const ofHistory = (cell) => (node) => (node.history ? cell(node.history) : "–");
+
+// The mirrors that keep a vault, and from it perhaps years of readings.
+const KEEPERS = ["mirror", "The past", [
+  ["Restores from", field("past.from_ms", moment)],
+  ["Restores until", field("past.until_ms", moment)],
+  ["Vault", (node) => usage(at(node, "past.bytes"), at(node, "past.bytes") + at(node, "past.room_bytes"))],
+  ["History until", ofHistory(({ until_ms: until }) => (until == null ? "no day yet" : moment(until)))],
+  ["History behind", ofHistory((history) => seconds(history.behind_seconds))],
+  ["History's size", ofHistory((history) => bytes(history.bytes))],
+  ["Disputed days", ofHistory((history) => count(history.disputed_slices))],
+  ["Late rows", ofHistory((history) => count(history.late_rows))],
+  ["Doing", ofHistory((history) => history.doing || "–")],
+]];
 
 function whyUnknown(node, now) {
   return [node.unreachable_since && `since ${clock(node.unreachable_since, now)}: `, node.reason];
 }
 
-function nodeTable([role, title, ownColumns], nodes, now) {
-  const columns = [...ownColumns, ["pgdiode", field("version", position)]];
+function nodeTable([role, title, columns], nodes, now) {
   const rows = nodes.filter((node) => node.role === role).map((node) => html("tr", { class: "node" },
     html("td", { class: "name", title: node.address || node.name }, node.name),
     html("td", {}, badge(node.state)),
@@ -148,12 +168,14 @@ export function detail(historian, period) {
   return [
     heading(historian.name, badge(historian.state), since(historian, period.end), served(historian)),
     html("ul", { class: "problems", "data-state": historian.state },
-      historian.problems.map((each) => html("li", {}, problem(each, 6), hint(each.hint))),
+      historian.problems.map((each) =>
+        html("li", {}, problem(each, 6), " · ", since(each, period.end), hint(each.hint))),
       historian.work.map((each) => html("li", {}, progress(each)))),
     html("div", { class: "charts" }, readersSide(historian), charts(historian, period)),
     key(historian.history.states),
     html("div", { class: "facts" },
       plantSide(historian),
-      html("div", {}, ROLES.map((role) => nodeTable(role, historian.nodes, period.end)))),
+      html("div", {}, ROLES.map((role) => nodeTable(role, historian.nodes, period.end)),
+        nodeTable(KEEPERS, historian.nodes.filter(({ past }) => past), period.end))),
   ];
 }

@@ -26,7 +26,8 @@ export function patch(parent, children) {
       if (old.data !== child.data) old.data = child.data;
     } else {
       for (const name of old.getAttributeNames()) {
-        if (!child.hasAttribute(name)) old.removeAttribute(name);
+        // Whether a disclosure is open is the viewer's choice.
+        if (!child.hasAttribute(name) && name !== "open") old.removeAttribute(name);
       }
       for (const { name, value } of child.attributes) {
         if (old.getAttribute(name) !== value) old.setAttribute(name, value);

@@ -2,7 +2,7 @@
 
 import { detail, heading } from "./detail.js";
 import { html, patch } from "./dom.js";
-import { STATES, clock, words } from "./format.js";
+import { STATES, at, clock, words } from "./format.js";
 import { chosenName, follow, show } from "./navigation.js";
 import { hubList, matches, overview } from "./overview.js";
 
@@ -61,13 +61,16 @@ function tally(all) {
     .filter(({ number }) => number > 0);
 }
 
-// Hubs count only when they are known to be unwell, and then stand before the live historians.
+// Hubs count only when they are known to be unwell, and then stand before the live historians. The title
+// has those that are `always` news, and the worst of the rest.
 function countsOf(historians, hubs) {
   const unwell = hubs.filter(({ state }) => state !== "live" && state !== "unknown");
+  const refusing = historians.filter((historian) => at(historian, "readers.refused")).length;
   return [
+    ...(refusing > 0 ? [{ state: "halted", number: refusing, text: "refusing readers", always: true }] : []),
     ...tally(historians).map((count) => ({ ...count, text: words(count.state) })),
     ...tally(unwell).map(({ state, number }) =>
-      ({ state, number, text: `${number > 1 ? "hubs" : "hub"} ${words(state)}` })),
+      ({ state, number, text: `${number > 1 ? "hubs" : "hub"} ${words(state)}`, always: true })),
   ].sort((a, b) => (a.state === "live") - (b.state === "live"));
 }
 
@@ -77,7 +80,7 @@ function viewOf(historians, hubs, lost) {
   const filter = $("#filter").value.trim().toLowerCase();
   if (!name) {
     const matching = (all) => all.filter((each) => matches(each, filter));
-    return [...hubList(matching(hubs)), ...overview(matching(historians), now)];
+    return [...hubList(matching(hubs), now), ...overview(matching(historians), now)];
   }
   const listed = historians.find((historian) => historian.name === name);
   const chosen = lost ? listed : latest.chosen;
@@ -102,8 +105,11 @@ function draw() {
   patch($("#counts"), counts.map(({ state, number, text }) =>
     html("span", { class: "badge", "data-state": state }, html("b", {}, number), ` ${text}`)));
   const open = historians.find((historian) => historian.name === chosenName());
-  const [worst] = counts;
-  const news = open ? `${open.name} ${words(open.state)}` : `${worst.number} ${worst.text}`;
+  const worst = counts.find(({ always, state }) => !always && (state !== "live" || counts.length === 1));
+  const headlines = counts.filter((each) => each === worst || each.always);
+  const news = open
+    ? `${open.name} ${at(open, "readers.refused") ? "refusing readers" : words(open.state)}`
+    : headlines.map(({ number, text }) => `${number} ${text}`).join(", ");
   document.title = `${news} · pgdiode`;
 
   let view = [html("p", { class: "empty" }, "What the nodes say cannot be shown. Try pgdiode status.")];

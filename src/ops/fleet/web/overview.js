@@ -14,7 +14,7 @@ function dots(historian) {
       const title = `${node.name}: ${words(node.state)}`;
       return html("i", { class: "dot", "data-state": node.state, title, role: "img", "aria-label": title });
     }));
-  return [group("sender"), group("receiver"), group("mirror")];
+  return [group("sender"), group("receiver"), group("mirror"), group("balancer")];
 }
 
 function loss({ link, plant }) {
@@ -31,12 +31,25 @@ function loss({ link, plant }) {
 }
 
 // What either side runs. The historian's own page says which side runs what.
-function versionLines({ versions }) {
+function versionsOf({ versions }) {
   if (!versions) return [];
   return [["PostgreSQL", "postgres"], ["pgdiode", "pgdiode"]]
     .map(([name, key]) => [name, [...new Set([...versions[`plant_${key}`], ...versions[key]])]])
-    .filter(([, found]) => found.length > 0)
-    .map(([name, found]) => `${name} ${found.join(", ")}`);
+    .filter(([, found]) => found.length > 0);
+}
+
+function versionLines(historian) {
+  return versionsOf(historian).map(([name, found]) => `${name} ${found.join(", ")}`);
+}
+
+// Those that need somebody's hand, apart from the `named`.
+function alsoDown(nodes, named) {
+  return ["halted", "unreachable"].map((state) => {
+    const names = nodes.filter((node) => node.state === state && !named.includes(node.name))
+      .map(({ name }) => name);
+    return names.length > 0 && html("div", { class: "toned", "data-state": state },
+      html("bdi", {}, `${names.join(", ")} ${state}`));
+  });
 }
 
 function note(historian, now) {
@@ -46,15 +59,14 @@ function note(historian, now) {
   if (problems.length === 0) return progressLine || (address && html("code", { class: "faint" }, address));
   // The name is the news about a dead node. What all nodes say needs no names.
   const [first] = problems;
-  const mostNames = first.nodes.length < nodes.length ? 2 : 0;
-  const alsoDown = nodes.filter(({ state }) => mostNames > 0 && state === "unreachable")
-    .map(({ name }) => name).filter((name) => !first.nodes.slice(0, mostNames).includes(name));
-  const tone = { class: "toned", "data-state": "unreachable" };
-  const down = alsoDown.length > 0 && [html("bdi", tone, `${alsoDown.join(", ")} unreachable`), " · "];
+  const saidByAll = nodes.every(({ name, role }) => role === "balancer" || first.nodes.includes(name));
+  const mostNames = saidByAll ? 0 : 2;
   const more = problems.length > 1 && html("b", { class: "more" }, `+${problems.length - 1}`);
+  const title = problems.map((each) => `${each.nodes.join(", ")}: ${each.text}`).join("\n");
   return [
-    html("div", {}, down, since(historian, now), " · ", served(historian)),
-    html("div", { class: "reason", title: first.text }, more, problem(first, mostNames)),
+    html("div", {}, since(historian, now), " · ", served(historian)),
+    html("div", { class: "reason", title }, more, problem(first, mostNames)),
+    alsoDown(nodes, saidByAll ? first.nodes : first.nodes.slice(0, mostNames)),
     progressLine,
   ];
 }
@@ -102,24 +114,31 @@ export function overview(historians, now) {
   ];
 }
 
-export function hubList(hubs) {
-  const hub = ({ name, state, listen, problems, more_problems: more }) =>
+export function hubList(hubs, now) {
+  const line = (each) => [
+    html("div", {}, problem(each, 0), " · ", since(each, now)),
+    each.hint && html("i", {}, `What to do: ${each.hint}`),
+  ];
+  const hub = ({ name, state, listen, problems, further_problems: further = [] }) =>
     html("li", { class: "hub" },
       html("div", {}, !name.startsWith("hub") && "Hub ",
         html("b", {}, name), " ", badge(state), " ", html("code", {}, listen)),
-      problems.map((each) =>
-        [html("div", {}, problem(each, 0)), each.hint && html("i", {}, `What to do: ${each.hint}`)]),
-      more > 0 && html("div", { class: "faint" }, `and ${more} more`));
+      html("div", {}, problems.map(line)),
+      further.length > 0 &&
+        html("details", {},
+          html("summary", { class: "faint" }, `and ${further.length} more`), further.map(line)));
   return hubs.length > 0 ? [html("ul", { class: "hubs" }, hubs.map(hub))] : [];
 }
 
 // Whether the overview's words about the historian or hub include these. Its measurements do not count.
 export function matches(historian, filter) {
-  const { name, state, nodes = [], problems, plant } = historian;
+  const { name, state, nodes = [], problems, further_problems: further = [], plant } = historian;
   const states = [state, ...nodes.map((node) => node.state).filter((each) => each !== "live")];
   const texts = [
     name, ...nodes.filter(({ role }) => role === "mirror").map((node) => node.name),
-    ...problems.flatMap((each) => [each.text, ...each.nodes]), ...versionLines(historian),
+    ...[...problems, ...further].flatMap((each) => [each.text, ...each.nodes]), ...versionLines(historian),
+    ...versionsOf(historian).flatMap(([program, found]) => found.map((version) => `${program} ${version}`)),
+    at(historian, "readers.refused") ? "readers are refused; refusing readers" : "",
     plant ? words(plant.state) : "", ...at(historian, "readers.addresses") || [historian.listen || ""],
   ];
   return STATES.map(words).includes(words(filter))

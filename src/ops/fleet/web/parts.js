@@ -29,17 +29,20 @@ export function holes(historian) {
 export function served({ readers, state: overall }) {
   if (!readers) return null;
   if (readers.mirrors === 0) return html("span", { class: "faint" }, "No mirror is watched from here");
-  const { serving, mirrors } = readers;
-  const state = serving === 0 ? "halted" : serving < mirrors ? "degraded" : "live";
+  const { serving, mirrors, refused, refused_at: refusedAt } = readers;
+  const toned = (state, text) => html("span", { class: "served toned", "data-state": state }, text);
+  if (refused) return toned("halted", `Readers are refused at ${refusedAt.join(" and ")}`);
+  const but = serving > 0 && refusedAt.length > 0 ? `, but not at ${refusedAt.join(" or ")}` : "";
+  const state = serving === 0 ? "halted" : serving < mirrors || but ? "degraded" : "live";
   const who = serving === 0 ? "No mirror" : `${serving} of ${mirrors} ${mirrors > 1 ? "mirrors" : "mirror"}`;
   const verb = overall === "unreachable" ? "is known to serve" : serving > 1 ? "serve" : "serves";
-  const text = `${who} ${verb} readers`;
-  return html("span", { class: "served toned", "data-state": state }, text);
+  return toned(state, `${who} ${verb} readers${but}`);
 }
 
-export function since(historian, now) {
-  if (!historian.since) return null;
-  const { time, or_earlier: orEarlier } = historian.since;
+// Of a historian or a problem.
+export function since({ since: onset }, now) {
+  if (!onset) return null;
+  const { time, or_earlier: orEarlier } = onset;
   return html("span", { class: "since faint" }, `since ${clock(time, now)}${orEarlier ? " or earlier" : ""}`);
 }
 
