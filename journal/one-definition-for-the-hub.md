@@ -61,6 +61,10 @@ Pushdown needs proof that all of a join's rows come from one historian. A refusa
 So `ties.cc` takes any condition that names both historians as a tie, even `<>`, and any equality with a constant or a local column as a choice.
 It lets rows meet a subquery's one time, and totals of the whole fleet that are not grouped or are grouped by time alone, since time means the same everywhere. Totals by tag number are no such thing.
 
+That first rule let four mistakes through, each of which gives another site's tag. It took `t.historian = t.historian` for a choice, and `r.historian = 'north' OR t.historian = 'north'` for a tie.
+A second use of a CTE inherited the choice of the first. And two tables that were each limited to a local list of sites counted as chosen, though they were joined by a tag's number.
+Now a local column passes a tie on, as an origin of its own. Tables that separate lists choose may still meet by time, as when two assets are compared, but not by an equality of keys.
+
 ## What stayed, against the plan
 
 - **The check of text.** The plan was to delete it, and let the catalog refuse: give a column a collation that cannot be used. But `texteq` also looks its collation up, so equality and joins would fail with the order.

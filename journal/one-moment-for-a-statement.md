@@ -66,3 +66,9 @@ A move holds its lock for as long as it copies, and a statement that arrived mea
 
 A mirror shows the sender's last 32 runs, and a hub ended a session whose run had left that list. A longer list would only move the limit.
 A server replays one history for as long as it runs, so the hub now accepts the mirror that answered last if its server has not restarted. A session on that mirror has the same fate.
+
+## Running the statement again
+
+A new transaction can take over only if the earlier scans give the same rows, and a table of latest values never does. So a statement that read one could fail on a hub, where a mirror would have finished it before any conflict.
+The hub now runs the whole query again if no row has left. Leaving the executor by a jump of our own would leak its pins and files, so each run is a copy of the query in a subtransaction. Queries with a single scan are spared that.
+The first version crashed: the client's receiver allocates at its first row, and that memory went with the copy.

@@ -136,3 +136,13 @@ About 260 queries written by hand found what the generator could not, since it c
 Eight checks were taken out in turn: of nulls, of groups, of windows, of `DISTINCT`, of `LIMIT`, of `NOT IN`, that all origins are tied together, and that each row stems from a plant's.
 At first, 800 generated shapes missed three of them, since the top of a query is seldom cut when a subquery is wrong in just that way. So half of them now stand under a plain aggregate,
 and `awkward_queries.sql` has one query for each check. Then each of the eight failed `test_answers.py`.
+
+## A guard that stays on the hub
+
+In `SELECT * FROM (SELECT historian, name, sum(1 / v) ... GROUP BY 1, 2) g WHERE name ILIKE 'kv'`, PostgreSQL filters before it sums. Parts are cut before the planner moves that condition, so the mirrors summed every group, and one could fail.
+
+| Option | Verdict |
+|---|---|
+| After such an error, plan again with no parts | Every query that really fails would first pull all its rows |
+| Always move the condition down | A filter by `ILIKE` on any roll-up would pull the raw rows |
+| **Copy it down only if the groups work out something that can fail** | Chosen. `guards.cc` lists what cannot, so a function that it lacks costs only speed |

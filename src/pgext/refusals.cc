@@ -236,6 +236,8 @@ bool WorksForReader() {
 
 void MarkRefusalsForHub() { refusal.for_hub = true; }
 
+void ExcuseCaughtRefusal() { refusal.thrown = false; }
+
 void NoteTransactionMode(const Node* statement) {
   const List* options = NIL;
   bool read_only = false;  // A standby has refused the opposite by now, so the name is enough.

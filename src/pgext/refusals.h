@@ -20,6 +20,10 @@ bool WorksForReader();
 // A hub sees only SQLSTATEs. So from now on, a refusal whose class the plant uses too is sent as HV000.
 void MarkRefusalsForHub();
 
+// Call before flushing an error that will go to the client after all, unless its whole statement begins
+// again.
+void ExcuseCaughtRefusal();
+
 // Call after each utility statement. After READ ONLY, the plant refuses a write too.
 void NoteTransactionMode(const Node* statement);
 

@@ -269,8 +269,8 @@ CREATE VIEW pgdiode.present_definitions AS
          ftoptions AS options,
          ARRAY(SELECT (attname, atttypid, atttypmod, attcollation, attfdwoptions)::pgdiode.column_definition
                FROM pg_attribute WHERE attrelid = ftrelid AND attnum > 1 AND NOT attisdropped ORDER BY attnum) AS columns
-  FROM pg_foreign_table JOIN pg_foreign_server s ON s.oid = ftserver
-  WHERE srvname = 'all historians' AND NOT starts_with(ftoptions[1], 'calls=');
+  FROM pg_foreign_table JOIN pg_foreign_server s ON s.oid = ftserver JOIN pg_class c ON c.oid = ftrelid
+  WHERE srvname = 'all historians' AND relnamespace = 'pgdiode'::regnamespace AND NOT starts_with(ftoptions[1], 'calls=');
 
 CREATE VIEW pgdiode.column_drift AS
   SELECT schema_name, table_name, plant_name, historians,

@@ -172,9 +172,7 @@ class Inquiry {
       if (behind_since_ms_ == 0) behind_since_ms_ = MonotonicMs();
       return MonotonicMs() - behind_since_ms_ < kCatchUpMs;
     }
-    // A mirror that is overloaded, or whose limit on time or room the query has reached, is not asked twice.
-    return failure.outcome == Outcome::kInterrupted && failure.sqlstate != ERRCODE_QUERY_CANCELED &&
-           ERRCODE_TO_CATEGORY(failure.sqlstate) != ERRCODE_INSUFFICIENT_RESOURCES &&
+    return failure.outcome == Outcome::kInterrupted && !failure.IsOverLimit() &&
            asked_->attempts < (failure.lost_member ? kAttemptsAfterLostMember : kAttemptsPerMirror);
   }
 

@@ -12,6 +12,7 @@
 #include "hub/fdw/plant_views.h"
 #include "hub/fdw/readings.h"
 #include "hub/fdw/report.h"
+#include "hub/fdw/result_types.h"
 #include "hub/fdw/routes.h"
 #include "hub/fdw/scan.h"
 #include "hub/fdw/settings.h"
@@ -184,6 +185,7 @@ void _PG_init() {                                          // NOLINT(bugprone-re
   pgdiode::hub::InstallPlantViews();
   pgdiode::hub::InstallReadings();
   pgdiode::hub::InstallSqlFileHooks();
+  pgdiode::hub::InstallResultTypes();
   pgdiode::hub::InstallLease();
 }
 

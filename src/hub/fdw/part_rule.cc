@@ -511,7 +511,7 @@ class Rule {
     RuleLevel& level = *New<RuleLevel>(query, &outer);
     if (query->setOperations != nullptr) return UnionAll(level, into, keys);
     RuleRows rows;
-    if (!Source(level, rows) || query->hasTargetSRFs) return false;
+    if (!Source(level, rows) || query->hasTargetSRFs || query->constraintDeps != NIL) return false;
     const bool limited = query->limitCount != nullptr || query->limitOffset != nullptr;
     if (IsGrouped(*query) || query->windowClause != NIL || query->distinctClause != NIL || limited ||
         query->sortClause != NIL)

@@ -1,6 +1,7 @@
 #include "hub/fdw/parts.h"
 
 #include "hub/fdw/fleet_table.h"
+#include "hub/fdw/guards.h"
 #include "hub/fdw/halves.h"
 #include "hub/fdw/part_writer.h"
 #include "hub/fdw/plain_form.h"
@@ -266,6 +267,7 @@ class Cutter {
   }
 
   bool SendGroups() {
+    if (query_.constraintDeps != NIL) return false;
     const bool whole = query_.groupClause != NIL && KeepsHistoriansApart(query_.groupClause);
     sole_ = verdict_->is_pinned;
     for (Aggref* call : Each<Aggref>(Calls(T_Aggref))) {
@@ -611,6 +613,7 @@ bool CutWithin(const QueryScope& scope, bool may_be_joined, bool locks) {
 Query* CutParts(const Query* query, PlannerGlobal* global) {
   Query* const copy = Copy(query);
   MakePlain(copy, global);
+  CopyGuardsDown(*copy);
   return CutWithin({copy, nullptr}, false, false) ? copy : nullptr;
 }
 

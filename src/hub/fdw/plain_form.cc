@@ -6,6 +6,9 @@
 
 extern "C" {
 #include <optimizer/optimizer.h>
+#include <optimizer/tlist.h>
+#include <parser/parse_clause.h>
+#include <parser/parse_oper.h>
 #include <parser/parsetree.h>
 #include <rewrite/rewriteManip.h>
 }
@@ -69,6 +72,48 @@ void DropUnusedColumns(Query& query, const Bitmapset* used) {
         !expression_returns_set(value) && !contain_volatile_functions(value))
       target->expr = As<Expr>(makeNullConst(exprType(value), exprTypmod(value), exprCollation(value)));
   }
+}
+
+// A query that is grouped by a primary key may use the table's other columns. A mirror is sent a subquery in
+// the table's place, so those must be keys too. `constraintDeps` stays if one of them has no equality.
+void GroupByDependentColumns(Query& query) {
+  const List* const keys = get_sortgrouplist_exprs(query.groupClause, query.targetList);
+  Bitmapset* keyed = nullptr;
+  for (Node* key : Each<Node>(keys))
+    keyed = IsA(key, Var) ? bms_add_member(keyed, As<Var>(key)->varno) : keyed;
+  List* columns = NIL;
+  const auto find = [&](Node* node, Index depth, const auto& self) -> void {
+    if ((depth == 0 && list_member(keys, node)) ||
+        (IsA(node, Aggref) && As<Aggref>(node)->agglevelsup == depth))
+      return;
+    if (IsA(node, Var) && As<Var>(node)->varlevelsup == depth) {
+      Var* const column = Copy(As<Var>(node));
+      column->varlevelsup = 0;
+      if (!list_member(keys, column)) columns = list_append_unique(columns, column);
+    }
+    VisitChildren(node, [&](Node* child) { self(child, depth + (IsA(node, Query) ? 1 : 0), self); });
+  };
+  find(As(ListOf({query.targetList, query.havingQual})), 0, find);
+  List* clauses = NIL;
+  for (const Var* column : Each<Var>(columns)) {
+    auto* const key = makeNode(SortGroupClause);
+    get_sort_group_operators(column->vartype, false, false, false, &key->sortop, &key->eqop, nullptr,
+                             &key->hashable);
+    if (column->varattno <= 0 || !OidIsValid(key->sortop) || !bms_is_member(column->varno, keyed)) return;
+    clauses = lappend(clauses, key);
+  }
+  for (int i = 0; i < list_length(clauses); ++i) {
+    auto* const column = As<Expr>(list_nth(columns, i));
+    TargetEntry* target = tlist_member(column, query.targetList);
+    if (target == nullptr) {
+      target =
+          makeTargetEntry(column, static_cast<AttrNumber>(list_length(query.targetList) + 1), nullptr, true);
+      query.targetList = lappend(query.targetList, target);
+    }
+    As<SortGroupClause>(list_nth(clauses, i))->tleSortGroupRef = assignSortGroupRef(target, query.targetList);
+  }
+  query.groupClause = list_concat(query.groupClause, clauses);
+  query.constraintDeps = NIL;
 }
 
 // Whether the subquery only joins, filters and computes, so that the planner would merge it.
@@ -159,6 +204,7 @@ class Simplifier {
       if (tests_existence) KeepOnlyExistence(query_);
       FlattenGroups();
       DropUnusedColumns(query_, wanted);
+      if (query_.constraintDeps != NIL) GroupByDependentColumns(query_);
       SimplifyExpressions();
     }
     if (HasNoRows(query_)) return;

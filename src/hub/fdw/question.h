@@ -98,6 +98,11 @@ enum class Outcome {
 
 struct Answer {
   bool HasRows() const { return outcome <= Outcome::kAnsweredStale; }
+  // Whether the mirror is overloaded, or the query has reached its limit on time or room.
+  bool IsOverLimit() const {
+    return sqlstate == ERRCODE_QUERY_CANCELED ||
+           ERRCODE_TO_CATEGORY(sqlstate) == ERRCODE_INSUFFICIENT_RESOURCES;
+  }
   // With its strings in the current memory context.
   Answer Copy() const {
     Answer copy = *this;

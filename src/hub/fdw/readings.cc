@@ -4,6 +4,7 @@
 
 #include "hub/fdw/fleet_table.h"
 #include "hub/fdw/report.h"
+#include "hub/fdw/second_runs.h"
 #include "pgext/reader_memory.h"
 
 extern "C" {
@@ -146,6 +147,12 @@ void NoteQueryRun(QueryDesc* query, ScanDirection direction, uint64 count, Rest.
     EndIfMisledByLimit();
   };
   if (open == nullptr) return run();
+  const bool may_lose_moment = open->readings != nullptr ? open->readings->MayScanAgain(*query->plannedstmt)
+                                                         : query->plannedstmt->invalItems != NIL;
+  if (may_lose_moment && MayRunAgain(*query, direction, count)) {
+    open->finished = true;
+    return RunUntilItKeepsItsMoment(*query);
+  }
   open->running = true;
   Finally(run, [&] { open->running = false; });
   if (open->readings != nullptr && !IsRunning(open->snapshot)) open->readings->MakeOwedChecks();
@@ -242,8 +249,13 @@ bool Readings::IsLastFetch(const ScanState& scan) const {
          plan.rowMarks == NIL && plan.invalItems == NIL;
 }
 
-void Readings::CountScan(const List* tables) {
+bool Readings::MayScanAgain(const PlannedStmt& plan) const {
+  return scans_ > 1 || has_rescans_ || plan.invalItems != NIL;
+}
+
+void Readings::CountScan(const List* tables, const Plan& scan) {
   ++scans_;
+  has_rescans_ |= !bms_is_empty(scan.allParam);
   MemoryContext caller = MemoryContextSwitchTo(memory_);
   tables_ = list_concat_unique_oid(tables_, tables);
   MemoryContextSwitchTo(caller);

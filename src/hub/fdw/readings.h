@@ -34,7 +34,9 @@ class Readings {
   explicit Readings(MemoryContext memory) : memory_(memory) {}
 
   // `tables` has the OIDs of those that it reads.
-  void CountScan(const List* tables);
+  void CountScan(const List* tables, const Plan& scan);
+  // Whether the query's plan may ask a historian more than once.
+  bool MayScanAgain(const PlannedStmt& plan) const;
   // Sets each question's `reading`, and what it does in that transaction. `may_repeat` says that the scan may
   // ask again after an error.
   void Attach(std::span<Question> questions, const ScanState& scan, Oid table, bool may_repeat);
@@ -55,6 +57,7 @@ class Readings {
   List* tables_ = NIL;  // The OIDs of those that its scans read.
   List* readings_ = NIL;
   int64 scans_ = 0;
+  bool has_rescans_ = false;
   bool any_recorded_ = false;
 };
 

@@ -63,6 +63,7 @@ const char* DetailOf(const Answer& answer) {
 MemoryContext report_memory = nullptr;
 TimestampTz reported_statement = 0;  // When it started.
 List* last_answers = NIL;
+bool has_lost_moment = false;
 
 Warned& WarnedInStatement(const Historian& historian) {
   if (historian.warned.statement != reported_statement) historian.warned = {reported_statement};
@@ -116,6 +117,7 @@ void BeginReport() {
   if (reported_statement == GetCurrentStatementStartTimestamp()) return;
   reported_statement = GetCurrentStatementStartTimestamp();
   last_answers = NIL;
+  has_lost_moment = false;
   MemoryContextReset(report_memory);
 }
 
@@ -145,6 +147,7 @@ void RequireAllowed(const List* answers, Tolerance tolerance) {
           errdetail("%s", DetailOf(*answer)), errhint("Connect again."));
     }
     if (tolerance.Allows(*answer)) continue;
+    has_lost_moment = answer->required && answer->outcome == Outcome::kInterrupted && !answer->IsOverLimit();
     if (answer->outcome == Outcome::kError) {
       // See MarkRefusalsForHub().
       const bool refusal = answer->sqlstate == ERRCODE_FDW_ERROR;
@@ -158,6 +161,12 @@ void RequireAllowed(const List* answers, Tolerance tolerance) {
                    errmsg("historian \"%s\" %s", name, wording.predicate), errdetail("%s", DetailOf(*answer)),
                    errhint("%s", wording.hint));
   }
+}
+
+bool ForgetLostMoment() {
+  if (!std::exchange(has_lost_moment, false)) return false;
+  last_answers = NIL;
+  return true;
 }
 
 const List* LastAnswers() { return last_answers; }

@@ -15,6 +15,10 @@ void Report(const List* answers, Tolerance tolerance);
 // Only raises that error.
 void RequireAllowed(const List* answers, Tolerance tolerance);
 
+// Whether a historian has failed the statement after that had used its rows. If so, it forgets all the
+// answers.
+bool ForgetLostMoment();
+
 // One Answer for each historian that the last statement asked. Of several, it is the first of the worst.
 const List* LastAnswers();
 

@@ -85,7 +85,7 @@ class FleetScan {
   void Begin(int flags) const {
     if ((flags & EXEC_FLAG_EXPLAIN_ONLY) != 0) return;
     RequireOneMoment();
-    Readings::Of(*node_->ps.state).CountScan(table_oids_);
+    Readings::Of(*node_->ps.state).CountScan(table_oids_, *node_->ps.plan);
     BeginReport();
   }
 

@@ -6,9 +6,11 @@
 
 extern "C" {
 #include <access/genam.h>
+#include <access/parallel.h>
 #include <access/table.h>
 #include <access/xact.h>
 #include <catalog/namespace.h>
+#include <catalog/objectaccess.h>
 #include <catalog/pg_class.h>
 #include <catalog/pg_namespace.h>
 #include <catalog/pg_proc.h>
@@ -16,8 +18,10 @@ extern "C" {
 #include <executor/spi.h>
 #include <parser/parse_func.h>
 #include <parser/parser.h>
+#include <storage/lock.h>
 #include <tcop/utility.h>
 #include <utils/acl.h>
+#include <utils/inval.h>
 #include <utils/snapmgr.h>
 }
 
@@ -27,6 +31,7 @@ namespace {
 ExecutorCheckPerms_hook_type next_relations_hook = nullptr;
 ProcessUtility_hook_type next_command_hook = standard_ProcessUtility;
 emit_log_hook_type next_message_hook = nullptr;
+object_access_hook_type next_access_hook = nullptr;
 
 // A kind of object through which a reader can get at what a file holds.
 struct ObjectKind {
@@ -88,6 +93,20 @@ bool CheckRelations(List* range_table, Rest... rest) {
     ReleaseSysCache(row);
   }
   return next_relations_hook == nullptr || next_relations_hook(range_table, rest...);
+}
+
+// PostgreSQL locks a function only to drop it, so the files could drop one under a running query.
+void LockFunction(ObjectAccessType access, Oid catalog, Oid object, int part, void* argument) {
+  if (access == OAT_FUNCTION_EXECUTE && object >= FirstNormalObjectId && !IsParallelWorker()) {
+    LOCKTAG tag;
+    SET_LOCKTAG_OBJECT(tag, MyDatabaseId, ProcedureRelationId, object, 0);
+    if (LockAcquire(&tag, AccessShareLock, false, false) == LOCKACQUIRE_OK) AcceptInvalidationMessages();
+    if (!SearchSysCacheExists1(PROCOID, ObjectIdGetDatum(object))) {
+      ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+              errmsg("the hub has made a function again during this statement"), errhint("Try again."));
+    }
+  }
+  if (next_access_hook != nullptr) next_access_hook(access, catalog, object, part, argument);
 }
 
 // The kind of object on which the command revokes the right of use in a way that a grant of the whole object
@@ -236,6 +255,7 @@ void InstallSqlFileHooks() {
   ExecutorCheckPerms_hook = CheckRelations;
   if (ProcessUtility_hook != nullptr) next_command_hook = ProcessUtility_hook;
   ProcessUtility_hook = NoteCommand;
+  next_access_hook = std::exchange(object_access_hook, LockFunction);
   next_message_hook = std::exchange(emit_log_hook, NoteMessage);
 }
 

@@ -230,7 +230,7 @@ BEGIN
     END;
   END LOOP;
   IF pgdiode.create_stubs() OR changed THEN
-    RETURN QUERY VALUES ('the plants'' functions', 'altered', NULL);
+    RETURN QUERY VALUES ('the plants'' functions', 'redeclared', NULL);
   END IF;
   BEGIN
     IF options IS NOT NULL AND NOT options <@ (SELECT ftoptions FROM pg_foreign_table WHERE ftrelid = 'pgdiode.plants'::regclass) THEN

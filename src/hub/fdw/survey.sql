@@ -78,6 +78,7 @@ CREATE TABLE pgdiode.plant_tables (
   table_name text COLLATE "C",
   encoding text NOT NULL,
   columns jsonb NOT NULL,
+  notes jsonb,  -- As notes_sql() gives them.
   PRIMARY KEY (historian, schema_name, table_name)
 );
 
@@ -103,6 +104,27 @@ CREATE FUNCTION pgdiode.table_key(schema_name text, table_name text) RETURNS tex
 CREATE FUNCTION pgdiode.keys_of_lacked_tables() RETURNS text[] LANGUAGE sql STABLE RETURN ARRAY(
   SELECT pgdiode.table_key(schema_name, table_name) FROM pgdiode.plant_tables
   GROUP BY schema_name, table_name HAVING count(*) < (SELECT count(*) FROM pgdiode.surveyed));
+
+-- A query of JSON arrays, each of a table's OID and then one of these:
+--   'p', the columns of its primary key
+--   'f', the columns of a foreign key, and the schema, table and columns that they refer to
+--   'c', a column or null, and the start of its comment, in hexadecimal, since it need not be valid text
+CREATE FUNCTION pgdiode.notes_sql() RETURNS text LANGUAGE sql STABLE RETURN format('(%s) UNION ALL (%s)',
+  pgdiode.unless_hidden_sql('pg_constraint', $$
+    SELECT note FROM pg_constraint LEFT JOIN pg_class c ON c.oid = confrelid LEFT JOIN pg_namespace n ON n.oid = relnamespace,
+      CAST(jsonb_build_array(
+        conrelid, contype,
+        ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = conrelid AND attnum = ANY (conkey) ORDER BY array_position(conkey, attnum)),
+        nspname, relname,
+        ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = confrelid AND attnum = ANY (confkey) ORDER BY array_position(confkey, attnum))
+      ) AS text) note
+    WHERE conrelid >= 16384 AND conparentid = 0 AND (contype = 'p' AND NOT condeferrable OR contype = 'f')
+      AND octet_length(note) < 2000$$),
+  pgdiode.unless_hidden_sql('pg_description', $$
+    SELECT jsonb_build_array(objoid, 'c', attname, encode(convert_to(
+      CASE WHEN octet_length(description) <= 800 THEN description ELSE left(description, 195) || '...' END, 'SQL_ASCII'), 'hex'))::text
+    FROM pg_description LEFT JOIN pg_attribute ON attrelid = objoid AND attnum = objsubid
+    WHERE classoid = 'pg_class'::regclass AND objoid >= 16384$$));
 
 -- Gives each table and view as a row of pgdiode.plant_tables, in JSON. A domain counts as its base type.
 -- Rows with a family's key are those of pgdiode.plant_members. One more row, with neither, describes the database.
@@ -133,13 +155,16 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
     WHERE e.typtype = 'c' AND t.oid = ANY (ARRAY(SELECT DISTINCT type FROM columns))
   ), fields AS (
     SELECT * FROM attributes WHERE attrelid = ANY (ARRAY(SELECT relation FROM composites))
+  ), notes AS MATERIALIZED (
+    SELECT (word::jsonb ->> 0)::oid AS noted, jsonb_agg(word::jsonb - 0 ORDER BY word COLLATE "C") AS notes
+    FROM ($$ || pgdiode.notes_sql() || $$) words GROUP BY 1
   ), collations AS MATERIALIZED (
     $$ || pgdiode.collations_sql() || $$
     WHERE c.oid = ANY (ARRAY(SELECT attcollation FROM columns UNION SELECT attcollation FROM fields
                             UNION SELECT '"default"'::regcollation::oid))
   )
   SELECT DISTINCT jsonb_build_object(
-    'schema_name', nspname, 'table_name', relname, 'family', family, 'encoding', getdatabaseencoding(),
+    'schema_name', nspname, 'table_name', relname, 'family', family, 'encoding', getdatabaseencoding(), 'notes', notes,
     'columns', coalesce(jsonb_agg(jsonb_build_object(
       'name', attname, 'type', CASE WHEN type < 10000 THEN type ELSE 0 END, 'typmod', typmod,
       'type_name', format_type(type, typmod), 'collated', description,
@@ -153,7 +178,8 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
         FROM composites WHERE composites.type = columns.type)
     ) ORDER BY attnum) FILTER (WHERE attnum IS NOT NULL), '[]'))::text COLLATE "C" AS definition
   FROM tables LEFT JOIN columns ON attrelid = tables.oid LEFT JOIN collations ON collations.oid = attcollation
-  GROUP BY tables.oid, nspname, relname, family
+       LEFT JOIN notes ON noted = tables.oid AND family IS NULL
+  GROUP BY tables.oid, nspname, relname, family, notes
   UNION ALL
   SELECT (($$ || pgdiode.stubs_sql() || $$) || jsonb_build_object(
     'encoding', getdatabaseencoding(),
@@ -202,8 +228,8 @@ CREATE VIEW pgdiode.current_tables AS
 -- while a historian is down has its tables.
 CREATE VIEW pgdiode.last_survey AS SELECT json_build_object(
   'databases', ARRAY(SELECT s FROM pgdiode.surveyed s),
-  'tables', ARRAY(SELECT t FROM (SELECT array_agg(historian) AS historians, schema_name, table_name, encoding, columns
-                                 FROM pgdiode.plant_tables GROUP BY 2, 3, 4, 5) t),
+  'tables', ARRAY(SELECT t FROM (SELECT array_agg(historian) AS historians, schema_name, table_name, encoding, columns, notes
+                                 FROM pgdiode.plant_tables GROUP BY 2, 3, 4, 5, 6) t),
   'members', ARRAY(SELECT t FROM (SELECT array_agg(historian) AS historians, family, encoding, columns
                                   FROM pgdiode.plant_members GROUP BY 2, 3, 4) t),
   'lost', ARRAY(SELECT t FROM (SELECT array_agg(historian) AS historians, schema_name, table_name, column_names
@@ -215,8 +241,8 @@ CREATE PROCEDURE pgdiode.recall_survey(known json)
 BEGIN ATOMIC
   INSERT INTO pgdiode.surveyed SELECT * FROM json_populate_recordset(NULL::pgdiode.surveyed, known -> 'databases');
   INSERT INTO pgdiode.plant_tables
-    SELECT unnest(historians), schema_name, table_name, encoding, columns FROM json_to_recordset(known -> 'tables')
-      AS (historians text[], schema_name text, table_name text, encoding text, columns jsonb);
+    SELECT unnest(historians), schema_name, table_name, encoding, columns, notes FROM json_to_recordset(known -> 'tables')
+      AS (historians text[], schema_name text, table_name text, encoding text, columns jsonb, notes jsonb);
   INSERT INTO pgdiode.plant_members
     SELECT unnest(historians), family, encoding, columns FROM json_to_recordset(known -> 'members')
       AS (historians text[], family text, encoding text, columns jsonb);
@@ -257,7 +283,7 @@ BEGIN
     INSERT INTO pgdiode.surveyed
       SELECT survey.historian, answer ->> 0, d FROM jsonb_array_elements(answer -> 1) d WHERE NOT d ? 'table_name';
     INSERT INTO pgdiode.plant_tables
-      SELECT survey.historian, schema_name, table_name, encoding, columns
+      SELECT survey.historian, schema_name, table_name, encoding, columns, notes
       FROM jsonb_populate_recordset(NULL::pgdiode.plant_tables, answer -> 1) WHERE table_name IS NOT NULL;
     INSERT INTO pgdiode.plant_members
       SELECT survey.historian, family, encoding, columns

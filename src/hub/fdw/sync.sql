@@ -69,7 +69,8 @@ CREATE FUNCTION pgdiode.options_sql(options text[], verb text) RETURNS text LANG
   FROM pg_options_to_table(options));
 
 -- Creates, alters or drops one foreign table, and the view that shows it under the plants' name: SQLAlchemy, and
--- with it pandas, overlooks foreign tables. Returns 'dropped' or 'replaced' if the views on it are gone.
+-- with it pandas, overlooks foreign tables. Returns 'dropped' or 'replaced' if the views on it are gone, or are
+-- on one that has been set aside.
 CREATE FUNCTION pgdiode.sync_table(schema_name text, table_name text, wanted pgdiode.wanted_definitions,
                                    present pgdiode.column_definition[], cascades boolean) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -82,19 +83,25 @@ DECLARE
   c record;
 BEGIN
   IF present IS NOT NULL THEN
-    EXECUTE 'LOCK ' || shown;  -- The view and then its table, in the same order as a query.
-  END IF;
-  -- Columns are only ever added at the end, so that every hub has them in the same order.
-  IF wanted.columns IS NULL OR EXISTS (
-       SELECT FROM generate_subscripts(present, 1) i, LATERAL (SELECT present[i] AS p, wanted.columns[i] AS w) pair
-       WHERE ((p).name, (p).type, (p).typmod, (p).collation_oid) IS DISTINCT FROM
-             ((w).name, (w).type, (w).typmod, (w).collation_oid)) THEN
-    EXECUTE format(CASE WHEN cascades THEN 'DROP %2$s CASCADE' ELSE 'DROP VIEW %s; DROP %s' END, shown, target);
+    BEGIN
+      CALL pgdiode.lock_between_queries(shown::regclass);
+      -- Columns are only ever added at the end, so that every hub has them in the same order.
+      IF wanted.columns IS NULL OR EXISTS (
+           SELECT FROM generate_subscripts(present, 1) i, LATERAL (SELECT present[i] AS p, wanted.columns[i] AS w) pair
+           WHERE ((p).name, (p).type, (p).typmod, (p).collation_oid) IS DISTINCT FROM
+                 ((w).name, (w).type, (w).typmod, (w).collation_oid)) THEN
+        EXECUTE format(CASE WHEN cascades THEN 'DROP %2$s CASCADE' ELSE 'DROP VIEW %s; DROP %s' END, shown, target);
+        present := NULL;
+      END IF;
+    EXCEPTION WHEN lock_not_available OR deadlock_detected OR dependent_objects_still_exist THEN
+      CALL pgdiode.set_aside(shown::regclass);
+      CALL pgdiode.set_aside(hidden::regclass);
+      present := NULL;
+    END;
     IF wanted.columns IS NULL THEN
       RETURN 'dropped';
     END IF;
-    outcome := 'replaced';
-    present := NULL;
+    outcome := CASE WHEN present IS NULL THEN 'replaced' ELSE outcome END;
   END IF;
 
   IF schema_name IN ('pgdiode', 'pgdiode_supervisor') THEN
@@ -142,7 +149,7 @@ COMMENT ON VIEW pgdiode.drift IS 'Where a plant''s table or column differs from 
 GRANT SELECT ON pgdiode.drift TO PUBLIC;
 
 -- Reads the catalogs of those historians, or of all, and brings the foreign tables into line.
--- Without `cascades`, a table counts as busy if other objects would go with it.
+-- Without `cascades`, a table is set aside, and a stub counts as busy, if other objects would go with it.
 CREATE FUNCTION pgdiode.sync_tables(historians text[] DEFAULT NULL, cascades boolean DEFAULT true)
 RETURNS TABLE (subject text, outcome text, reason text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off SET enable_nestloop = off
@@ -150,6 +157,7 @@ SET lock_timeout = '500ms'  -- New queries of a table wait while its change wait
 AS $$
 DECLARE
   t record;
+  changed text[] := '{}';
 BEGIN
   RETURN QUERY SELECT historian, 'unanswered', failure FROM pgdiode.survey(sync_tables.historians);
   DELETE FROM pgdiode.found_drift;
@@ -176,9 +184,6 @@ BEGIN
       WHEN lock_not_available OR deadlock_detected THEN
         outcome := 'busy';
         reason := 'a transaction is using the table';
-      WHEN dependent_objects_still_exist THEN
-        outcome := 'busy';
-        reason := 'a transaction is using what the SQL files must make again';
       WHEN OTHERS THEN
         outcome := 'failed';
         reason := SQLERRM;
@@ -187,8 +192,11 @@ BEGIN
       SELECT schema_name, table_name, NULL, array_agg(DISTINCT historian), 'present', 'not followed: ' || reason
       FROM pgdiode.tables_and_members WHERE reason IS NOT NULL AND (schema_name, table_name) = (t.schema_name, t.table_name)
       GROUP BY 1, 2;
+    changed := changed || subject;
     RETURN NEXT;
   END LOOP;
+  RETURN QUERY SELECT keyed, 'altered', NULL FROM pgdiode.sync_keys() keyed WHERE keyed <> ALL (changed);
+  CALL pgdiode.sync_comments();
   RETURN QUERY SELECT * FROM pgdiode.sync_stubs(cascades);
   CALL pgdiode.drop_unused_types();
   INSERT INTO pgdiode.found_drift SELECT * FROM pgdiode.column_drift WHERE on_hub IS NOT NULL;

@@ -18,15 +18,17 @@ extern "C" {
 namespace pgdiode::hub {
 namespace {
 
-// The origins that a value is made from, and those whose column `historian` is part of it.
+// The origins that a value is made from, those whose column `historian` is part of it, and the local columns.
 struct Provenance {
   void Add(const Provenance& more) {
     origins = bms_union(origins, more.origins);
     historians = bms_union(historians, more.historians);
+    locals = bms_union(locals, more.locals);
   }
 
   Bitmapset* origins = nullptr;
   Bitmapset* historians = nullptr;
+  Bitmapset* locals = nullptr;
 };
 
 // What an item of FROM, or a subquery, yields.
@@ -84,7 +86,8 @@ class TieFinder {
 
   const Meeting* FirstUntied() const {
     for (const MetOrigins* met : Each<MetOrigins>(meetings_)) {
-      if (Root(met->one) != Root(met->other)) return &met->names;
+      if (Root(met->one) == Root(met->other)) continue;
+      if (met->by_key || !IsPicked(met->one) || !IsPicked(met->other)) return &met->names;
     }
     return nullptr;
   }
@@ -92,14 +95,17 @@ class TieFinder {
  private:
   static constexpr int kChosen = 0;
 
+  // A column of local rows is one too, so that it can pass a tie on. It meets nothing.
   struct Origin {
     int parent;
     const char* name = "";
+    bool listed = false;  // Of a root: a local column names the historians of those that it stands for.
     bool merged = false;  // Its rows are groups that span historians.
   };
   struct MetOrigins {
     int one;
     int other;
+    bool by_key;  // The query requires values of theirs to be equal, and those are not times.
     Meeting names;
   };
   struct KnownCte {
@@ -117,17 +123,26 @@ class TieFinder {
     return origin;
   }
   void Tie(const Bitmapset* origins, int to) {
-    ForEachMember(origins, [&](int origin) { At(Root(origin)).parent = Root(to); });
+    ForEachMember(origins, [&](int origin) {
+      At(Root(to)).listed |= At(Root(origin)).listed;
+      At(Root(origin)).parent = Root(to);
+    });
+  }
+  bool IsPicked(int origin) const { return Root(origin) == Root(kChosen) || At(Root(origin)).listed; }
+  Bitmapset* NewLocalColumn() {
+    const int column = NewOrigin();
+    At(column).listed = true;
+    return bms_make_singleton(column);
   }
   void TieTogether(const Bitmapset* origins) { Tie(origins, bms_next_member(origins, -1)); }
 
   // Two sets of totals for the whole fleet have no historians to mix.
-  void Meet(const Bitmapset* some, const Bitmapset* others) {
+  void Meet(const Bitmapset* some, const Bitmapset* others, bool by_key = false) {
     ForEachMember(some, [&](int one) {
       ForEachMember(others, [&](int other) {
         if (Root(one) == Root(other) || (At(one).merged && At(other).merged)) return;
-        meetings_ =
-            lappend(meetings_, New<MetOrigins>(MetOrigins{one, other, {At(one).name, At(other).name}}));
+        meetings_ = lappend(meetings_,
+                            New<MetOrigins>(MetOrigins{one, other, by_key, {At(one).name, At(other).name}}));
       });
     });
   }
@@ -150,7 +165,11 @@ class TieFinder {
   Provenance OfSubLink(const SubLink& link, TieLevel& level) {
     const OriginRows rows = RowsOf({As<Query>(link.subselect), &level.scope}, &level);
     if (link.subLinkType == EXISTS_SUBLINK || IsTime(&link)) return {};
-    if (link.testexpr == nullptr) return rows.Column(0);
+    if (link.testexpr == nullptr) {
+      Provenance value = rows.Column(0);
+      if (link.subLinkType == EXPR_SUBLINK) value.locals = nullptr;  // It is one value, as a constant is.
+      return value;
+    }
     const OriginRows* const outer = std::exchange(level.tested, &rows);
     ReadCondition(link.testexpr, level);
     level.tested = outer;
@@ -185,38 +204,109 @@ class TieFinder {
     return IsA(test, OpExpr) && IsOneOf(get_opname(As<OpExpr>(test)->opno), {"="});
   }
 
-  void ReadCondition(Node* condition, TieLevel& level) {
-    check_stack_depth();
-    if (condition == nullptr) return;
-    if (is_andclause(condition)) {
-      for (Node* part : Each<Node>(As<BoolExpr>(condition)->args)) ReadCondition(part, level);
-      return;
-    }
-    const Bitmapset* const historians = Of(condition, level).historians;
-    if (bms_num_members(historians) > 1) {
-      TieTogether(historians);
-    } else if (IsEquality(condition)) {
-      Tie(historians, kChosen);
-    }
+  // A condition that ties those origins, or that pins them to a value of the hub's.
+  struct Link {
+    const Bitmapset* origins;
+    bool pins;
+  };
+
+  void ReadEquality(const OpExpr& test, TieLevel& level, Provenance& all, List*& links) {
+    const Provenance left = Of(As(linitial(test.args)), level);
+    const Provenance right = Of(As(llast(test.args)), level);
+    if (level.origins != nullptr) Meet(left.origins, right.origins, !IsTime(linitial(test.args)));
+    all = left;
+    all.Add(right);
+    const auto named_by = [&](const Provenance& side) {
+      if (side.historians != nullptr) return side.historians;
+      return all.historians != nullptr ? bms_union(side.origins, side.locals) : side.locals;
+    };
+    const bool pins = (left.origins == nullptr && left.locals == nullptr) ||
+                      (right.origins == nullptr && right.locals == nullptr);
+    links = lappend(links, New<Link>(Link{bms_union(named_by(left), named_by(right)), pins}));
   }
 
-  // One new origin, which stands for all those of `like`.
+  // An arm that says nothing of the historians lets them mix. The others may each pin to another name.
+  void ReadEither(const List* arms, TieLevel& level, Provenance& all, List*& links) {
+    List* found = NIL;
+    bool each_names = true;
+    for (Node* arm : Each<Node>(arms)) {
+      List* own = NIL;
+      const Provenance used = LinksOf(arm, level, own);
+      all.Add(used);
+      each_names &= used.historians != nullptr || used.origins == nullptr;
+      Bitmapset* pinned = nullptr;
+      for (Link* link : Each<Link>(own)) {
+        if (link->pins) pinned = bms_union(pinned, link->origins);
+        if (!link->pins) found = lappend(found, link);
+      }
+      found = lappend(found, New<Link>(Link{pinned, false}));
+    }
+    if (each_names) links = list_concat(links, found);
+  }
+
+  Provenance LinksOf(Node* condition, TieLevel& level, List*& links) {
+    check_stack_depth();
+    Provenance all;
+    if (is_andclause(condition)) {
+      for (Node* part : Each<Node>(As<BoolExpr>(condition)->args)) all.Add(LinksOf(part, level, links));
+    } else if (is_orclause(condition)) {
+      ReadEither(As<BoolExpr>(condition)->args, level, all, links);
+    } else if (IsEquality(condition)) {
+      ReadEquality(*As<OpExpr>(condition), level, all, links);
+    } else {
+      all = Of(condition, level);
+      const bool compares = all.historians != nullptr && !IsA(condition, ScalarArrayOpExpr);
+      links =
+          lappend(links, New<Link>(Link{bms_union(all.historians, compares ? all.locals : nullptr), false}));
+    }
+    return all;
+  }
+
+  void ReadCondition(Node* condition, TieLevel& level) {
+    if (condition == nullptr) return;
+    List* links = NIL;
+    LinksOf(condition, level, links);
+    for (const Link* link : Each<Link>(links))
+      link->pins ? Tie(link->origins, kChosen) : TieTogether(link->origins);
+  }
+
+  // New origins for another use of the same rows. One stands for all the plants' origins of `like`.
   OriginRows OneOriginFor(const OriginRows& like) {
-    const int origin = NewOrigin();
-    const OriginRows rows{bms_make_singleton(origin), NewArray<Provenance>(like.columns.size())};
-    bool chosen = true;
-    At(origin).merged = true;
-    ForEachMember(like.origins, [&](int each) {
-      chosen &= Root(each) == Root(kChosen);
-      At(origin).merged &= At(each).merged;
-      At(origin).name = At(each).name;
-    });
-    if (chosen) Tie(rows.origins, kChosen);
+    OriginRows rows{nullptr, NewArray<Provenance>(like.columns.size())};
+    if (like.origins != nullptr) {
+      Origin& origin = At(NewOrigin());
+      rows.origins = bms_make_singleton(origin.parent);
+      bool chosen = true;
+      origin.merged = origin.listed = true;
+      ForEachMember(like.origins, [&](int each) {
+        chosen &= Root(each) == Root(kChosen);
+        origin.listed &= IsPicked(each);
+        origin.merged &= At(each).merged;
+        origin.name = At(each).name;
+      });
+      if (chosen) Tie(rows.origins, kChosen);
+    }
     for (size_t i = 0; i < rows.columns.size(); ++i) {
-      if (like.columns[i].origins != nullptr) rows.columns[i].origins = rows.origins;
-      if (like.columns[i].historians != nullptr) rows.columns[i].historians = rows.origins;
+      const Provenance& old = like.columns[i];
+      Provenance& column = rows.columns[i];
+      if (old.origins != nullptr) column.origins = rows.origins;
+      if (old.historians != nullptr) column.historians = rows.origins;
+      if (old.origins == nullptr) column.locals = NewLocalColumn();
+      if (old.origins == nullptr && old.locals != nullptr)
+        KeepTies(old.locals, like.origins, column.locals, rows);
     }
     return rows;
+  }
+
+  // Ties the copy of a local column as the original is tied.
+  void KeepTies(const Bitmapset* original, const Bitmapset* origins, const Bitmapset* copy,
+                const OriginRows& rows) {
+    if (bms_num_members(original) != 1) return;
+    const int root = Root(bms_singleton_member(original));
+    if (root == Root(kChosen)) Tie(copy, kChosen);
+    ForEachMember(origins, [&](int each) {
+      if (Root(each) == root) TieTogether(bms_union(copy, rows.origins));
+    });
   }
 
   OriginRows RowsOfTable(const RangeTblEntry& entry) {
@@ -239,12 +329,12 @@ class TieFinder {
     for (const CommonTableExpr* cte : Each<CommonTableExpr>(owner.scope.query->cteList)) {
       if (strcmp(cte->ctename, entry.ctename) != 0) continue;
       for (const KnownCte* known : Each<KnownCte>(ctes_)) {
-        if (known->cte == cte)
-          return known->rows.origins == nullptr ? known->rows : OneOriginFor(known->rows);
+        if (known->cte == cte) return OneOriginFor(known->rows);
       }
       auto* const known = New<KnownCte>(KnownCte{cte});
       ctes_ = lappend(ctes_, known);
-      return known->rows = RowsOf({As<Query>(cte->ctequery), &owner.scope}, &owner);
+      known->rows = RowsOf({As<Query>(cte->ctequery), &owner.scope}, &owner);
+      return cte->cterefcount > 1 ? OneOriginFor(known->rows) : known->rows;
     }
     return {};
   }
@@ -256,10 +346,14 @@ class TieFinder {
     if (entry.rtekind == RTE_CTE) return RowsOfCte(entry, level);
     if (const QueryScope body = InlinedBody(entry, level.scope); body.query != nullptr)
       return RowsOf(body, &level);
-    const OriginRows rows{nullptr,
-                          NewArray<Provenance>(1)};  // Any of its columns may have any of its arguments.
+    Provenance arguments;  // Any of its columns may have any of them.
     for (Node* part : {As(entry.functions), As(entry.tablefunc), As(entry.values_lists)})
-      rows.columns[0].Add(Of(part, level));
+      arguments.Add(Of(part, level));
+    const OriginRows rows{nullptr, NewArray<Provenance>(list_length(entry.eref->colnames))};
+    for (Provenance& column : rows.columns) {
+      column = arguments;
+      if (arguments.origins == nullptr) column.locals = NewLocalColumn();
+    }
     return rows;
   }
 
@@ -293,7 +387,7 @@ class TieFinder {
       for (size_t i = 0; i < all.columns.size(); ++i)
         all.columns[i].Add(rows.Column(static_cast<int>(i) + 1));
     }
-    return all.origins == nullptr ? all : OneOriginFor(all);
+    return OneOriginFor(all);
   }
 
   // Groups that span historians are the fleet's own rows if they go by time alone, which is the same

@@ -1,9 +1,12 @@
 // Finds which uses of the plants' tables a query ties to each other by the column `historian`.
 //
-// Each use of a plant's table is an origin. A condition that names the historians of two origins ties them.
-// An equality with anything else, such as a constant or a local table's column, confines an origin to a
-// chosen historian, and all such origins count as tied. Two origins meet where the query pairs their rows: in
-// one FROM, or by a subquery that uses or is compared with the other's values.
+// Each use of a plant's table is an origin. Two origins meet where the query pairs their rows: in one FROM,
+// or by a subquery that uses or is compared with the other's values.
+//
+// - A condition that names the historians of two origins ties them, also by way of local columns. Under OR,
+//   each arm must name a historian.
+// - An equality with a constant confines an origin to a chosen historian, and all such origins count as tied.
+// - Origins whose historians are listed by separate local columns may meet, but not by an equality of keys.
 #pragma once
 
 #include "hub/fdw/server.h"

@@ -11,10 +11,13 @@ EMBED(kPlantDefaultsSql, HUB_SOURCE "/fdw/plant_defaults.sql")
 EMBED(kRoleSettingsSql, HUB_SOURCE "/fdw/role_settings.sql")
 EMBED(kDomainsSql, HUB_SOURCE "/fdw/domains.sql")
 EMBED(kDefinitionsSql, HUB_SOURCE "/fdw/definitions.sql")
+EMBED(kSetAsideSql, HUB_SOURCE "/fdw/set_aside.sql")
+EMBED(kNotesSql, HUB_SOURCE "/fdw/notes.sql")
 EMBED(kSyncSql, HUB_SOURCE "/fdw/sync.sql")
 EMBED(kStubsSql, HUB_SOURCE "/fdw/stubs.sql")
 EMBED(kConfigureSql, HUB_SOURCE "/node/configure.sql")
 EMBED(kSqlFilesSql, HUB_SOURCE "/node/sql_files.sql")
+EMBED(kFileViewsSql, HUB_SOURCE "/node/file_views.sql")
 
 // The build writes wrappers.inc, with a CARRY(major, path) for each library.
 #define CARRY(major, path) EMBED(kWrapper##major, path)
@@ -37,8 +40,9 @@ std::vector<std::string_view> HubScripts() {
   return {BYTES_OF(kInstallSql),      BYTES_OF(kFamiliesSql),   BYTES_OF(kStubSurveySql),
           BYTES_OF(kSurveySql),       BYTES_OF(kCollationsSql), BYTES_OF(kPlantDefaultsSql),
           BYTES_OF(kRoleSettingsSql), BYTES_OF(kDomainsSql),    BYTES_OF(kDefinitionsSql),
-          BYTES_OF(kSyncSql),         BYTES_OF(kStubsSql),      BYTES_OF(kConfigureSql),
-          BYTES_OF(kSqlFilesSql)};
+          BYTES_OF(kSetAsideSql),     BYTES_OF(kNotesSql),      BYTES_OF(kSyncSql),
+          BYTES_OF(kStubsSql),        BYTES_OF(kConfigureSql),  BYTES_OF(kSqlFilesSql),
+          BYTES_OF(kFileViewsSql)};
 }
 
 }  // namespace pgdiode

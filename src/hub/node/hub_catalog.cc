@@ -43,7 +43,7 @@ Result<HistorianLooks> HubCatalog::Look(const std::vector<std::string>& historia
 Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlFile>& files,
                             const HistorianLooks& looks, OnFailingFile on_failing_file) {
   const std::set<std::string> unread = WithChangedTables(looks);
-  const bool retry = (blocked_since_ || applied_.files_due) && !looks.empty();
+  const bool retry = (blocked_since_ || applied_.files_due || applied_.has_set_aside) && !looks.empty();
   if (unread.empty() && !retry && !applied_.settings_changed && declared == applied_.declared &&
       files == applied_.files)
     return {};
@@ -56,9 +56,12 @@ Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlF
                        declared.families != applied_.declared.families;
 
   Applied next;
-  Result<> outcome = BeginChange("BEGIN", [&] {
+  Result<> outcome = BeginChange("BEGIN", [&]() -> Result<> {
     next = applied_;
-    return Change(declared, files, unread, retry, next);
+    TRY(Change(declared, files, unread, retry, next));
+    // Until the files have run, what they have made may rest on those.
+    next.has_set_aside = next.files_due || TRY(Query("SELECT pgdiode.drop_set_aside()"))[0][0] == "t";
+    return {};
   });
   if (outcome && on_failing_file == OnFailingFile::kRefuse) outcome = RefuseNewFailures(next);
   if (outcome) outcome = EndDependentSessions();
@@ -204,6 +207,7 @@ Result<> HubCatalog::Change(const Declarations& declared, const std::vector<SqlF
     const std::string count = "SELECT pgdiode_supervisor.count_shared_objects()";
     const Rows before = TRY(Query(count));
     TRY(SyncTables(unread, next));
+    TRY(RemakeViews(next));
     files_needed |= TRY(Query(count)) != before;  // Views have gone with a table.
   } else if (declared != old) {
     TRY(Query("CALL pgdiode.derive_settings()"));  // The search path depends on the people and their roles.
@@ -226,6 +230,7 @@ Result<> HubCatalog::Change(const Declarations& declared, const std::vector<SqlF
   next = std::move(before_tables);
   new_labels_sql_.clear();
   TRY(SyncTables(unread, next, /*cascades=*/false));
+  next.files_due = true;
   TRY(Query("CALL pgdiode.give_people_settings()"));
   return {};
 }
@@ -243,9 +248,11 @@ Result<> HubCatalog::SyncTables(const std::set<std::string>& historians, Applied
     } else if (outcome == "failed") {
       next.failed_tables[subject] = row[2];
       next.files_due |= !failed_before.contains(subject);
-    } else {
+    } else if (outcome == "labelled" || outcome == "redeclared") {
       if (outcome == "labelled") new_labels_sql_ += subject + ';';
       next.files_due = true;
+    } else {
+      next.changed_tables.insert(subject);
     }
   }
   next.lacked_at_upgrade = TRY(Query(R"(
@@ -259,6 +266,17 @@ Result<> HubCatalog::SyncTables(const std::set<std::string>& historians, Applied
   next.hidden_catalogs = TRY(Query(R"(
     SELECT string_agg(historian, ', ' ORDER BY historian) || '. ' || pgdiode.cure_for_hidden_catalogs()
     FROM pgdiode.surveyed WHERE database -> 'hides_catalogs' = 'true')"))[0][0];
+  return {};
+}
+
+// Or else notes that all the files must run again. What a file reads or runs may depend on any table.
+Result<> HubCatalog::RemakeViews(Applied& next) {
+  const std::set<std::string> tables = std::exchange(next.changed_tables, {});
+  if (tables.empty()) return {};
+  next.files_due = next.files_due || next.files.empty() || next.files != applied_.files ||
+                   next.files_read_configuration || !next.failed_files.empty() ||
+                   TRY(Query(fmt::format("SELECT pgdiode_supervisor.remake_views({})", kNames),
+                             {Dump(tables)}))[0][0] != "t";
   return {};
 }
 
@@ -299,6 +317,12 @@ Result<> HubCatalog::RunSqlFiles(Applied& next) {
   }
   TRY(Query(end));
   next.files_due = false;
+  next.changed_tables.clear();
+  if (next.failed_files.empty() && !next.files_read_configuration) {
+    for (const SqlFile& file : next.files)
+      TRY(Query("CALL pgdiode_supervisor.note_sql_file($1)", {file.text}));
+    TRY(Query("CALL pgdiode_supervisor.note_views()"));
+  }
 
   // Everybody may read what a file makes, so the others must not stand without a file that restricts that.
   for (const SqlFile& file : next.files) {

@@ -73,10 +73,12 @@ class HubCatalog {
     std::optional<Path> restricting_file;   // A failed file for which all others are left out.
     bool files_read_configuration = false;  // What they make may depend on the people and historians.
     std::set<std::string> busy_tables;
-    std::string lacked_at_upgrade;  // Some of those tables, in words.
-    std::string empty_families;     // Those of which no plant has a member.
-    std::string hidden_catalogs;    // The historians that are served without some, and the cure.
-    bool files_due = false;         // They must run again.
+    std::string lacked_at_upgrade;         // Some of those tables, in words.
+    std::string empty_families;            // Those of which no plant has a member.
+    std::string hidden_catalogs;           // The historians that are served without some, and the cure.
+    std::set<std::string> changed_tables;  // Since the files' views were last made.
+    bool has_set_aside = false;            // Readers still use tables or views that have been replaced.
+    bool files_due = false;                // They must run again.
     bool settings_changed = false;
   };
 
@@ -91,6 +93,7 @@ class HubCatalog {
   Result<> SyncTables(const std::set<std::string>& historians, Applied& next, bool cascades = true);
   Result<> RecallSurvey();
   Result<> KeepSurvey();
+  Result<> RemakeViews(Applied& next);
   Result<> RunSqlFiles(Applied& next);
   Result<bool> OnlyAdds(const std::string& commands);
   Result<> EndDependentSessions();

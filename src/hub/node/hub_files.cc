@@ -20,7 +20,7 @@ constexpr const char* kLdapCa = "ldap_ca.pem";
 constexpr const char* kLdapOptions = "ldap_options";
 constexpr const char* kKeytab = "keytab";
 constexpr uint64_t kOwnConnections = 2;
-constexpr uint64_t kLocks = 100'000;  // One transaction creates every table, and takes about five for each.
+constexpr uint64_t kLocks = 200'000;  // One transaction creates every table, and takes about ten for each.
 
 std::string Settings(const HubConfig& config) {
   std::string text = "# Written by pgdiode. Changes are lost.\n";

@@ -7,9 +7,11 @@ CREATE ROLE pgdiode_sql_files;
 -- The files' objects, and their tables' columns and policies, which can be dropped alone with a plant's table.
 CREATE FUNCTION pgdiode_supervisor.count_shared_objects() RETURNS bigint LANGUAGE sql RETURN (
   WITH owned AS (SELECT objid FROM pg_shdepend
-                 WHERE (refclassid, refobjid, deptype) = ('pg_authid'::regclass, to_regrole('pgdiode_sql_files'), 'o'))
+                 WHERE (refclassid, refobjid, deptype) = ('pg_authid'::regclass, to_regrole('pgdiode_sql_files'), 'o')
+                   AND objid NOT IN (SELECT oid FROM pgdiode.set_aside))
   SELECT (SELECT count(*) FROM owned) + (SELECT count(*) FROM pg_policy WHERE polrelid IN (TABLE owned))
-         + (SELECT count(*) FROM pg_attribute WHERE attrelid IN (TABLE owned) AND NOT attisdropped));
+         + (SELECT count(*) FROM pg_attribute WHERE attrelid IN (TABLE owned) AND NOT attisdropped
+              AND attrelid NOT IN (SELECT oid FROM pg_class WHERE relkind = 'v')));
 
 -- It lends no rights. PostgreSQL only warns of a REVOKE that does nothing, and the library hears what is logged.
 CREATE FUNCTION pgdiode.run_sql_file(text) RETURNS boolean
@@ -43,6 +45,7 @@ BEGIN
   ALTER DEFAULT PRIVILEGES FOR ROLE pgdiode_sql_files GRANT SELECT ON TABLES TO PUBLIC;
   ALTER DEFAULT PRIVILEGES FOR ROLE pgdiode_sql_files GRANT USAGE ON SCHEMAS TO PUBLIC;
   GRANT EXECUTE ON FUNCTION pgdiode.run_sql_file TO pgdiode_sql_files;
+  DELETE FROM pgdiode_supervisor.file_commands;
   DEALLOCATE ALL;
 END
 $$;
@@ -77,6 +80,7 @@ BEGIN
                      r.nspname, shown, aside);
     END LOOP;
   END LOOP;
+  PERFORM pgdiode.sync_keys();
 END
 $$;
 

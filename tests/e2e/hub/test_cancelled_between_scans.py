@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from hub_tools import HUB_SERVERS, change, fails, hub_over, needs_hub, outcome, rows
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import wait_for
 
@@ -58,7 +58,6 @@ def test_a_statement_fails_if_an_earlier_scan_would_now_give_other_rows(site, al
         alice.execute("FETCH sums")
 
 
-@open_bug("the statement's moment is gone from the mirror, and the hub does not run it again")
 def test_a_statement_that_has_sent_no_row_outlasts_a_change_of_its_rows(site):
     lab, hub = site
     change(lab, "UPDATE tags SET n = 1")

@@ -1,8 +1,8 @@
 """A hub refuses a join that would pair one historian's rows with another's, unless the query says so."""
 
 import pytest
-from hub_tools import HUB_SERVERS, fails, hub_over, needs_hub, rows
-from same_answers import compare, union_of
+from hub_tools import HUB_SERVERS, fails, hub_over, last_query, needs_hub, rows
+from same_answers import compare, compare_unordered, union_of
 
 from lab.hub import major_of
 
@@ -18,6 +18,7 @@ CREATE TABLE readings AS
 CREATE FUNCTION all_tags() RETURNS SETOF int STABLE LANGUAGE sql AS 'SELECT id FROM tags'"""
 _SHARED = """
 CREATE TABLE assets AS SELECT 'north' AS historian, 1 AS id;
+CREATE TABLE sites AS SELECT unnest('{north, south}'::text[]) AS historian;
 CREATE VIEW named AS
   SELECT r.historian, t.historian AS tagged_at, name, value FROM readings r JOIN tags t ON id = tag_id;
 CREATE FUNCTION ids(wanted text) RETURNS TABLE (historian text, id int) STABLE LANGUAGE sql
@@ -43,6 +44,16 @@ _MIXING = [
     "(WITH w AS (TABLE readings) SELECT FROM w r JOIN w t ON r.tag_id = t.tag_id AND true) s",
     "(TABLE readings UNION ALL TABLE readings) r JOIN tags t ON id = tag_id AND true",
     "readings r JOIN ids('MW') t ON id = tag_id AND true",
+    "readings r JOIN tags t ON id = tag_id AND t.historian = t.historian AND true"
+    " WHERE r.historian = 'north'",
+    "readings r JOIN tags t ON id = tag_id AND true WHERE r.historian = 'north' OR t.historian = 'north'",
+    "readings r JOIN tags t ON id = tag_id AND true OR id = value AND t.historian = r.historian",
+    "(WITH w AS (TABLE tags) SELECT FROM (SELECT * FROM w WHERE historian = 'north') r"
+    " JOIN w t ON r.id = t.id AND true) s",
+    "readings r JOIN sites a USING (historian), tags t JOIN sites b USING (historian)"
+    " WHERE id = tag_id AND true",
+    "readings r JOIN tags t ON id = tag_id AND true"
+    " WHERE r.historian IN (TABLE sites) AND t.historian IN (TABLE sites)",
 ]
 _HARMLESS = [
     "readings JOIN tags USING (historian)",
@@ -53,6 +64,17 @@ _HARMLESS = [
     "readings r, tags t WHERE r.historian = 'north' AND t.historian IN ('south')",
     "readings r, tags t, assets a WHERE a.historian = r.historian AND a.historian = t.historian",
     "readings r JOIN assets a ON a.id = r.tag_id",
+    "readings r JOIN sites a USING (historian), readings t JOIN sites b USING (historian)"
+    " WHERE r.day = t.day",
+    "readings JOIN sites a USING (historian) JOIN (tags JOIN sites b USING (historian)) t USING (historian)"
+    " WHERE id = tag_id",
+    "sites a JOIN sites b USING (historian), readings r, tags t"
+    " WHERE (r.historian, t.historian, id) = (a.historian, b.historian, tag_id)",
+    "(WITH w AS (SELECT a.historian, id FROM sites a JOIN tags t ON t.historian = a.historian)"
+    " SELECT FROM w JOIN w v USING (historian, id)) s",
+    "readings r JOIN tags t ON id = tag_id AND (t.historian = r.historian OR t.historian = 'north')",
+    "readings r JOIN tags t ON id = tag_id"
+    " WHERE (r.historian, t.historian) IN (('north', 'north'), ('south', 'south'))",
     "readings WHERE (historian, tag_id) IN (SELECT historian, id FROM tags)",
     "readings WHERE historian IN (SELECT historian FROM tags WHERE id = 1 AND name = 'MW')",
     "readings WHERE value > (SELECT avg(value) FROM readings)",
@@ -100,6 +122,31 @@ def test_a_join_that_says_nothing_of_the_historians_is_refused(sessions, source)
 @pytest.mark.parametrize("source", _HARMLESS)
 def test_all_else_is_answered(sessions, source):
     compare(sessions, f"SELECT count(*) FROM {source}")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT * FROM ({} GROUP BY 1, 2) g WHERE name ILIKE 'kv'",
+        "{} GROUP BY 1, 2 HAVING name ILIKE 'kv'",
+        "SELECT * FROM (SELECT * FROM ({0} GROUP BY 1, 2) a UNION ALL {0} GROUP BY 1, 2) g"
+        " WHERE name ~* 'kv'",
+        "SELECT * FROM sites LEFT JOIN ({} GROUP BY 1, 2) g USING (historian) WHERE lower(name) = 'kv'",
+        "SELECT * FROM (SELECT historian, name, sum(1 / (value / 400)) OVER (PARTITION BY historian, name)"
+        " FROM readings JOIN tags USING (historian) WHERE id = tag_id) g WHERE name ILIKE 'kv'",
+    ],
+)
+def test_a_condition_that_stays_on_the_hub_guards_the_groups_that_it_leaves_out(sessions, query):
+    fails_for_mw = """SELECT historian, name, sum(1 / (value / 400))
+                      FROM readings JOIN tags USING (historian) WHERE id = tag_id"""
+    assert compare_unordered(sessions, query.format(fails_for_mw))
+
+
+def test_groups_that_cannot_fail_stay_on_the_mirrors_below_such_a_condition(sessions):
+    query = """SELECT * FROM (SELECT historian, name, avg(value / 10)
+               FROM readings JOIN tags USING (historian) GROUP BY 1, 2) g WHERE name ILIKE 'kv'"""
+    compare_unordered(sessions, query)
+    assert last_query(sessions[0], "rows") == {"north": 2, "south": 2}
 
 
 def test_a_view_and_a_plants_function_count_as_their_tables(sessions):

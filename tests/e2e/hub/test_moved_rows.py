@@ -102,10 +102,11 @@ def alice(shared_hub, lab):
 
 
 def count_after(hub, lab, session, table, meanwhile):
+    """A first row keeps the hub from running the statement again."""
     query = f"SELECT 0 * (SELECT count(*) FROM ticks) + gate() + (SELECT count(*) FROM grid.{table})"
-    with held_at_the_gate(hub, session, query) as answer:
+    with held_at_the_gate(hub, session, f"SELECT 0 UNION ALL {query}") as answer:
         change(lab, f"BEGIN; SET search_path = grid, public; {meanwhile}; RESET search_path; COMMIT")
-    return answer.result()
+    return answer.result()[1:]
 
 
 @pytest.mark.parametrize("table, move", _MOVES.values(), ids=_MOVES)

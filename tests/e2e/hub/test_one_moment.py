@@ -247,7 +247,8 @@ def test_a_change_of_the_catalog_that_has_not_committed_fails_nothing(hub, lab, 
 def test_a_definition_that_is_newer_than_the_moment_fails_the_statement(hub, lab, table, redefine, undo):
     query = f"SELECT {_READINGS} + gate() - (SELECT count(*) FROM {table})"
     with hub.session() as session:
-        with held_at_the_gate(hub, session, query) as answer:
+        # Its first row keeps the hub from running it again.
+        with held_at_the_gate(hub, session, f"SELECT 0 UNION ALL {query}") as answer:
             change(lab, f"{_ADD}; {redefine}")
         answer.exception()  # The second scan must not meet the undoing.
         change(lab, undo)

@@ -218,7 +218,7 @@ def test_a_directory_checks_passwords_and_says_who_is_in_a_group(hub, lab, autho
     departments |= {f"clerk{n}": "grid" for n in range(600)}  # More than the server gives at a time.
     with Directory.running_in(hub.site, authority, departments) as directory:
         change(lab, "CREATE TABLE loads (mw int)")
-        (hub.sql_dir / "a.sql").write_text("CREATE TABLE held AS SELECT; CREATE VIEW seen AS TABLE loads")
+        (hub.sql_dir / "a.sql").write_text("CREATE TABLE held (LIKE loads); INSERT INTO held DEFAULT VALUES")
         alice, luke = hub.person("alice"), {"name": "luke", "login": "none"}
         hub.reload(
             {
@@ -245,12 +245,12 @@ def test_a_directory_checks_passwords_and_says_who_is_in_a_group(hub, lab, autho
         hub.reload({"ldap": {"tls": "starttls", "servers": [f"{directory.host}:{directory.port + 1}"]}})
         with contextlib.closing(hub.session("lena", password="lenalena")) as lena:
             with contextlib.closing(hub.session("lars", password="larslars")) as lars:
-                # His query holds up a plant's change, which must not hold up his removal.
+                # His query holds up the files' next run, which must not hold up his removal.
                 lars.pgconn.send_query(b"SELECT pg_sleep(600) FROM held")
                 his = "SELECT count(*) FROM pg_locks WHERE relation = 'held'::regclass"
                 wait_for(lambda: hub.value(his), "the query to run")
                 change(lab, "ALTER TABLE loads ALTER mw TYPE int8")
-                hub.wait_until(lambda status: "public.loads waits" in str(status["warnings"]), "be held up")
+                hub.wait_until(lambda status: "must run again" in str(status["warnings"]), "be held up")
                 directory.move("lars", "sales")
                 wait_for(lambda: not identify(lars.info.backend_pid), "the session to end", 30)
 

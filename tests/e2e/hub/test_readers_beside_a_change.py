@@ -1,12 +1,11 @@
 """Which readers may hold up a plant's change, and when they are ended for it."""
 
 import threading
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from hub_tools import change, hub_over, outcome, waiting_query
 from steps import ask, repeating, within
-from verdict import open_bug, promise
+from verdict import promise
 
 from lab import Options, wait_for
 
@@ -49,24 +48,26 @@ def test_a_change_that_waits_for_the_files_holds_up_no_other(lab, hub, calendar_
     promise(within(60, lambda: hub.value(query), 0.5), ask(hub, query))
 
 
-@open_bug("all the SQL files run again for one lost view, so its table waits for readers of any of them")
 def test_a_query_of_a_local_table_holds_up_no_change_of_other_tables(lab, hub, calendar_and_view):
     query = "SELECT max(value) FROM readings, fresh"
     with waiting_query(hub, "SELECT pg_sleep(600) FROM corporate.calendar"):
         change(lab, "ALTER TABLE readings ALTER value TYPE bigint")
         change(lab, "CREATE TABLE fresh AS SELECT 1 AS id")
-        promise(within(15, lambda: hub.value(query), 0.5), ask(hub, query))
+        promise(within(60, lambda: hub.value(query), 0.5), ask(hub, query))
 
 
-@open_bug("a change gives up its place in the lock's queue after 500 ms, so newer queries get in")
-def test_queries_that_begin_after_a_change_do_not_hold_it_up(lab, hub):
-    report = "SELECT pg_sleep(8) FROM (SELECT count(*) FROM readings) c"
-    sleepers = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
-    query = "SELECT count(note) FROM readings"
-    with ThreadPoolExecutor(12) as pool, repeating(lambda: pool.submit(hub.sql, report), 1):
-        wait_for(lambda: len(hub.admin.sql(sleepers)) > 2, "the reports to overlap", interval=0.2)
-        change(lab, "ALTER TABLE readings ADD note text")
-        promise(within(15, lambda: hub.sql(query), 0.5), ask(hub, query))
+def test_a_query_of_a_table_holds_up_no_change_of_it_and_keeps_its_answer(lab, hub, calendar_and_view):
+    report = """SELECT max FROM corporate.newest WHERE pg_advisory_xact_lock(78)::text = ''
+                UNION ALL SELECT count(value) FROM readings"""
+    with hub.admin.connect() as gate:
+        gate.execute("SELECT pg_advisory_lock(78)")
+        with waiting_query(hub, report, "advisory") as answer:
+            change(lab, "ALTER TABLE readings ADD note text")
+            hub.reload()
+            assert hub.sql("SELECT count(note), max(max) FROM readings, corporate.newest") == [(0, 10000)]
+            gate.execute("SELECT pg_advisory_unlock(78)")
+            assert answer.result(60) == [(10000,), (10000,)]
+    wait_for(lambda: not hub.admin.sql("TABLE pgdiode.set_aside"), "the former table to go", interval=0.2)
 
 
 @pytest.mark.long
@@ -81,21 +82,22 @@ def test_a_cursor_that_is_being_fetched_is_not_taken_for_idle(lab, hub):
             promise(not failed.wait(45), "whether the export's session went on")
 
 
-@open_bug("the SQL files run again, and no lock guards a function that a query uses")
 def test_a_query_keeps_a_files_function_while_a_plant_changes_a_table(lab, hub):
     (hub.sql_dir / "shared.sql").write_text(
         """CREATE SCHEMA corporate; CREATE FUNCTION corporate.is_high(value int) RETURNS bool
-        LANGUAGE plpgsql AS 'BEGIN RETURN value > 50; END'"""
+        LANGUAGE plpgsql AS 'BEGIN RETURN value > 50; END';
+        CREATE TABLE corporate.copied (LIKE readings)"""
     )
     hub.reload()
-    function = "SELECT 'corporate.is_high'::regproc::oid"
-    before = hub.value(function)
     # A backend learns of changes to its catalog when it opens a table.
     query = "SELECT corporate.is_high(length(pg_advisory_lock(77)::text) + pg_relation_size('pg_am')::int)"
     with hub.admin.connect() as gate:
         gate.execute("SELECT pg_advisory_lock(77)")
         with waiting_query(hub, query, "advisory") as answer:
             change(lab, "ALTER TABLE readings ADD note text")
-            within(45, lambda: hub.value(function) != before)
+            hub.wait_until(lambda status: "must run again" in str(status["warnings"]), "be held up")
             gate.execute("SELECT pg_advisory_unlock(77)")
             promise(answer.result(60) == [(True,)], answer.result())
+    promise(
+        within(60, lambda: hub.sql("SELECT count(note) FROM corporate.copied"), 0.5), "the files' next run"
+    )

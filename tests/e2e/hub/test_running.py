@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pyodbc
 import pytest
-from hub_tools import HUB_SERVERS, change, fails, hub_over, needs_hub, refused_reload, rows, wait_until_ended
+from hub_tools import HUB_SERVERS, change, fails, hub_over, needs_hub, refused_reload, rows
 from psycopg.conninfo import conninfo_to_dict
 
 from lab import wait_for
@@ -56,7 +56,7 @@ def test_a_plants_ddl_shows_within_ten_seconds_beside_a_frozen_plant_and_an_idle
         assert hub.value("SHOW pgdiode.unhealthy_mirrors") == labs["south"].historian.mirrors[0].address(2)
         change(labs["north"], "ALTER TABLE grown ADD b text")
         wait_for(lambda: type_of(hub, "grown", "b"), "the new column", 10, 0.1)
-        wait_until_ended(idle)
+        idle.execute("COMMIT; SELECT b FROM grown WHERE historian = 'north'")
     hub.wait_for_historians()
 
 
@@ -98,7 +98,7 @@ def test_shared_views_and_local_tables_follow_their_files_and_the_plants(hub, la
     assert hub.sql("SELECT historian FROM by_kind") == []
 
 
-def test_a_running_query_is_waited_for_and_holds_up_no_other_change(hub, labs):
+def test_a_running_query_keeps_its_tables_and_holds_up_no_change(hub, labs):
     change(labs["north"], "CREATE TABLE used AS SELECT 1 AS a; CREATE TABLE other (a int)")
     (hub.sql_dir / "a.sql").write_text("CREATE TABLE kinds AS SELECT 1; CREATE VIEW whole AS TABLE other")
     hub.reload()
@@ -108,10 +108,9 @@ def test_a_running_query_is_waited_for_and_holds_up_no_other_change(hub, labs):
         wait_for(lambda: rows(holder, "SELECT 1 FROM pg_locks WHERE NOT granted"), "the query to wait")
         change(labs["north"], "ALTER TABLE used ADD b int; ALTER TABLE other ADD b int")
         hub.reload()
-        assert warns(hub, "public.used waits") and type_of(hub, "other", "b")
+        assert all(type_of(hub, table, "b") for table in ("used", "other", "whole"))
         holder.close()
         assert query.result() == [(1, "")]
-    wait_for(lambda: type_of(hub, "used", "b") and type_of(hub, "whole", "b"), "the rest", interval=0.1)
 
 
 def test_historians_come_and_go_under_an_open_session(hub, labs):

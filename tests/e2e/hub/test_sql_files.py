@@ -108,6 +108,10 @@ def test_a_session_ends_before_it_loses_a_temporary_object_and_no_other_does(hub
         (hub.sql_dir / "2.sql").unlink()
         assert rows(dependent, "SELECT count(*) FROM meters") == before
 
+        if "VIEW" not in made:  # Only the files' own change takes their objects away.
+            follow("ALTER TABLE meters ALTER name TYPE varchar(30)")
+            assert rows(dependent, "SELECT count(*) FROM meters") == before
+            (hub.sql_dir / "2.sql").write_text("CREATE TABLE more ()")
         follow("ALTER TABLE meters ALTER name TYPE varchar(40)")
         with pytest.raises(psycopg.OperationalError):
             dependent.execute("TABLE meters")
@@ -145,6 +149,28 @@ def test_a_failing_file_of_new_views_takes_no_other_with_it(hub, follow):
     )
     follow("ALTER TABLE meters RENAME kwh TO mwh")
     assert hub.sql("SELECT to_regclass('mine.policy'), * FROM pay") == [(None, 9)]
+
+
+def test_only_the_views_of_a_changed_table_are_made_again_with_their_rights(hub, follow):
+    use_files(
+        hub,
+        """CREATE SCHEMA mine; SET search_path = mine, public; CREATE TABLE kinds AS SELECT 'm' AS name;
+        CREATE VIEW other AS TABLE notes; CREATE VIEW every AS SELECT * FROM meters JOIN kinds USING (name);
+        CREATE VIEW closed WITH (security_barrier) AS TABLE every; REVOKE ALL ON closed FROM PUBLIC;
+        GRANT SELECT (kwh) ON closed TO alice; COMMENT ON COLUMN closed.kwh IS 'Today''s'""",
+    )
+    kept = "SELECT 'mine.kinds'::regclass::oid, 'mine.other'::regclass::oid"
+    before = hub.sql(kept)
+    for change_of_table, kwh in ("ADD more int", 20), ("ALTER kwh TYPE numeric USING 0.25", 0.5):
+        follow(f"ALTER TABLE meters {change_of_table}; CREATE TABLE IF NOT EXISTS meters_2027 ()")
+        assert hub.sql("SELECT count(more) FROM mine.every") == [(0,)]
+        assert hub.value("SELECT sum(kwh) FROM (SELECT kwh FROM mine.closed) c") == kwh
+        with fails("42501", "permission denied for view closed"):
+            hub.sql("SELECT name FROM mine.closed")
+        marks = "SELECT reloptions, col_description(oid, 3) FROM pg_class WHERE relname = 'closed'"
+        assert hub.sql(marks) == [(["security_barrier=true", "security_invoker=true"], "Today's")]
+        assert hub.sql(kept) == before
+    assert hub.admin.sql("TABLE pgdiode.set_aside") == []
 
 
 def test_a_revoke_without_effect_fails_its_file(hub):

@@ -133,8 +133,8 @@ def test_no_value_is_misread_while_columns_drift(hub, alice, north, south, sync_
 
     with alice.transaction():
         alice.execute("SELECT FROM t")
-        assert sync_tables() == {"public.t": "busy"}
-    assert sync_tables() == {"public.t": "replaced"}
+        assert sync_tables() == {"public.t": "replaced"}
+    assert hub.admin.value("SELECT pgdiode.drop_set_aside()") is False
     assert columns(hub, "t") == [
         "historian text",
         "v text",

@@ -1,0 +1,20 @@
+# Keys on a hub
+
+## The problem
+
+A hub shows each table as a view, and a view has no keys. So tools could suggest no joins, and `GROUP BY historian, id` with another column failed with 42803, although frameworks write that.
+
+| Option | Verdict |
+|---|---|
+| A partitioned table with a foreign partition | PostgreSQL allows it no primary key |
+| An empty table with real keys, which a hook replaces by the foreign table | `\dt` would list it. But any way past the hook reads no rows, in silence |
+| Only a row of `pg_constraint` | The parser goes by it, but JDBC and ODBC look for an index in `pg_index` |
+| **Make the key for an empty partitioned table, and give its rows in both catalogs to the view** | Chosen. That table has no files. The planner never sees a view, so nothing relies on the key but the parser |
+
+A key is shown only if every plant with that table has it. A family has none, since its members' keys do not hold across them.
+A mirror is sent a subquery in each table's place, which has no key. So the columns that depend on the key are added to the groups before the query is cut.
+
+## Types that drivers do not know
+
+Npgsql reads no base type that it does not know, such as `pgdiode.opaque`. A domain over `text` would be read, but would also compare as text.
+So the type stays, and only the description of a result names `text`, whose forms it has. ODBC therefore gives `money` as text. The true type would be wrong where plants differ in `lc_monetary`.

@@ -1,0 +1,19 @@
+// Runs a client's query again at a later moment, if a mirror has lost the statement's moment before any row
+// has left. See journal/one-moment-for-a-statement.md.
+#pragma once
+
+#include "hub/fdw/server.h"
+
+extern "C" {
+#include <executor/execdesc.h>
+}
+
+namespace pgdiode::hub {
+
+// Whether it is the client's own, and all of it is wanted at once. It must not have begun to run.
+bool MayRunAgain(const QueryDesc& query, ScanDirection direction, uint64 count);
+
+// Takes the place of the run. Each try is a copy of the query, in a subtransaction.
+void RunUntilItKeepsItsMoment(QueryDesc& query);
+
+}  // namespace pgdiode::hub
