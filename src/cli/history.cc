@@ -28,12 +28,18 @@ struct Options {
   Path other;
   bool all = false;
   bool keep = false;
+  bool now = false;
 };
 
 // A date, or a time, is in UTC unless it names a zone. The names of files will do too.
 Result<Micros> ParseDay(std::string text) {
   constexpr size_t kDate = 10;
   constexpr size_t kFileName = 17;
+  // A wrong clock gives rows to days that no restore would take.
+  if (text == NameOfTime(history::kYear2100)) return history::kYear2100;
+  if (std::tm day{};
+      text.size() == kDate && text.starts_with("1970") && strptime(text.c_str(), "%F", &day) != nullptr)
+    return Micros{timegm(&day)} * 1'000'000;
   if (text.size() == kFileName && text[kDate] == 'T')
     text.insert(kFileName - 2, ":").insert(kFileName - 4, ":");
   const auto no_clock = []() -> Result<WallTime> {
@@ -315,13 +321,15 @@ Action DeclareHistory(CLI::App& app) {
   expire->add_option("--before", options->until, "The first day to keep, in UTC")
       ->type_name("DATE")
       ->required();
-  add("pack", "Pack the days that are due, as the mirror does by itself", true);
+  add("pack", "Pack the days that are due, as the mirror does by itself", true)
+      ->add_flag("--now", options->now,
+                 "Also look for vanished and late rows in all days, without waiting for their turn");
   return [=] {
     if (*list) return ListHistory(*options);
     if (*verify) return VerifyHistory(*options);
     if (*compare) return CompareHistory(*options);
     if (*settle) return SettleHistory(*options);
-    return *expire ? ExpireHistory(*options) : PackHistory(options->config);
+    return *expire ? ExpireHistory(*options) : PackHistory(options->config, options->now);
   };
 }
 

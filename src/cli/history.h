@@ -16,7 +16,8 @@ Result<std::shared_ptr<File>> AwaitHistoryLock(const history::Config& config, co
 Result<> NoteInLogbook(Logbook& logbook, const std::string& name, const history::List& list,
                        const std::string& what);
 
-// Does all the steps that are due.
-Result<> PackHistory(const Path& config_file);
+// Does all the steps that are due. With `now`, it then reads each day that has changed at the vault's last
+// moment.
+Result<> PackHistory(const Path& config_file, bool now);
 
 }  // namespace pgdiode

@@ -32,7 +32,7 @@ class Packer {
       : config_(config), setup_(std::move(setup)), stop_(std::move(stop)) {}
 
   // A series that fails holds no other up.
-  Result<> Run() {
+  Result<> Run(bool recounts) {
     for (const history::Series& series : config_.series) {
       auto shelf = history::Shelf::Open(config_, series.name);
       if (const Result<> fits = shelf ? shelf->list().CheckFits(series) : Fail(shelf.error()); fits) {
@@ -48,6 +48,13 @@ class Packer {
       for (Task& task : tasks_) {
         const auto visit = task.set_aside ? std::nullopt : NextVisit(task.shelf.list(), spans, now);
         if (visit) due[*visit].push_back(&task);
+      }
+      if (due.empty() && !spans.empty() && std::exchange(recounts, false)) {
+        const VaultSpan& last = spans.back();
+        for (Task& task : tasks_) {
+          if (!task.set_aside && task.shelf.list().step())
+            due[{last.period, std::min(now, history::ToMicros(last.to)), last.to_lsn}].push_back(&task);
+        }
       }
       if (due.empty()) return failure_ ? Fail(*failure_) : Result<>();
       Visit(due.begin()->first, due.begin()->second, std::min(now, history::ToMicros(spans.back().to)));
@@ -156,7 +163,7 @@ class Packer {
 
 }  // namespace
 
-Result<> PackHistory(const Path& config_file) {
+Result<> PackHistory(const Path& config_file, bool now) {
   YieldToTheMirror();
   const std::stop_token stop = StopOnSignal();
   const history::Config config = TRY(LoadHistory(config_file));
@@ -169,7 +176,7 @@ Result<> PackHistory(const Path& config_file) {
   TRY(RealDisk().MakeDirectories(setup.server.work_dir));
   setup.server.standby.shared_buffers_mb =
       std::min<uint64_t>(setup.server.standby.shared_buffers_mb, kBuffersMb);
-  return Packer(config, std::move(setup), stop).Run();
+  return Packer(config, std::move(setup), stop).Run(now);
 }
 
 }  // namespace pgdiode

@@ -9,7 +9,7 @@ set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 add_library(older_glibc OBJECT shared/older_glibc.cc)
 set_target_properties(older_glibc PROPERTIES POSITION_INDEPENDENT_CODE ON)
-foreach(symbol dlsym dladdr stat lstat fstat timer_create timer_settime strlcpy
+foreach(symbol dlsym dlopen dladdr stat lstat fstat timer_create timer_settime strlcpy
                __isoc23_sscanf __isoc23_strtoul __isoc23_strtoull _ZSt24__throw_out_of_range_fmtPKcz)
   target_link_options(older_glibc INTERFACE LINKER:--wrap=${symbol})
 endforeach()
@@ -22,7 +22,15 @@ target_compile_options(pgdiode-shim PRIVATE -fno-builtin -U_FORTIFY_SOURCE)
 add_library(pgdiode-hub-shim MODULE shim/allocations.cc shim/temporary_files.cc hub_shim/file_calls.cc)
 target_compile_options(pgdiode-hub-shim PRIVATE -fno-builtin)
 
-file(GLOB common CONFIGURE_DEPENDS *.cc)
+# See history/libraries.h.
+add_library(parquet_decoder OBJECT ${PROJECT_SOURCE_DIR}/src/lake/parquet/decoder.cc)
+set_target_properties(parquet_decoder PROPERTIES POSITION_INDEPENDENT_CODE ON CXX_VISIBILITY_PRESET hidden
+                                                 EXPORT_COMPILE_COMMANDS OFF)
+foreach(symbol crc32_z ZSTD_getFrameContentSize ZSTD_decompressDCtx)
+  target_link_options(parquet_decoder INTERFACE LINKER:--wrap=${symbol})
+endforeach()
+
+file(GLOB common CONFIGURE_DEPENDS *.cc history/*.cc)
 file(GLOB fast_replay CONFIGURE_DEPENDS replay/*.cc)
 set(libraries pgdiode-shim pgdiode-hub-shim)
 set(carried "")
@@ -40,6 +48,7 @@ foreach(major IN LISTS PGDIODE_PG_MAJORS)
 
   # As one translation unit, PostgreSQL's headers are read once, and replay's small functions are inlined.
   add_library(${name} MODULE ${sources})
+  target_link_libraries(${name} parquet_decoder)
   target_include_directories(${name} SYSTEM PRIVATE ${PGDIODE_PG${major}_INCLUDES})
   set_target_properties(${name} PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0 CXX_VISIBILITY_PRESET hidden
                                            EXPORT_COMPILE_COMMANDS OFF)

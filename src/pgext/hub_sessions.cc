@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "pgext/compat/logins.h"
+#include "pgext/history/tables.h"
 #include "pgext/moment_sessions.h"
 #include "pgext/moved_rows.h"
 #include "pgext/reader_log.h"
@@ -99,6 +100,7 @@ void ReportStateAtLogin(XactEvent event, void* /*argument*/) {
     ReportParameter(name, GetConfigOptionByName(name, nullptr, false));
   ReportParameter(kReplayedParameter, psprintf(UINT64_FORMAT, GetXLogReplayRecPtr(nullptr)));
   ReportParameter(kTicketParameter, TicketOfServer());
+  if (kept::IsHistoryOn() && kept::Tables::Find().empty()) ReportParameter(kLacksHistoryParameter, "on");
 }
 
 void BeginRoute(const char* kind) {
@@ -188,6 +190,8 @@ bool IsInStatementOfHub() {
   return IsolationUsesXactSnapshot() && ActiveSnapshotSet() && BulletinOfMirror() != nullptr &&
          WorksForHub(MyProc) && !serves_route && !IsParallelWorker();
 }
+
+bool ServesHubsScans() { return BulletinOfMirror() != nullptr && WorksForHub(MyProc) && !serves_route; }
 
 void RefusePlanNewerThanStatement(List* range_table) {
   if (!IsInStatementOfHub()) return;

@@ -17,6 +17,9 @@ bool IsHubKeyInForce(uint32_t id);
 // Whether this is a REPEATABLE READ transaction of a hub's scan, and has its snapshot.
 bool IsInStatementOfHub();
 
+// Whether this session is a hub's own, and not a person's through a route.
+bool ServesHubsScans();
+
 // A scan's REPEATABLE READ transaction stands for one statement, so this fails it if a table's policies are
 // not those of its snapshot, or as moved_rows.h says. The hub finds the redefinitions that SQL can see.
 void RefusePlanNewerThanStatement(List* range_table);

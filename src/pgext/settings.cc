@@ -1,6 +1,8 @@
 #include "pgext/settings.h"
 
 #include "pgext/compat/find_setting.h"
+#include "pgext/history/tables.h"
+#include "pgext/hub_sessions.h"
 #include "pgext/self_test.h"
 #include "pgext/shared/shim.h"
 
@@ -34,11 +36,14 @@ const char* ShowReason() {
   return shown.reason.data();
 }
 
-const char* ShowHistory() {
+const char* ShowRuns() {
   static ServedHistory::Text text;
   BulletinOfMirror()->history.Read([](const ServedHistory::Text& posted) { text = posted; });
   return text.data();
 }
+
+// Hubs read pgdiode.runs under this name, which is the one that mirrors and hubs of 0.5.1 have for it.
+const char* ShowHistory() { return ServesHubsScans() ? ShowRuns() : kept::IsHistoryOn() ? "on" : "off"; }
 
 // Each change of a catalog reaches a session as such a message.
 const char* ShowChanges() {
@@ -62,12 +67,13 @@ void DefineSettings() {
   static char* history = nullptr;
   static char* changes = nullptr;
   if (BulletinOfMirror() == nullptr) return;
+  kept::DefineHistorySettings(ShowHistory);
   DefineCustomStringVariable("pgdiode.state", "The state of this mirror.", nullptr, &state, "", PGC_USERSET,
                              GUC_NO_SHOW_ALL, nullptr, nullptr, ShowState);
   DefineCustomStringVariable("pgdiode.reason", "Why it is in that state.", nullptr, &reason, "", PGC_USERSET,
                              GUC_NO_SHOW_ALL, nullptr, nullptr, ShowReason);
-  DefineCustomStringVariable("pgdiode.history", "Which of the plant's histories it serves.", nullptr,
-                             &history, "", PGC_USERSET, GUC_NO_SHOW_ALL, nullptr, nullptr, ShowHistory);
+  DefineCustomStringVariable("pgdiode.runs", "Which of the plant's histories it serves.", nullptr, &history,
+                             "", PGC_USERSET, GUC_NO_SHOW_ALL, nullptr, nullptr, ShowRuns);
   DefineCustomStringVariable("pgdiode.changes",
                              "Stays the same while this session's catalogs and settings do.", nullptr,
                              &changes, "", PGC_USERSET, GUC_NO_SHOW_ALL, nullptr, nullptr, ShowChanges);

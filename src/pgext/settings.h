@@ -5,8 +5,8 @@
 
 namespace pgdiode {
 
-// Defines pgdiode.state, pgdiode.reason, pgdiode.history and pgdiode.changes, and lets cluster_name be
-// reloaded.
+// Defines pgdiode.state, pgdiode.reason, pgdiode.runs, pgdiode.changes and history's settings, and lets
+// cluster_name be reloaded.
 void DefineSettings();
 
 }  // namespace pgdiode

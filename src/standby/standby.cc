@@ -191,7 +191,7 @@ class SupervisedStandby final : public Standby {
 
     const std::shared_ptr<Postmaster> server = TRY(Postmaster::Start(
         config_.root, directory_.bin_dir(), directory_.path(), extension, verifier_.page_map(),
-        directory_.bulletin(), storage->descriptors(), config_.log_backlog));
+        directory_.bulletin(), storage->descriptors(), config_.log_backlog, config_.history));
     shared_.With([&](Shared& now) { now.server = server; });
     starts_ = admission_.With(std::mem_fn(&AdmissionPolicy::NoteStart));
     verifier_.Guard(config_.disk_reserve_bytes);

@@ -73,7 +73,7 @@ class Standby {
   // Sets what SHOW pgdiode.state and SHOW pgdiode.reason say, in existing sessions too. From `expiry` on they
   // say `stale`, whatever has frozen or failed. Readers are shut out 10 s after the latest call.
   virtual void Publish(std::string state, std::string reason, Instant expiry) = 0;
-  // Sets what SHOW pgdiode.history says.
+  // Sets what SHOW pgdiode.runs says.
   virtual void PublishHistory(const ServedHistory& /*history*/) {}
 
   // Joins the siblings' queue of restarts on the owner's behalf, or with nothing, leaves it.

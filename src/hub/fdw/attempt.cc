@@ -2,6 +2,7 @@
 
 #include "hub/fdw/assumptions.h"
 #include "hub/fdw/fleet_table.h"
+#include "hub/fdw/history.h"
 #include "hub/fdw/redefinitions.h"
 #include "pgext/shared/hub_login.h"
 
@@ -433,6 +434,7 @@ void Attempt::TakeMembers(const PGresult* result) {
 }
 
 void Attempt::TakeSettings(const PGresult* result) {
+  if (const char* const lack = TakeKeptTables(result)) return Fail(Outcome::kNoHistory, lack);
   const char* const difference = question_->settings.Difference(result);
   if (difference == nullptr) {
     // A later scan has looked by an older snapshot.
@@ -506,6 +508,9 @@ void Attempt::TakeError(const PGresult* result) {
   if (step_ == Step::kLocks && IsOneOf(pnstrdup(code, 2), {"3F", "42"})) return;
   message = pstrdup(message);
   answer_.sqlstate = MAKE_SQLSTATE(code[0], code[1], code[2], code[3], code[4]);
+  if (const char* const rule = PQresultErrorField(result, PG_DIAG_CONSTRAINT_NAME);
+      rule != nullptr && IsOneOf(rule, {"pgdiode.history"}))
+    return Fail(Outcome::kIncomplete, message);
   if (answer_.sqlstate == ERRCODE_INSUFFICIENT_PRIVILEGE) {
     if (step_ != Step::kRedefined) return FailScan(Outcome::kRefused, message);
     question_->historian->hides_catalog = true;  // The next attempt makes the coarse check.

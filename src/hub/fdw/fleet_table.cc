@@ -1,6 +1,7 @@
 #include "hub/fdw/fleet_table.h"
 
 #include "hub/fdw/deparser.h"
+#include "hub/fdw/settings.h"
 #include "hub/fdw/stubs.h"
 #include "pgext/shared/hub_login.h"
 
@@ -263,6 +264,11 @@ Question FleetTable::QuestionOfTable(const Historian* historian) const {
 }
 
 Question FleetTable::QuestionOfFamily(const Historian& historian) const {
+  if (settings.history) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("SQL cannot read the history of the family %s", name_sql_),
+            errhint("Read its files, or SET pgdiode.history = off."));
+  }
   if (members_ == NIL) {
     return {.table = name_sql_,
             .lacks = psprintf("any table of the family %s", name_sql_),

@@ -86,4 +86,11 @@ CREATE VIEW pgdiode.historians AS
   FROM pgdiode.ask_states();
 COMMENT ON VIEW pgdiode.historians IS 'Each historian''s state, and the time that its data is from';
 
-GRANT SELECT ON pgdiode.last_query, pgdiode.historians TO PUBLIC;
+CREATE FUNCTION pgdiode.ask_coverage() RETURNS TABLE (historian text, coverage text, reason text)
+  LANGUAGE c AS 'pgdiode_hub', 'pgdiode_ask_coverage';
+CREATE VIEW pgdiode.history_coverage AS
+  SELECT historian, kept.*, reason FROM pgdiode.ask_coverage() LEFT JOIN json_to_recordset(coverage::json)
+    kept (table_name text, kept_from timestamptz, files_until timestamptz, days_in_doubt int) ON true;
+COMMENT ON VIEW pgdiode.history_coverage IS 'The times that each historian has with pgdiode.history on';
+
+GRANT SELECT ON pgdiode.last_query, pgdiode.historians, pgdiode.history_coverage TO PUBLIC;

@@ -4,6 +4,7 @@
 
 #include "hub/fdw/assumptions.h"
 #include "hub/fdw/date_input.h"
+#include "hub/fdw/history.h"
 #include "hub/fdw/join_planner.h"
 #include "hub/fdw/lease.h"
 #include "hub/fdw/logins.h"
@@ -69,14 +70,15 @@ Datum ReturnAnswers(FunctionCallInfo call, const List* answers) {
 }
 
 // Runs `sql`, which may be null, on the historians that `names` lists, or on all if that is null.
-List* AskByName(const char* sql, NullableDatum names, RowStore& rows) {
+List* AskByName(const char* sql, NullableDatum names, RowStore& rows, const MirrorSettings& settings = {}) {
   const List* const wanted = names.isnull ? NIL : TextList(names.value);
   const std::span<Historian*> historians = Historians();
   const auto questions = NewArray<Question>(historians.size());
   size_t count = 0;
   for (Historian* historian : historians) {
     if (names.isnull || IsOneOf(historian->name, wanted))
-      questions[count++] = {.historian = historian, .reads_catalog = true, .rows_sql = sql};
+      questions[count++] = {
+          .historian = historian, .settings = settings, .reads_catalog = true, .rows_sql = sql};
   }
   return AskAll(questions.first(count), kAnyAnswer, rows);
 }
@@ -88,12 +90,11 @@ Datum AskStates(FunctionCallInfo call) {
   return ReturnAnswers(call, answers);
 }
 
-Datum Ask(FunctionCallInfo call) {
-  InitMaterializedSRF(call, 0);
-  if (call->args[0].isnull) return 0;
+// Gives each historian's texts, or why it has none.
+Datum ReturnTexts(FunctionCallInfo call, const char* sql, NullableDatum names,
+                  const MirrorSettings& settings = {}) {
   auto* const rows = New<RowStore>(lappend_oid(NIL, TEXTOID));
-  for (const Answer* answer :
-       Each<Answer>(AskByName(TextDatumGetCString(call->args[0].value), call->args[1], *rows))) {
+  for (const Answer* answer : Each<Answer>(AskByName(sql, names, *rows, settings))) {
     if (answer->HasRows()) continue;
     const char* const reason = answer->sqlstate == ERRCODE_INSUFFICIENT_PRIVILEGE
                                    ? psprintf("%s. %s", answer->reason, CureForHiddenCatalogs())
@@ -104,6 +105,18 @@ Datum Ask(FunctionCallInfo call) {
     ReturnRow(call, {{historian->name_as_text}, rows->Value(0), TextOrNull(nullptr)});
   rows->End();
   return 0;
+}
+
+Datum Ask(FunctionCallInfo call) {
+  InitMaterializedSRF(call, 0);
+  return call->args[0].isnull ? 0
+                              : ReturnTexts(call, TextDatumGetCString(call->args[0].value), call->args[1]);
+}
+
+Datum AskCoverage(FunctionCallInfo call) {
+  InitMaterializedSRF(call, 0);
+  return ReturnTexts(call, "SELECT current_setting('pgdiode.history_coverage', true)", {0, true},
+                     {.sql = psprintf("SELECT %s", HistorySettingsSql(true))});
 }
 
 // The one of the plants' types that holds the values of all, or InvalidOid.
@@ -210,6 +223,9 @@ Datum pgdiode_last_answers(PG_FUNCTION_ARGS) {
 
 PG_FUNCTION_INFO_V1(pgdiode_ask_states);
 Datum pgdiode_ask_states(PG_FUNCTION_ARGS) { return pgdiode::hub::AskStates(fcinfo); }
+
+PG_FUNCTION_INFO_V1(pgdiode_ask_coverage);
+Datum pgdiode_ask_coverage(PG_FUNCTION_ARGS) { return pgdiode::hub::AskCoverage(fcinfo); }
 
 PG_FUNCTION_INFO_V1(pgdiode_ask);
 Datum pgdiode_ask(PG_FUNCTION_ARGS) { return pgdiode::hub::Ask(fcinfo); }

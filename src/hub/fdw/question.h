@@ -87,10 +87,12 @@ enum class Outcome {
   kAnswered,
   kAnsweredStale,
   kNotLive,
-  kBehind,  // Every mirror is behind what the session has seen.
+  kBehind,      // Every mirror is behind what the session has seen.
+  kIncomplete,  // Its history cannot answer for those times, tables or columns.
   kRefused,
   kInterrupted,
   kUnreachable,
+  kNoHistory,
   kChanged,  // The table is not as the hub has declared it.
   kLacking,  // The plant lacks a table, or has lost a column, and the configuration does not allow that.
   kError,    // The statement itself failed, as by a division by zero.

@@ -32,6 +32,12 @@ Wording WordingOf(Outcome outcome) {
     case Outcome::kBehind:
       return {"behind", "is behind what this session has seen", ERRCODE_T_R_SERIALIZATION_FAILURE,
               "Try again later. A new session can read the older data."};
+    case Outcome::kIncomplete:
+      return {"incomplete", "cannot give all of that history", ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "See pgdiode.history_coverage, and ask for other times or historians."};
+    case Outcome::kNoHistory:
+      return {"no_history", "has no mirror that keeps history", ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
+              kLeaveOut};
     case Outcome::kRefused:
       return {"refused", "refuses this reader", ERRCODE_INSUFFICIENT_PRIVILEGE, kLeaveOut};
     case Outcome::kInterrupted:

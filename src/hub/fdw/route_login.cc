@@ -209,6 +209,10 @@ PGconn* LogInForRoute(const Route& route) {
   Entry failure;
   for (const MirrorAddress* mirror : InOrderOfChoice(route.mirrors)) {
     Entry entry = Enter(route, *mirror, RequestOf(route));
+    if (entry.session != nullptr && *entry.Parameter(kLacksHistoryParameter) != '\0') {
+      entry.Close();
+      entry.message = "pgdiode.history is on, and it keeps no history";
+    }
     if (entry.session == nullptr) {
       if (failure.sqlstate == 0) failure = entry;
       continue;

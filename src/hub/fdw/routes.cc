@@ -86,7 +86,9 @@ const char* OptionsForMirror() {
   AddOption(options, "client_connection_check_interval", "100");  // So a query ends with its session.
   AddOption(options, "application_name", MyProcPort->user_name);
   for (const config_generic* setting : EverySetting()) {
-    if (setting->source == PGC_S_DATABASE_USER && !std::string_view(setting->name).starts_with("pgdiode."))
+    const std::string_view name = setting->name;
+    if (setting->source == PGC_S_DATABASE_USER &&
+        (!name.starts_with("pgdiode.") || name == "pgdiode.history"))
       AddOption(options, setting->name, GetConfigOption(setting->name, false, false));
   }
   appendStringInfoString(options, routing.clients_options);

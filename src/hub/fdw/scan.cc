@@ -6,6 +6,7 @@
 #include "hub/fdw/custom_settings.h"
 #include "hub/fdw/each.h"
 #include "hub/fdw/fleet_table.h"
+#include "hub/fdw/history.h"
 #include "hub/fdw/join_keys.h"
 #include "hub/fdw/local_rows.h"
 #include "hub/fdw/plant_rules.h"
@@ -272,7 +273,12 @@ class FleetScan {
       SetZoneRules(questions, years);
       return AskAll(questions, tolerance, *rows);
     };
+    const int unlike_histories = CountOfUnlikeHistories();
     const List* answers = ask(ZoneYears::k1800To2099);
+    if (CountOfUnlikeHistories() > unlike_histories) {
+      rows->Clear();
+      answers = ask(ZoneYears::k1800To2099);
+    }
     if (LackOfOffsets(answers) != nullptr) {
       rows->Clear();
       answers = ask(ZoneYears::kAllTo10000);

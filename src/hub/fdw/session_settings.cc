@@ -3,6 +3,7 @@
 #include <bit>
 #include <utility>
 
+#include "hub/fdw/history.h"
 #include "hub/fdw/setting_check.h"
 #include "hub/fdw/settings.h"
 #include "hub/fdw/sql_text.h"
@@ -169,6 +170,7 @@ MirrorSettings MirrorSettings::For(SettingSet used, const char* objections) {
                        FirstSetting(one),
                        value_sql == nullptr ? "NULL" : value_sql));  // Null stands for the plant's value.
   });
+  if (const char* const history = HistorySettingsSql(settings.history)) calls.Add(history);
   return {.sql = calls.empty() ? nullptr : psprintf("SELECT %s", calls.sql()),
           .objections_sql = objections_sql,
           .compared = compared};

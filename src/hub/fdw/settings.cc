@@ -24,6 +24,8 @@ void DefineSettings() {
                 &settings.allow_partial);
   define_switch("pgdiode.use_audit_mirrors", "Asks audit mirrors in place of live ones.",
                 &settings.use_audit_mirrors);
+  define_switch("pgdiode.history", "Adds the rows that the mirrors have kept to their tables.",
+                &settings.history);
   DefineCustomBoolVariable(
       "pgdiode.allow_mixed_joins", "Lets a join pair the rows of different historians without saying so.",
       nullptr, &settings.allow_mixed_joins, false, PGC_USERSET, 0, nullptr,

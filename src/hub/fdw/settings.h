@@ -6,9 +6,9 @@
 namespace pgdiode::hub {
 
 // All that a reader may SET. `pgdiode site check` refuses a person's setting that is not listed here.
-inline constexpr std::array kReadersSwitches = {"pgdiode.allow_stale", "pgdiode.allow_partial",
+inline constexpr std::array kReadersSwitches = {"pgdiode.allow_stale",       "pgdiode.allow_partial",
                                                 "pgdiode.use_audit_mirrors", "pgdiode.allow_mixed_joins",
-                                                "pgdiode.pushdown"};
+                                                "pgdiode.pushdown",          "pgdiode.history"};
 
 struct Settings {
   bool allow_stale = false;
@@ -16,6 +16,7 @@ struct Settings {
   bool use_audit_mirrors = false;
   bool allow_mixed_joins = false;
   bool pushdown = true;
+  bool history = false;
   int max_pull_kb = 1 << 20;
   int idle_connection_timeout_ms = 60'000;
   char* unhealthy_mirrors = nullptr;

@@ -6,6 +6,7 @@
 #include "mirror/succession.h"
 #include "ops/node/past_settings.h"
 #include "ops/node/trial.h"
+#include "past/history/shelf.h"
 #include "standby/process/programs.h"
 
 namespace pgdiode {
@@ -37,10 +38,19 @@ Result<> TryPrograms(const MirrorConfig& config) {
 }  // namespace
 
 Result<Launch> LoadMirror(const Path& file) {
-  const MirrorConfig config = TRY(LoadMirrorConfig(file));
+  MirrorConfig config = TRY(LoadMirrorConfig(file));
   const MirrorArchives archives{TRY(LoadPastConfig(file)), TRY(history::LoadConfig(file)), absolute(file),
                                 TRY(moments::LoadConfig(file))};
-  Launch launch{config, [config, archives] { return StartMirror(config, archives); }};
+  if (archives.history) {
+    config.standby.settings.merge(archives.history->StandbySettings());
+    config.standby.history = absolute(archives.history->directory).lexically_normal();
+  }
+  Launch launch{config, [config, archives] {
+                  // The standby's sandbox needs it now. If this fails, so does the packing, which says why.
+                  if (archives.history)
+                    std::ignore = history::MakeHistoryDirectory(archives.history->directory);
+                  return StartMirror(config, archives);
+                }};
   launch.listeners.push_back({config.standby.host, config.standby.port});
   if (config.channel) launch.listeners.push_back(*config.channel);
   if (config.archive) launch.listeners.push_back(config.archive->listen);

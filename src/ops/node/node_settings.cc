@@ -176,8 +176,11 @@ const SettingList& MirrorSettingList() {
        "Tables that explain the readings, such as the tags. Each day has all their rows"},
       {"history.directory", setting::File{}, Unset{"`history` in `data_dir`"},
        "The history's directory, which no other mirror may share"},
+      {"history.open", setting::Words{}, Unset{},
+       "Tables, views and functions whose history SQL may read [although they hide "
+       "rows](history.md#who-may-read-it)"},
       {"history.basic_encodings", setting::Flag{}, Unset{"`false`"},
-       "Writes larger files that [more programs can read](history.md#read-it)"},
+       "Writes larger files that [more programs can read](history.md#read-the-files)"},
       {"history.day_seconds", setting::Whole{1, 86400}, 86400.0,
        "The length of a day, also in `plant_keeps_days`. Shorten it only to try history out"},
   };

@@ -77,7 +77,34 @@ Result<std::vector<Series>> ReadSeries(const ConfigValues& mirror) {
   return all;
 }
 
+std::string ListOf(const std::vector<std::string>& words) {
+  std::string list;
+  for (const std::string& word : words)
+    list += (list.empty() ? "\"" : ",\"") + boost::replace_all_copy(word, "\"", "\"\"") + '"';
+  return list;
+}
+
 }  // namespace
+
+std::string Series::Pattern() const {
+  if (table.find('*') == std::string::npos) return "";
+  std::string pattern = table.find('.') == std::string::npos ? "public." + table : table;
+  for (const std::string special : {"\\", "%", "_"}) boost::replace_all(pattern, special, "\\" + special);
+  return boost::replace_all_copy(pattern, "*", "%");
+}
+
+std::map<std::string, std::string> Config::StandbySettings() const {
+  std::vector<std::string> tables;
+  for (const Series& each : series) {
+    if (each.small()) continue;
+    tables.insert(tables.end(), {each.name, each.table, each.Pattern(), std::to_string(each.time_unit),
+                                 std::to_string(each.plant_keeps)});
+  }
+  return {{"pgdiode.history_directory", absolute(directory / kRecords).lexically_normal()},
+          {"pgdiode.history_database", ListOf({database})},
+          {"pgdiode.history_tables", ListOf(tables)},
+          {"pgdiode.history_open", ListOf(opened)}};
+}
 
 Result<std::optional<Config>> ReadConfig(const ConfigValues& mirror, const Path& data_dir) {
   std::vector<Series> series = TRY(ReadSeries(mirror));
@@ -87,8 +114,11 @@ Result<std::optional<Config>> ReadConfig(const ConfigValues& mirror, const Path&
   if (mirror.Text("history.database").empty()) return Fail("history.tables needs history.database");
   return Config{
       mirror.Text("history.directory").empty() ? data_dir / "history" : mirror.File("history.directory"),
-      data_dir / "history.heads", mirror.Text("history.database"), std::move(series),
-      mirror.Flag("history.basic_encodings")};
+      data_dir / "history.heads",
+      mirror.Text("history.database"),
+      std::move(series),
+      mirror.Flag("history.basic_encodings"),
+      mirror.Words("history.open")};
 }
 
 Result<std::optional<Config>> LoadConfig(const Path& file) {

@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "base/text/settings.h"
+#include "pgext/shared/history_index.h"
 
 namespace pgdiode::history {
 
@@ -14,6 +15,7 @@ inline Micros ToMicros(WallTime time) { return time.time_since_epoch() / 1us; }
 inline WallTime ToTime(Micros time) { return WallTime(time * 1us); }
 
 inline constexpr Micros kDay = 86'400'000'000;
+inline constexpr Micros kYear2100 = HistoryIndex::kYear2100;
 
 // One table, or one pattern of tables, and how its rows are cut into days.
 struct Series {
@@ -26,6 +28,8 @@ struct Series {
   Micros day = kDay;
 
   bool small() const { return time.empty(); }
+  // For ILIKE with a schema and a table's name. Empty if it names one table.
+  std::string Pattern() const;
 };
 
 struct Config {
@@ -34,7 +38,13 @@ struct Config {
   std::string database;
   std::vector<Series> series;
   bool basic_encodings = false;
+  std::vector<std::string> opened;  // Tables, views and functions whose history SQL may read all the same.
+
+  // For the mirror's PostgreSQL, as pgext/history/tables.cc reads them.
+  std::map<std::string, std::string> StandbySettings() const;
 };
+
+inline constexpr const char* kRecords = "_records";
 
 // What a mirror's settings say. Nothing if it keeps no history.
 Result<std::optional<Config>> ReadConfig(const ConfigValues& mirror, const Path& data_dir);

@@ -53,8 +53,9 @@ TEST(ScheduleTest, ADayIsClosedTwoDaysBeforeThePlantMayRemoveItsFirstRow) {
 }
 
 TEST(ScheduleTest, TheLastDraftIsCountedAgainADayLater) {
-  EXPECT_THAT(StepPlan(Readings(), Begun(), {1, 200, Day(1)}, false).Ranges(),
-              ElementsAre(std::pair(0, Day(-3)), std::pair(Day(-1), Day(1))));
+  EXPECT_THAT(
+      StepPlan(Readings(), Begun(), {1, 200, Day(1)}, false).Ranges(),
+      ElementsAre(std::pair(0, Day(-3)), std::pair(Day(-1), Day(1)), std::pair(Day(3), kYear2100 + kDay)));
 }
 
 TEST(ScheduleTest, OnlyClosedDaysWhoseRowsHaveChangedAreReadAgain) {
@@ -166,7 +167,8 @@ TEST_F(ShelfTest, AFewDeletedRowsAreACorrectionAndStayAmongTheRecords) {
   EXPECT_EQ(Read(Purpose::kClose, Rows(20, 2100)).dispute, "");
   EXPECT_EQ(slice.VisibleRows(), 2080);
   EXPECT_EQ(slice.Rows(Role::kReplaced), 20);
-  EXPECT_EQ(RealDisk().List(config.directory / kRecords / "readings").value().size(), 3);
+  EXPECT_EQ(RealDisk().List(config.directory / kRecords / "readings").value().size(),
+            4);  // With the list and its index.
 }
 
 TEST_F(ShelfTest, MoreAreADisputeAndStayInSight) {

@@ -68,19 +68,22 @@ Micros Keeper::ReadLists() {
   for (const Series& series : config_.series) {
     Summary& summary = summaries[series.name];
     std::error_code absent;
-    const auto changed_at = last_write_time(ListPath(config_.directory, series.name), absent);
+    const std::array changed_at{last_write_time(ListPath(config_.directory, series.name), absent),
+                                last_write_time(IndexPath(config_.directory, series.name), absent)};
     // A file's time moves only with the kernel's tick.
-    if (changed_at != summary.changed_at || changed_at + 1s > std::filesystem::file_time_type::clock::now()) {
+    if (changed_at != summary.changed_at ||
+        std::ranges::max(changed_at) + 1s > std::filesystem::file_time_type::clock::now()) {
       // One that cannot be read is due at once, and the command then says why.
       const List list = ReadList(config_.directory, series.name).value_or(List());
       summary = {changed_at, list.step()};
+      summary.has_index = HasIndexOf(config_.directory, series.name, list);
       for (const auto& [from, slice] : list.slices()) {
         for (const RowFile& file : slice.files) summary.bytes += file.bytes;
         summary.disputed += !slice.dispute.empty();
         summary.late_rows += slice.Rows(RowFile::Role::kLate);
       }
     }
-    due = std::min(due, summary.step ? summary.step->drafted_until + series.day : 0);
+    due = std::min(due, summary.step && summary.has_index ? summary.step->drafted_until + series.day : 0);
     needed = std::min(needed.value_or(INT64_MAX), summary.step ? summary.step->moment.time : 0);
   }
   summaries_.Set(std::move(summaries));

@@ -25,11 +25,12 @@ class Keeper {
 
  private:
   struct Summary {
-    std::filesystem::file_time_type changed_at;  // Of its list.
+    std::array<std::filesystem::file_time_type, 2> changed_at;  // Of its list and its index.
     std::optional<Step> step;
     uint64_t bytes = 0;
     uint64_t disputed = 0;
     uint64_t late_rows = 0;
+    bool has_index = true;
   };
 
   // Returns when the next step is due.

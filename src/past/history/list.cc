@@ -15,6 +15,7 @@ constexpr Micros kLastTime = Micros{1} << 53;
 constexpr std::string_view kBeforeHash = R"({"hash":")";
 constexpr std::string_view kBeforeEntry = R"(","entry":)";
 constexpr std::array kRoles{"rows", "vanished", "added", "late", "left out", "replaced"};
+constexpr std::array kOlder{"null", "value", "unknown"};
 
 std::string Chained(std::string_view head, std::string_view entry) {
   Sha256 hash;
@@ -50,7 +51,7 @@ Json RulesOf(const Series& series) {
           {"day_us", series.day}};
 }
 
-Slice ReadSlice(const Json& json) {
+Slice ReadSlice(const Json& json, uint32_t last_table) {
   Slice slice{TimeAt(json, "from_us"),       TimeAt(json, "to_us"), json.at("closed"),
               ReadMoment(json.at("moment")), json.at("seen"),       json.at("dispute")};
   for (const Json& file : json.at("files")) {
@@ -60,9 +61,27 @@ Slice ReadSlice(const Json& json) {
             sha256.find_first_not_of("0123456789abcdef") == std::string::npos);
     slice.files.push_back({static_cast<RowFile::Role>(role - kRoles.begin()), sha256, file.at("bytes"),
                            file.at("rows"), std::stoull(file.at("digest").get<std::string>(), nullptr, 16),
-                           file.at("order")});
+                           file.at("order"), file.value("table_oid", last_table)});
   }
   return slice;
+}
+
+Json ToJson(const TableIdentity& table) {
+  Json columns = Json::array();
+  for (const auto& [attnum, name, type, typmod, older, value] : table.columns)
+    columns.push_back({attnum, name, type, typmod, kOlder.at(static_cast<size_t>(older)), value});
+  return {{"oid", table.oid}, {"attnums", table.attnums}, {"names", table.names}, {"columns", columns}};
+}
+
+TableIdentity ReadTable(const Json& json) {
+  TableIdentity table{json.at("oid"), json.at("attnums"), json.at("names")};
+  for (const Json& column : json.value("columns", Json::array())) {
+    const auto* const older = std::ranges::find(kOlder, column.at(4).get<std::string>());
+    Require(older != kOlder.end());
+    table.columns.push_back({column.at(0), column.at(1), column.at(2), column.at(3),
+                             static_cast<Older>(older - kOlder.begin()), column.at(5)});
+  }
+  return table;
 }
 
 }  // namespace
@@ -130,7 +149,8 @@ std::string List::Put(const Slice& slice) {
                      {"bytes", file.bytes},
                      {"rows", file.rows},
                      {"digest", fmt::format("{:016x}", file.digest)},
-                     {"order", file.order}});
+                     {"order", file.order},
+                     {"table_oid", file.table}});
   }
   return Append({{"slice",
                   {{"from_us", slice.from},
@@ -148,10 +168,7 @@ std::string List::Put(const Step& step) {
                   {{"moment", ToJson(step.moment)},
                    {"closed_until_us", step.closed_until},
                    {"drafted_until_us", step.drafted_until},
-                   {"table", step.table ? Json{{"oid", step.table->oid},
-                                               {"attnums", step.table->attnums},
-                                               {"names", step.table->names}}
-                                        : Json()}}}});
+                   {"table", step.table ? ToJson(*step.table) : Json()}}}});
 }
 
 std::string List::Expire(Micros until) { return Append({{"expire", {{"until_us", until}}}}); }
@@ -179,7 +196,7 @@ void List::Apply(const Json& entry) {
     rules_ = entry["begin"].at("rules");
     Require((day_ = TimeAt(rules_, "day_us")) > 0);
   } else if (entry.contains("slice")) {
-    const Slice slice = ReadSlice(entry["slice"]);
+    const Slice slice = ReadSlice(entry["slice"], table_ ? table_->oid : 0);
     Drop(slices_[slice.from]);
     for (const auto& visible : slice.Visible()) dropped_.names.erase(visible.first);
     for (const RowFile& file : slice.files) dropped_.files.erase(file.sha256);
@@ -189,12 +206,39 @@ void List::Apply(const Json& entry) {
     step_ = {ReadMoment(step.at("moment")), TimeAt(step, "closed_until_us"),
              TimeAt(step, "drafted_until_us")};
     if (const Json& table = step.at("table"); !table.is_null())
-      table_ = step_->table = {table.at("oid"), table.at("attnums"), table.at("names")};
+      Follow(step_->table.emplace(ReadTable(table)));
   } else {
     expired_until_ = TimeAt(entry.at("expire"), "until_us");
     while (!slices_.empty() && slices_.begin()->second.to <= expired_until_)
       Drop(slices_.extract(slices_.begin()).mapped());
   }
+}
+
+void List::Follow(const TableIdentity& table) {
+  std::map<std::string, KnownColumn> before;  // Those of the table in whose place this one was made.
+  for (KnownColumn& known : columns_) {
+    if (known.table == table.oid) known.column.name.clear();
+    if (table_ && known.table == table_->oid && !known.column.name.empty()) before[known.column.name] = known;
+  }
+  // A column that is new there may be one of those under another name.
+  const bool lost = std::ranges::any_of(before, [&](const auto& each) {
+    return std::ranges::count(table.columns, each.first, &TableColumn::name) == 0;
+  });
+  for (const TableColumn& column : table.columns) {
+    const auto is_it = [&](const KnownColumn& known) {
+      return known.table == table.oid && known.column.attnum == column.attnum;
+    };
+    if (const auto known = std::ranges::find_if(columns_, is_it); known != columns_.end()) {
+      known->column.name = column.name;
+      continue;
+    }
+    KnownColumn fresh{0, static_cast<uint32_t>(columns_.size()), column};
+    if (lost) fresh.column.older = Older::kUnknown;
+    KnownColumn& added = columns_.emplace_back(before.try_emplace(column.name, fresh).first->second);
+    added.table = table.oid;
+    added.column.attnum = column.attnum;
+  }
+  table_ = table;
 }
 
 void List::Drop(const Slice& slice) {

@@ -36,6 +36,7 @@ struct RowFile {
   uint64_t rows = 0;
   uint64_t digest = 0;        // The sum of the rows' hashes, so neither order nor compression changes it.
   std::vector<size_t> order;  // The positions of the columns by which it is sorted: the keys, then the time.
+  uint32_t table = 0;         // The OID of the table whose attnums it has. 0 for a pattern.
 
   bool visible() const { return role <= Role::kAdded; }
   bool operator==(const RowFile&) const = default;
@@ -44,7 +45,7 @@ struct RowFile {
 // The rows of a day, or of a 24th of a busy one. A slice that never had rows or a dispute is not listed.
 struct Slice {
   Micros from = 0;  // The one from 0 also has all earlier rows.
-  Micros to = 0;
+  Micros to = 0;    // The one that ends after kYear2100 also has all later rows.
   bool closed = false;
   Moment moment;        // At which its rows were read.
   std::string seen;     // Tally::Text() of the plant's rows, at the last look.
@@ -59,11 +60,25 @@ struct Slice {
   bool operator==(const Slice&) const = default;
 };
 
+using Older = HistoryIndex::Column::Older;
+
+struct TableColumn {
+  int32_t attnum = 0;
+  std::string name;
+  uint32_t type = 0;  // A domain's base type.
+  int32_t typmod = -1;
+  Older older = Older::kNull;  // What it would be in the rows from before it, if it were new.
+  std::string value;
+
+  bool operator==(const TableColumn&) const = default;
+};
+
 // The plant's table, so that a renamed column can be followed.
 struct TableIdentity {
   uint32_t oid = 0;
-  std::vector<int32_t> attnums;    // Of the keys and the time.
-  std::vector<std::string> names;  // Theirs, for when the table is made again.
+  std::vector<int32_t> attnums;      // Of the keys and the time.
+  std::vector<std::string> names;    // Theirs, for when the table is made again.
+  std::vector<TableColumn> columns;  // None of a pattern or a small table.
 
   bool operator==(const TableIdentity&) const = default;
 };
@@ -105,6 +120,14 @@ class List {
   const std::optional<TableIdentity>& table() const { return table_; }
   Micros expired_until() const { return expired_until_; }
 
+  // Each column that the table has had, as when it was first seen, but with its last name or none.
+  struct KnownColumn {
+    uint32_t table = 0;
+    uint32_t id = 0;  // A table that is made again takes it over with the column's name.
+    TableColumn column;
+  };
+  const std::vector<KnownColumn>& columns() const { return columns_; }
+
   // What the list once named and no longer does, since the last call or its start.
   struct Dropped {
     std::set<std::string> names;  // In the series' directory.
@@ -116,6 +139,7 @@ class List {
   std::string Append(const Json& entry);
   void Apply(const Json& entry);
   void Drop(const Slice& slice);
+  void Follow(const TableIdentity& table);
 
   uint64_t size_ = 0;
   std::string head_;
@@ -125,6 +149,7 @@ class List {
   std::map<Micros, Slice> slices_;
   std::optional<Step> step_;
   std::optional<TableIdentity> table_;
+  std::vector<KnownColumn> columns_;
   Micros expired_until_ = 0;
   Dropped dropped_;
 };

@@ -19,15 +19,16 @@ uint64_t RowsBetween(const Census& census, Micros from, Micros to, Micros day) {
 // The first of `readings` that one query can give.
 std::span<const Reading> FirstBatch(std::span<const Reading> readings, const StepPlan& plan,
                                     const Census& census, Micros day) {
-  const Micros counted_until = plan.Ranges().front().second;
+  const auto ranges = plan.Ranges();
+  const Micros counted_until =
+      std::ranges::lower_bound(ranges, readings[0].to, {}, &std::pair<Micros, Micros>::second)->second;
   uint64_t rows = readings[0].tally.rows;
   size_t size = 1;
   for (; rows > 0 && size < readings.size(); ++size) {
     const Reading& last = readings[size - 1];
     const Reading& next = readings[size];
     rows += next.tally.rows;
-    if (next.tally.rows == 0 || rows > kBatchRows ||
-        (last.to <= counted_until) != (next.to <= counted_until) ||
+    if (next.tally.rows == 0 || rows > kBatchRows || next.to > counted_until ||
         RowsBetween(census, last.to, next.from, day) > 0)
       break;
   }
@@ -45,10 +46,7 @@ Result<uint64_t> PackSmallTable(PlantTable& table, Shelf& shelf, const Step& ste
 Result<uint64_t> PackSlices(std::optional<PlantTable>& table, Shelf& shelf, const StepPlan& plan,
                             const OnPackingProgress& progress, const std::stop_token& stop) {
   const Micros day = shelf.list().day();
-  Census census;
-  for (const auto& [from, to] : plan.Ranges()) {
-    if (table) TRY(table->Count(from, to, census));
-  }
+  const Census census = table ? TRY(table->Count(plan.Ranges())) : Census();
   const std::vector<Reading> readings = plan.Readings(census, !table);
   uint64_t all_rows = 0;
   for (const Reading& reading : readings) all_rows += reading.tally.rows;

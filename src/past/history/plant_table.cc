@@ -97,6 +97,19 @@ constexpr const char* kColumns = R"(
     FROM typed JOIN pg_type t ON t.oid = type WHERE typtype = 'd')
   SELECT attname, attnum, type, typmod, attnotnull
   FROM typed JOIN pg_type t ON t.oid = type WHERE typtype <> 'd' ORDER BY attnum)";
+// ADD COLUMN notes a constant default in the table, or in its partitions, until they are rewritten. Each row
+// has an attnum, whether the column needs a value, and such a constant after a letter if it is safe to read.
+constexpr const char* kOlderValues = R"(
+  WITH RECURSIVE members (oid) AS (
+    SELECT $1::oid UNION SELECT inhrelid FROM pg_inherits JOIN members ON inhparent = members.oid),
+  noted AS (
+    SELECT DISTINCT attname, array_to_string(attmissingval, '') COLLATE "C" AS value
+    FROM pg_attribute JOIN members ON attrelid = members.oid WHERE atthasmissing)
+  SELECT attnum, atthasdef OR attnotnull OR typdefaultbin IS NOT NULL OR attname IN (SELECT attname FROM noted),
+    (SELECT 'v' || min(value) FROM noted WHERE attname = a.attname HAVING count(*) = 1
+       AND (getdatabaseencoding() = 'UTF8' OR min(value) !~ '[^\x01-\x7f]'))
+  FROM pg_attribute a JOIN pg_type t ON t.oid = atttypid
+  WHERE attrelid = $1::oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)";
 // Without its library, a hypertable would be read without its compressed rows.
 constexpr const char* kLacksTimescale = R"(
   SELECT EXISTS (SELECT FROM pg_extension WHERE extname = 'timescaledb')
@@ -104,12 +117,6 @@ constexpr const char* kLacksTimescale = R"(
 
 auto Misfit(std::string message, std::string hint = "") {
   return Fail(Error{.message = std::move(message), .hint = std::move(hint), .code = kMisfit});
-}
-
-std::string LikePattern(std::string pattern) {
-  if (pattern.find('.') == std::string::npos) pattern.insert(0, "public.");
-  for (const std::string special : {"\\", "%", "_"}) boost::replace_all(pattern, special, "\\" + special);
-  return boost::replace_all_copy(pattern, "*", "%");
 }
 
 }  // namespace
@@ -159,8 +166,8 @@ Result<Connection> OpenPackingSession(const std::string& conninfo, const std::st
 
 Result<std::optional<PlantTable>> PlantTable::Find(Connection& session, const Series& series,
                                                    const std::optional<TableIdentity>& known) {
-  const bool pattern = series.table.find('*') != std::string::npos;
-  const Rows members = TRY(pattern ? session.Query(kMatchingTables, {LikePattern(series.table)})
+  const bool pattern = !series.Pattern().empty();
+  const Rows members = TRY(pattern ? session.Query(kMatchingTables, {series.Pattern()})
                                    : session.Query(kNamedTable, {series.table}));
   if (members.empty()) return std::nullopt;
   if (members[0][2] != "r" && members[0][2] != "p")
@@ -170,7 +177,19 @@ Result<std::optional<PlantTable>> PlantTable::Find(Connection& session, const Se
   TRY(table.TakeMembers(members));
   if (!pattern) table.identity_.oid = static_cast<uint32_t>(TRY(ParseInteger(members[0][0])));
   if (!series.small()) TRY(table.FindOrder(known));
+  if (!series.small() && !pattern) TRY(table.DescribeColumns());
   return table;
+}
+
+Result<> PlantTable::DescribeColumns() {
+  const Rows rows = TRY(session_->Query(kOlderValues, {std::to_string(identity_.oid)}));
+  for (size_t place = 0; const Column& column : columns_) {
+    const Row& row = rows.at(place++);
+    const Older older = !row[2].empty() ? Older::kValue : row[1] == "t" ? Older::kUnknown : Older::kNull;
+    identity_.columns.push_back({column.attnum, column.name, column.type, column.typmod, older,
+                                 row[2].substr(row[2].empty() ? 0 : 1)});
+  }
+  return {};
 }
 
 // Members' columns go by name. One that a member lacks is null there, and one whose types differ is widened.
@@ -257,7 +276,7 @@ std::string PlantTable::Literal(Micros time) const {
 
 std::string PlantTable::Between(Micros from, Micros to) const {
   const std::string time = Identifier(columns_[order_.back()].name);
-  const std::string before = fmt::format("{} < {}", time, Literal(to));
+  const std::string before = to > kYear2100 ? "true" : fmt::format("{} < {}", time, Literal(to));
   return from == 0 ? before : fmt::format("{} >= {} AND {}", time, Literal(from), before);
 }
 
@@ -266,20 +285,25 @@ std::string PlantTable::Between(Micros from, Micros to) const {
 std::string PlantTable::MicrosOfTime() const {
   const Column& time = columns_[order_.back()];
   if (IsInteger(TypeOf(time.type)))
-    return fmt::format("(greatest({}::int8, 0) * {})", Identifier(time.name), series_->time_unit);
-  return fmt::format("(greatest(date_part('epoch', {}), 0) * 1e6::float8)::int8", Identifier(time.name));
+    return fmt::format("(least(greatest({}::int8, 0), {}) * {})", Identifier(time.name),
+                       kYear2100 / series_->time_unit, series_->time_unit);
+  return fmt::format("(least(greatest(date_part('epoch', {}), 0), {}) * 1e6::float8)::int8",
+                     Identifier(time.name), kYear2100 / 1'000'000);
 }
 
-Result<> PlantTable::Count(Micros from, Micros to, Census& census) {
-  if (from >= to) return {};
+Result<Census> PlantTable::Count(const std::vector<std::pair<Micros, Micros>>& ranges) {
+  std::vector<std::string> conditions;
+  conditions.reserve(ranges.size());
+  for (const auto& [from, to] : ranges) conditions.push_back(Between(from, to));
+  Census census;
   const std::string sql = fmt::format(
       "SELECT {0} * {1} / {2}, count(*), sum({0} % {2}) % 4611686018427387904 FROM {3} WHERE {4} GROUP BY 1",
-      MicrosOfTime(), kParts, series_->day, source_, Between(from, to));
+      MicrosOfTime(), kParts, series_->day, source_, fmt::join(conditions, " OR "));
   for (const Row& row : TRY(session_->Query(sql))) {
     census[TRY(ParseInteger(row[0]))] = {static_cast<uint64_t>(TRY(ParseInteger(row[1]))),
                                          static_cast<uint64_t>(TRY(ParseInteger(row[2])))};
   }
-  return {};
+  return census;
 }
 
 Result<bool> PlantTable::HasRows(Micros from, Micros to) {
@@ -291,7 +315,7 @@ Result<> PlantTable::CheckTimeUnit(Micros now) {
   // Units differ by a thousand times, so a wrong one puts every row far beyond these bounds.
   constexpr Micros kFar = 30;
   const Column& time = columns_[order_.back()];
-  if (!IsInteger(TypeOf(time.type)) || TRY(HasRows(now / kFar, now * 2))) return {};
+  if (!IsInteger(TypeOf(time.type)) || TRY(HasRows(now / kFar, std::min(now * 2, kYear2100)))) return {};
   const Rows any = TRY(session_->Query(
       fmt::format("SELECT {0} FROM {1} WHERE {0} > 0 LIMIT 1", Identifier(time.name), source_)));
   if (any.empty()) return {};
@@ -379,8 +403,8 @@ Result<std::vector<RowFile>> PlantTable::Read(std::span<const Reading> readings,
     const Shape shape = ShapeOfColumns();
     std::vector<std::string> sort;
     std::vector<std::string> ends;
-    for (const Reading& reading : readings) ends.push_back(Literal(reading.to));
-    if (ends.size() > 1) {
+    for (const Reading& reading : readings.first(readings.size() - 1)) ends.push_back(Literal(reading.to));
+    if (!ends.empty()) {
       sort.push_back(fmt::format("width_bucket({}, ARRAY[{}])", Identifier(columns_[order_.back()].name),
                                  fmt::join(ends, ", ")));
     }
@@ -411,6 +435,7 @@ Result<std::vector<RowFile>> PlantTable::Read(std::span<const Reading> readings,
         if (++rows % parquet::kMaxGroupRows == 0) progress(rows);
       }
       written.push_back(TRY(draft->Finish()));
+      written.back().table = identity_.oid;
     }
     if (!TRY(stream.Next()).empty()) return miscounted();
     return written;

@@ -24,8 +24,8 @@ class PlantTable {
 
   const TableIdentity& identity() const { return identity_; }
 
-  // Adds the rows from `from` up to `to`, which begin days.
-  Result<> Count(Micros from, Micros to, Census& census);
+  // The rows of those ranges, whose ends begin days.
+  Result<Census> Count(const std::vector<std::pair<Micros, Micros>>& ranges);
   Result<bool> HasRows(Micros from, Micros to);
   // Fails if its times are whole numbers, and only another unit makes sense of them.
   Result<> CheckTimeUnit(Micros now);
@@ -54,6 +54,7 @@ class PlantTable {
 
   Result<> TakeMembers(const Rows& members);
   Result<> FindOrder(const std::optional<TableIdentity>& known);
+  Result<> DescribeColumns();
   Shape ShapeOfColumns() const;
   std::string Literal(Micros time) const;
   std::string Between(Micros from, Micros to) const;

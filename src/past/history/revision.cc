@@ -5,10 +5,6 @@ namespace {
 
 using Role = RowFile::Role;
 
-// A correction takes no more rows than the greater of these.
-constexpr uint64_t kFewRows = 10;
-constexpr uint64_t kFewPercent = 1;
-
 void Add(Slice& slice, RowFile file, Role role) {
   file.role = role;
   if (file.rows > 0 && std::ranges::count(slice.files, file) == 0) slice.files.push_back(std::move(file));
@@ -21,7 +17,7 @@ Result<std::string> WhyDisputed(const Slice& before, const RowFile& draft, const
   if (rows == 0) return "";
   const std::string fact = fmt::format("{} of its {} rows have vanished from the plant", rows, draft.rows);
   if (circumstances.moment.period != before.moment.period) return fact + ", across a gap or a fork";
-  if (rows == draft.rows || rows > std::max(kFewRows, draft.rows * kFewPercent / 100) ||
+  if (rows == draft.rows || rows > HistoryIndex::MostCorrected(draft.rows) ||
       (vanished.comes_first && !TRY(circumstances.has_older_rows())))
     return fact + ", as by an early retention";
   return "";

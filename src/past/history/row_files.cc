@@ -225,6 +225,7 @@ Result<RowFiles::Rest> RowFiles::Subtract(const RowFile& all, const RowFile& tak
   }
   Rest rest{TRY(draft->Finish()), first_left < first_taken};
   rest.file.role = all.role;
+  rest.file.table = all.table;
   return rest;
 }
 

@@ -61,12 +61,14 @@ StepPlan::StepPlan(const Series& series, const List& list, const Moment& moment,
 
 std::vector<std::pair<Micros, Micros>> StepPlan::Ranges() const {
   const Micros from = list_.expired_until();
-  if (breaks_off_)
-    return {{from, std::max(step_.drafted_until, StartOfDay(step_.moment.time, series_.day) + series_.day)}};
+  const Micros end = StartOfDay(kYear2100, series_.day) + series_.day;
+  if (breaks_off_) return {{from, end}};
+  // A plant that removes rows by when they came may no longer have one of a later day when that day is due.
+  const std::pair future(step_.drafted_until + kMarginDays * series_.day, end);
   // The last draft lacks what was on its way at midnight, and the evening of a plant that writes local time.
   const Micros last_draft = before_.drafted_until - series_.day;
-  if (last_draft <= step_.closed_until) return {{from, step_.drafted_until}};
-  return {{from, step_.closed_until}, {last_draft, step_.drafted_until}};
+  if (last_draft <= step_.closed_until) return {{from, step_.drafted_until}, future};
+  return {{from, step_.closed_until}, {last_draft, step_.drafted_until}, future};
 }
 
 std::vector<Reading> StepPlan::Readings(const Census& census, bool table_is_absent) const {
@@ -83,9 +85,13 @@ std::vector<Reading> StepPlan::Readings(const Census& census, bool table_is_abse
   std::vector<Reading> readings;
   for (const int64_t number : days) {
     const auto listed = list_.slices().lower_bound(number * day);
+    // A day that has yet to end will be like the last that has.
+    const auto is_busy = [&](int64_t one) {
+      return Sum(census, one * kParts, (one + 1) * kParts).rows > kBusyRows;
+    };
     const bool in_parts = listed != list_.slices().lower_bound((number + 1) * day)
                               ? listed->second.to - listed->second.from < day
-                              : Sum(census, number * kParts, (number + 1) * kParts).rows > kBusyRows;
+                              : is_busy(number) || is_busy(std::min(number, step_.drafted_until / day - 1));
     const int width = in_parts ? 1 : kParts;
     for (int64_t part = number * kParts; part < (number + 1) * kParts; part += width) {
       if (const auto reading = ReadingOf(StartOfPart(part, day), StartOfPart(part + width, day),

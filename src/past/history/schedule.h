@@ -28,7 +28,8 @@ struct Tally {
 
   std::string Text() const { return fmt::format("{}:{:x}", rows, sum); }
 };
-// The plant's rows, by the number since 1970 of each 24th of a day. Earlier rows are in the first.
+// The plant's rows, by the number since 1970 of each 24th of a day. Earlier rows are in the first, and those
+// after kYear2100 in that time's.
 using Census = std::map<int64_t, Tally>;
 inline constexpr int kParts = 24;
 Micros StartOfPart(int64_t part, Micros day);

@@ -2,14 +2,16 @@
 
 #include <sys/stat.h>
 
+#include "past/history/index.h"
+
 namespace pgdiode::history {
 namespace {
 
 constexpr uint64_t kLongestList = uint64_t{4} << 30;
 
 // As OpenToWrite().
-Result<> MakeDirectory(const Path& path) {
-  if (mkdir(path.c_str(), 0750) == 0) return RealDisk().SyncDirectory(path / "..");
+Result<> MakeDirectory(const Path& path, mode_t mode = 0750) {
+  if (mkdir(path.c_str(), mode) == 0) return RealDisk().SyncDirectory(path / "..");
   return errno == EEXIST ? Result<>() : FailErrno("cannot make " + path.string());
 }
 
@@ -30,6 +32,10 @@ Path ListPath(const Path& directory, const std::string& name) {
   return directory / kRecords / name / "list.jsonl";
 }
 
+Path IndexPath(const Path& directory, const std::string& name) {
+  return directory / kRecords / name / HistoryIndex::kFileName;
+}
+
 Result<std::vector<std::string>> ListSeries(const Path& directory) {
   if (!RealDisk().Exists(directory / kRecords)) return std::vector<std::string>();
   std::vector<std::string> names = TRY(RealDisk().List(directory / kRecords));
@@ -47,10 +53,18 @@ Result<List> ReadList(const Path& directory, const std::string& name) {
   return list;
 }
 
+bool HasIndexOf(const Path& directory, const std::string& name, const List& list) {
+  return list.size() == 0 || RealDisk().ReadFile(IndexPath(directory, name), kLongestList) == IndexOf(list);
+}
+
+Result<> MakeHistoryDirectory(const Path& directory) {
+  TRY(RealDisk().MakeDirectories((directory / "").parent_path().parent_path()));
+  return MakeDirectory(directory, 0700);
+}
+
 Result<std::shared_ptr<File>> LockToWrite(const Path& directory) {
   umask(0077);
-  TRY(RealDisk().MakeDirectories((directory / "").parent_path().parent_path()));
-  TRY(MakeDirectory(directory));
+  TRY(MakeHistoryDirectory(directory));
   TRY(MakeDirectory(directory / kRecords));
   std::shared_ptr<File> lock = TRY(RealDisk().Open(directory / kRecords / "_lock", Disk::Mode::kWrite));
   return TRY(lock->TryLock(File::Lock::kExclusive)) ? lock : nullptr;
@@ -75,6 +89,7 @@ Result<Shelf> Shelf::Open(const Config& config, const std::string& name) {
   TRY(MakeDirectory(config.directory / kRecords / name));
   TRY(MakeDirectory(config.directory / name));
   for (const auto& slice : shelf.list_.slices()) TRY(shelf.Link(slice.second));
+  if (!HasIndexOf(config.directory, name, shelf.list_)) TRY(shelf.WriteIndex());
   TRY(shelf.RemoveDropped());
   return shelf;
 }
@@ -114,7 +129,12 @@ Result<> Shelf::Write(const std::string& line) {
   if (at == 0) TRY(RealDisk().SyncDirectory(path.parent_path()));
   Json heads = TRY(ReadHeads(heads_));
   heads[name_] = list_.head();
-  return RealDisk().ReplaceFile(heads_, Dump(heads));
+  TRY(RealDisk().ReplaceFile(heads_, Dump(heads)));
+  return WriteIndex();
+}
+
+Result<> Shelf::WriteIndex() const {
+  return RealDisk().ReplaceFile(IndexPath(directory_, name_), IndexOf(list_));
 }
 
 Result<> Shelf::Link(const Slice& slice) const {

@@ -5,14 +5,16 @@
 
 namespace pgdiode::history {
 
-inline constexpr const char* kRecords = "_records";
-
 // The series that a history's directory holds, whether or not they are still configured.
 Result<std::vector<std::string>> ListSeries(const Path& directory);
 // It is empty if there is none. This needs no lock.
 Result<List> ReadList(const Path& directory, const std::string& name);
 Path ListPath(const Path& directory, const std::string& name);
+Path IndexPath(const Path& directory, const std::string& name);
+// False if that file is missing, damaged or behind, until the next Shelf::Open().
+bool HasIndexOf(const Path& directory, const std::string& name, const List& list);
 
+Result<> MakeHistoryDirectory(const Path& directory);
 // Makes the directory, and keeps other writers out for as long as the result lasts. Null if one is at work.
 Result<std::shared_ptr<File>> LockToWrite(const Path& directory);
 
@@ -35,6 +37,7 @@ class Shelf {
   Shelf(const Config& config, std::string name, List list);
 
   Result<> Write(const std::string& line);
+  Result<> WriteIndex() const;
   Result<> Link(const Slice& slice) const;
   Result<> RemoveDropped();
 

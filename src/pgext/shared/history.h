@@ -1,4 +1,4 @@
-// Which of a plant's histories a mirror serves. A mirror shows it as pgdiode.history, so that a hub can tell
+// Which of a plant's histories a mirror serves. A mirror shows it as pgdiode.runs, so that a hub can tell
 // whether a WAL position comes after what its session has seen, or on the other side of a fork.
 #pragma once
 

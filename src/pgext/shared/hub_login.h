@@ -31,6 +31,8 @@ inline constexpr const char* kPastRoute = ",past";
 inline constexpr const char* kLoggedRoute = ",logged";
 // At a route's login, the mirror reports this as a parameter, with pgdiode.state and pgdiode.reason.
 inline constexpr const char* kReplayedParameter = "pgdiode.replayed";  // The WAL position, in decimal.
+// It reports this one only if the login has pgdiode.history on, and it keeps none.
+inline constexpr const char* kLacksHistoryParameter = "pgdiode.lacks_history";
 
 // A third kind only asks a mirror for a server of the past, whose moment is in this option.
 inline constexpr const char* kMomentSession = "moment";

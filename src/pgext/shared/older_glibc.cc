@@ -8,16 +8,19 @@
 #include <cstdint>
 #include <cstdio>
 
-// Up to 2.33 these two were in libdl, which PostgreSQL links, with the architecture's first version.
+// Up to 2.33 these three were in libdl, which PostgreSQL links, with the architecture's first version.
 #if defined(__x86_64__)
-asm(".symver OldDlsym, dlsym@GLIBC_2.2.5\n.symver OldDladdr, dladdr@GLIBC_2.2.5");
+asm(".symver OldDlsym, dlsym@GLIBC_2.2.5\n.symver OldDladdr, dladdr@GLIBC_2.2.5\n.symver OldDlopen, "
+    "dlopen@GLIBC_2.2.5");
 #elif defined(__aarch64__)
-asm(".symver OldDlsym, dlsym@GLIBC_2.17\n.symver OldDladdr, dladdr@GLIBC_2.17");
+asm(".symver OldDlsym, dlsym@GLIBC_2.17\n.symver OldDladdr, dladdr@GLIBC_2.17\n.symver OldDlopen, "
+    "dlopen@GLIBC_2.17");
 #else
-asm(".set OldDlsym, __real_dlsym\n.set OldDladdr, __real_dladdr");
+asm(".set OldDlsym, __real_dlsym\n.set OldDladdr, __real_dladdr\n.set OldDlopen, __real_dlopen");
 #endif
 
 extern "C" void* OldDlsym(void* library, const char* name);
+extern "C" void* OldDlopen(const char* path, int flags);
 extern "C" int OldDladdr(const void* address, void* info);
 // From 2.38 on, the headers rename these.
 extern "C" uint64_t OldStrtoul(const char* text, char** end, int base) asm("strtoul");
@@ -28,6 +31,7 @@ extern "C" int OldVsscanf(const char* text, const char* format, va_list values) 
 extern "C" {
 
 void* __wrap_dlsym(void* library, const char* name) { return OldDlsym(library, name); }
+void* __wrap_dlopen(const char* path, int flags) { return OldDlopen(path, flags); }
 int __wrap_dladdr(const void* address, void* info) { return OldDladdr(address, info); }
 
 // These became functions in 2.33.

@@ -39,6 +39,7 @@ struct StandbyConfig {
   std::string log_readers = "logins";            // Or "statements", or "none".
   std::string node_name;                         // For those records.
   Path log_backlog;  // Where they wait while the log is full. Empty: logins then fail.
+  Path history;      // A directory that the server may read, if any.
   std::map<std::string, std::string> settings;  // Each has passed CheckOperatorSetting().
   uint64_t shared_buffers_mb = 1024;
   uint64_t waypoint_mb = 256;     // The least WAL between two waypoints. 0: none is made.

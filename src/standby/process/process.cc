@@ -264,10 +264,10 @@ void Terminate(const Termination& session) {
 Result<std::shared_ptr<Postmaster>> Postmaster::Start(const RootDirectory& root, const Path& bin_dir,
                                                       const Path& pgdata, std::string_view extension,
                                                       int page_map, const Bulletin& bulletin,
-                                                      const std::vector<int>& shared,
-                                                      const Path& log_backlog) {
-  const RootMounts mounts = TRY(RootMounts::Plan(root, pgdata));
-  const Sandbox sandbox(bin_dir, pgdata, Sandbox::Network::kDenied, root);
+                                                      const std::vector<int>& shared, const Path& log_backlog,
+                                                      const Path& readable) {
+  const RootMounts mounts = TRY(RootMounts::Plan(root, pgdata, readable));
+  const Sandbox sandbox(bin_dir, pgdata, Sandbox::Network::kDenied, root, readable);
   static_assert(BulletinPage::kFd == PageLedger::kFd + 1 && StandbyBoard::kFd == BulletinPage::kFd + 1);
   std::vector<int> descriptors = {page_map, bulletin.descriptor()};
   descriptors.insert(descriptors.end(), shared.begin(), shared.end());

@@ -51,10 +51,12 @@ class Postmaster {
  public:
   // `extension` is from ExtensionLibrary(), `page_map` from its DirectoryGuard, and
   // `shared` from its Storage. Records that the log refuses wait in `log_backlog`, unless that is empty.
+  // It may also read the directory `readable`.
   static Result<std::shared_ptr<Postmaster>> Start(const RootDirectory& root, const Path& bin_dir,
                                                    const Path& pgdata, std::string_view extension,
                                                    int page_map, const Bulletin& bulletin,
-                                                   const std::vector<int>& shared, const Path& log_backlog);
+                                                   const std::vector<int>& shared, const Path& log_backlog,
+                                                   const Path& readable = {});
   // A server that is no standby, and has no shim. It finds `library` at kExtensionPath, and its standard
   // output is our standard error.
   static Result<std::shared_ptr<Postmaster>> StartPlain(const Path& bin_dir, const Path& pgdata,

@@ -43,7 +43,7 @@ bool RootMounts::IsOfThisMachine(const Path& path) {
   return std::ranges::any_of(kOfThisMachine, [&](const char* shared) { return IsWithin(path, shared); });
 }
 
-Result<RootMounts> RootMounts::Plan(const RootDirectory& root, const Path& pgdata) {
+Result<RootMounts> RootMounts::Plan(const RootDirectory& root, const Path& pgdata, const Path& more) {
   RootMounts plan;
   if (root.is_own()) return plan;
   std::error_code error;
@@ -56,6 +56,7 @@ Result<RootMounts> RootMounts::Plan(const RootDirectory& root, const Path& pgdat
   plan.gid_map_ = fmt::format("{0} {0} 1", getegid());
 
   std::vector<Path> wanted(kOfThisMachine.begin(), kOfThisMachine.end());
+  if (!more.empty()) wanted.push_back(more);
   if (!pgdata.empty()) {
     wanted.push_back(pgdata);
     // An operator may have linked pg_wal to another disk.

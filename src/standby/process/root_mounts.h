@@ -13,8 +13,8 @@ namespace pgdiode {
 // directory, all under their usual paths.
 class RootMounts {
  public:
-  // `pgdata` may be empty. For this machine's own root, the plan is to do nothing.
-  static Result<RootMounts> Plan(const RootDirectory& root, const Path& pgdata);
+  // `pgdata` and `more` may be empty. For this machine's own root, the plan is to do nothing.
+  static Result<RootMounts> Plan(const RootDirectory& root, const Path& pgdata, const Path& more = {});
 
   // Whether the child finds this machine's own file at `path`.
   static bool IsOfThisMachine(const Path& path);

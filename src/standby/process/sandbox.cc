@@ -145,7 +145,8 @@ std::string Sandbox::ListenAddresses(const std::string& host) {
   return fmt::to_string(fmt::join(addresses, ","));
 }
 
-Sandbox::Sandbox(const Path& bin_dir, const Path& pgdata, Network network, const RootDirectory& root)
+Sandbox::Sandbox(const Path& bin_dir, const Path& pgdata, Network network, const RootDirectory& root,
+                 const Path& readable)
     : filter_(CompileFilter(network == Network::kDenied && FiltersConnect() ? Denied::kAll
                                                                             : Denied::kAllButTcp)) {
   const int64_t version = LandlockVersion();
@@ -193,6 +194,7 @@ Sandbox::Sandbox(const Path& bin_dir, const Path& pgdata, Network network, const
     std::istringstream paths(value != nullptr ? value : "");
     for (std::string path; std::getline(paths, path, ':');) allow_reading(path);
   }
+  if (!readable.empty()) allow_ours(readable, kRead);
   allow_ours("/dev/null", kRead | kWrite);
   // An operator may have linked pg_wal to another disk.
   for (const Path& path : {pgdata, pgdata / "pg_wal", Path("/dev/shm")}) allow_ours(path, everything);

@@ -25,9 +25,9 @@ class Sandbox {
   // With kAllowed, the server may connect by TCP, and read the system's settings for LDAP and Kerberos.
   enum class Network { kDenied, kAllowed };
 
-  // `bin_dir` and the system's files are those inside `root`.
+  // `bin_dir` and the system's files are those inside `root`. `readable` is one more directory of ours.
   Sandbox(const Path& bin_dir, const Path& pgdata, Network network = Network::kDenied,
-          const RootDirectory& root = {});
+          const RootDirectory& root = {}, const Path& readable = {});
 
   // `host` as a value for listen_addresses. A name is resolved here if the sandbox would deny the lookup.
   static std::string ListenAddresses(const std::string& host);

@@ -58,8 +58,8 @@ def test_an_idle_session_outlasts_more_runs_of_the_sender_than_a_mirror_shows(si
     sender, (mirror,) = lab.historian.sender, lab.historian.mirrors
     with hub.session() as session:
         assert rows(session, _COUNT) == [(200,)]
-        seen = mirror.value("SHOW pgdiode.history").split()[0]
-        while seen in mirror.value("SHOW pgdiode.history").split():
+        seen = mirror.value("SHOW pgdiode.runs").split()[0]
+        while seen in mirror.value("SHOW pgdiode.runs").split():
             sender.stop()
             sender.start()
             change(lab, "UPDATE readings SET id = id WHERE id = 1")

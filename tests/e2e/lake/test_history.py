@@ -12,6 +12,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
+from kits.history_days import history
 from kits.vaults import fork_and_reseed, store_wal_after_a_backup, wait_until_stored
 from machine import code_blocks
 from steps import missed, pgdiode
@@ -116,12 +117,6 @@ def assert_as_twin(mirror, plant):
     assert rows == wanted(
         plant, "SELECT tag, (extract(epoch FROM ts) * 1e6)::int8, value, kv, grade FROM twin"
     )
-
-
-def history(mirror, *arguments, check=True):
-    config = mirror.home / mirror.config_file.name
-    command = [mirror.site.program("pgdiode"), "history", arguments[0], f"--config={config}", *arguments[1:]]
-    return mirror.site.run(command, check)
 
 
 def manuals(mirror, word, **replacements):

@@ -1,0 +1,38 @@
+# History in SQL
+
+## The problem
+
+[History's files](history-by-days.md) hold years, but dashboards, views and grants are written for the plant's tables. A standby's catalogs cannot change, so there is no place for a foreign table or a view.
+A prototype rewrote each kept table into `files UNION ALL rows after the cut`, and gave 6,537 equal answers and no wrong one. It answered short if the plant shortened its retention unannounced.
+
+## Early retention
+
+| Option | Outcome |
+|---|---|
+| Check that the oldest row after the cut is there | One probe, but it misses a retention of some tags or of one partition in the middle, and needs an index that begins with the time |
+| Probe each key's oldest row | It fails for a month after an ordinary `DELETE` of a rare tag's only reading, and the keeper would never offer that day to settle |
+| Probe a sample of the draft | 256 rows find the loss of 1% of the keys 92% of the time (computed). A promise should not be a chance |
+| Count the whole first day after the cut | Exact, but one tag's trend would count up to 100 million rows |
+| **Count under the query's own bounds, and the whole slice only if that is short** | Built. It costs the live half a second reading, and fails just where the keeper would dispute |
+
+The count alone would let a late row hide a vanished one, so the earliest time is compared too. The check comes after the files' last row, since a `LIMIT` that they have met is right without it.
+The keeper finds such a dispute only when it closes that day, up to a month later. `pack --now` lets the operator settle it at once. Counting every open day at each midnight would take three days of CPU at 300,000 readings a second (computed).
+
+## Other choices
+
+| Question | Choice | Why not the other |
+|---|---|---|
+| How the scan reads the list | A derived binary index | Seven years of JSON lines are some megabytes, and the extension has no parser for them |
+| How it reaches zstd | `dlopen` at first use | Linking would make every standby need it, also in an older system's root. A second library of ours would need a descriptor and a way to pass errors. The decoder has no destructors, so `longjmp` may cross it |
+| What the files' half is to the planner | A function's entry, whose paths are replaced | As a second entry of the table, today's constraints and `NOT NULL` would be applied to old rows |
+| Cached plans | Each is used once | The prototype's `transientPlan` replans only when the oldest transaction changes, which an idle plant's never does |
+| A day with late rows | It fails until it is settled | The rows are known to exist, so an answer without them is short |
+| A column that was added with a default | The keeper notes the constant at its next step | The catalog forgets it at a rewrite, or with the last old partition |
+| A table that is made again | The list follows columns by name. If one went and another came, the new one is unknown | Closing its files until an operator attaches them would have ended SQL at each change to partitions |
+| The setting's name | A hub's own session still reads the mirror's runs under it | Hubs and mirrors of 0.5.1 use that name between them, and are upgraded one by one |
+| Rows with future times | Drafted from the day after next on | Drafting today's would dispute a day whenever a clock that is seconds ahead is corrected |
+
+## Wrong guesses
+
+- That a setting's show hook runs only when it is asked for. Up to PostgreSQL 15, each reading of `pg_settings` runs it, so the mirror's own session read the history's disk four times a second.
+- That libfaketime could turn a plant's calendar. A postmaster starts autovacuum's workers from a signal handler, where that library gives the true time, for good. Two runs in six then had a commit from 60 days ahead.

@@ -1,0 +1,42 @@
+#include "hub/fdw/history.h"
+
+#include "hub/fdw/sql_text.h"
+
+namespace pgdiode::hub {
+namespace {
+
+List* kept_tables = NIL;  // Each different answer, as an array of JSON.
+
+}  // namespace
+
+const char* HistorySettingsSql(bool on) {
+  // An earlier scan in the mirror's transaction may have set it, from a function with a SET clause.
+  static bool was_on = false;
+  was_on |= on;
+  if (!on) return was_on ? "pg_catalog.set_config('pgdiode.history', 'off', true)" : nullptr;
+  SqlList expected;
+  for (const char* names : Each<char>(kept_tables)) expected.Add(names);
+  return psprintf(
+      "pg_catalog.set_config('pgdiode.history', 'on', true), "
+      "pg_catalog.set_config('pgdiode.history_expected', %s, true), "
+      "pg_catalog.jsonb_path_query_array(pg_catalog.current_setting('pgdiode.history_coverage', true)"
+      "::pg_catalog.jsonb, '$.table_name')::pg_catalog.text AS kept_tables",
+      quote_literal_cstr(expected.sql()));
+}
+
+const char* TakeKeptTables(const PGresult* result) {
+  const int column = PQfnumber(result, "kept_tables");
+  if (column < 0 || PQntuples(result) != 1) return nullptr;
+  // It would take the setting, and do nothing.
+  if (PQgetisnull(result, 0, column) != 0) return "its pgdiode is too old to read history. Upgrade it";
+  const char* const names = PQgetvalue(result, 0, column);
+  if (IsOneOf(names, {"[]"})) return "it keeps no table's history";
+  MemoryContext caller = MemoryContextSwitchTo(TopMemoryContext);
+  if (!IsOneOf(names, kept_tables)) kept_tables = lappend(kept_tables, pstrdup(names));
+  MemoryContextSwitchTo(caller);
+  return nullptr;
+}
+
+int CountOfUnlikeHistories() { return Max(list_length(kept_tables) - 1, 0); }
+
+}  // namespace pgdiode::hub

@@ -1,0 +1,20 @@
+// Passes pgdiode.history on to the mirrors. Each reads its own files, or fails.
+#pragma once
+
+#include "hub/fdw/server.h"
+
+namespace pgdiode::hub {
+
+// Expressions for the statement that comes before a scan, or null. They switch history on or off, ask which
+// tables the mirror keeps, and name those that this session has found any mirror to keep. A mirror then
+// refuses to read one of those that it does not keep itself.
+const char* HistorySettingsSql(bool on);
+
+// Given that statement's result, why the mirror has no history at all. Null if it has, or was not asked.
+const char* TakeKeptTables(const PGresult* result);
+
+// It grows when a mirror keeps other tables than an earlier one. A scan during which it grew must be
+// repeated.
+int CountOfUnlikeHistories();
+
+}  // namespace pgdiode::hub

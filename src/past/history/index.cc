@@ -1,0 +1,74 @@
+#include "past/history/index.h"
+
+#include "lake/parquet/format.h"
+
+namespace pgdiode::history {
+namespace {
+
+using Entry = HistoryIndex::Entry;
+using Role = RowFile::Role;
+
+template <size_t kSize>
+std::array<char, kSize> Padded(std::string_view text) {
+  std::array<char, kSize> padded{};
+  text.copy(padded.data(), kSize - 1);
+  return padded;
+}
+
+template <typename T>
+void Append(std::string& bytes, const T& value) {
+  static_assert(std::has_unique_object_representations_v<T>);
+  bytes.append(reinterpret_cast<const char*>(&value), sizeof value);
+}
+
+// A slice's own rows come first.
+std::vector<Entry> EntriesOf(const Slice& slice) {
+  Entry entry{slice.from, slice.to, slice.dispute.empty() ? Entry::Kind::kLate : Entry::Kind::kDisputed};
+  if (slice.AwaitsOperator()) return {entry};
+  std::vector<Entry> entries;
+  for (const Role role : {Role::kRows, Role::kAdded}) {
+    for (const RowFile& file : slice.files) {
+      if (file.role != role) continue;
+      entries.push_back({slice.from, slice.to, role == Role::kRows ? Entry::Kind::kRows : Entry::Kind::kAdded,
+                         file.table, file.bytes, file.rows, slice.moment.lsn, slice.moment.time,
+                         Padded<sizeof entry.sha256>(file.sha256)});
+    }
+  }
+  return entries;
+}
+
+}  // namespace
+
+std::string IndexOf(const List& list) {
+  const TableIdentity table = list.table().value_or(TableIdentity());
+  HistoryIndex index{.version = HistoryIndex::kVersion,
+                     .head = Padded<sizeof index.head>(list.head()),
+                     .day = list.day(),
+                     .expired_until = list.expired_until(),
+                     .cut = list.step().value_or(Step()).closed_until,
+                     .table = table.oid,
+                     .key = table.attnums.size() > 1 ? table.attnums.front() : 0,
+                     .time = table.attnums.empty() ? 0 : table.attnums.back(),
+                     .column_count = static_cast<uint32_t>(list.columns().size())};
+  std::string rest;
+  for (const auto& [oid, id, column] : list.columns()) {
+    constexpr size_t kText = sizeof HistoryIndex::Column().value;
+    Append(rest, HistoryIndex::Column{
+                     oid, column.attnum, id, column.value.size() < kText ? column.older : Older::kUnknown,
+                     column.type, column.typmod, Padded<kText>(column.name), Padded<kText>(column.value)});
+  }
+  for (const auto& slice : list.slices()) {
+    for (const Entry& entry : EntriesOf(slice.second)) {
+      Append(rest, entry);
+      ++index.entry_count;
+    }
+  }
+  std::string bytes;
+  Append(bytes, index);
+  bytes += rest;
+  index.crc = parquet::Crc(std::string_view(bytes).substr(sizeof index.crc));
+  std::memcpy(bytes.data(), &index.crc, sizeof index.crc);
+  return bytes;
+}
+
+}  // namespace pgdiode::history

@@ -1,0 +1,254 @@
+#include "pgext/history/bounds.h"
+
+#include <optional>
+
+extern "C" {
+#include <optimizer/clauses.h>
+#include <utils/array.h>
+#include <utils/date.h>
+#include <utils/typcache.h>
+#include <utils/uuid.h>
+}
+
+namespace pgdiode::kept {
+namespace {
+
+bool IsWhole(Oid type) { return type == INT2OID || type == INT4OID || type == INT8OID; }
+bool IsTime(Oid type) { return type == DATEOID || type == TIMESTAMPOID || type == TIMESTAMPTZOID; }
+bool IsString(Oid type) { return type == TEXTOID || type == UUIDOID; }
+
+Oid ComparedType(Oid type) { return getBaseType(type) == VARCHAROID ? TEXTOID : getBaseType(type); }
+
+int StrategyOf(Oid comparison, Oid type) {
+  return get_op_opfamily_strategy(comparison, lookup_type_cache(type, TYPECACHE_BTREE_OPFAMILY)->btree_opf);
+}
+
+struct Comparison {
+  Oid op;
+  Oid collation;
+  List* sides;
+};
+
+Comparison PartsOf(const Expr* clause) {
+  if (const auto* plain = As<OpExpr>(clause); IsA(clause, OpExpr))
+    return {plain->opno, plain->inputcollid, plain->args};
+  const auto* const array = As<ScalarArrayOpExpr>(clause);
+  return {array->opno, array->inputcollid, array->args};
+}
+
+Oid TypeOfValue(Oid comparison) {
+  Oid left = InvalidOid;
+  Oid right = InvalidOid;
+  op_input_types(comparison, &left, &right);
+  return right;
+}
+
+struct Around {
+  int64 low = INT64_MIN;
+  int64 high = INT64_MAX;
+  bool exact = false;
+};
+
+// The values of a time column that stand for a time of another type.
+Around Converted(Datum value, Oid type, Oid column) {
+  constexpr int64 kNearDays = 700'000;  // No conversion overflows.
+  const int64 days = type == DATEOID ? DatumGetDateADT(value) : DatumGetInt64(value) / USECS_PER_DAY;
+  if (days < -kNearDays || days > kNearDays) return {};
+  if (type == DATEOID) value = TimestampGetDatum(days * USECS_PER_DAY);
+  if (column == TIMESTAMPTZOID) value = DirectFunctionCall1(timestamp_timestamptz, value);
+  if (type == TIMESTAMPTZOID) value = DirectFunctionCall1(timestamptz_timestamp, value);
+  const int64 micros = InFiles(value, TIMESTAMPOID);
+  // Local times repeat and leap, by a day at most.
+  long offset = 0;  // NOLINT(google-runtime-int)
+  const int64 slack =
+      type == TIMESTAMPTZOID && !pg_get_timezone_offset(session_timezone, &offset) ? USECS_PER_DAY : 0;
+  if (column != DATEOID) return {micros - slack, micros + slack, slack == 0};
+  const auto day_of = [](int64 time) { return time / USECS_PER_DAY - (time % USECS_PER_DAY < 0 ? 1 : 0); };
+  return {day_of(micros - slack), day_of(micros + slack), slack == 0 && micros % USECS_PER_DAY == 0};
+}
+
+// Nothing if the files may spell it otherwise.
+std::optional<std::string_view> BytesInFiles(Datum value, Oid type) {
+  if (type == UUIDOID) return std::string_view(static_cast<const char*>(DatumGetPointer(value)), UUID_LEN);
+  const std::string_view bytes = TextDatumGetCString(value);
+  const bool ascii = std::ranges::none_of(bytes, [](char byte) { return IS_HIGHBIT_SET(byte); });
+  return ascii || GetDatabaseEncoding() == PG_UTF8 ? std::optional(bytes) : std::nullopt;
+}
+
+template <typename T>
+bool AnyBetween(std::span<T> sorted, T least, T greatest) {
+  const auto next = std::ranges::lower_bound(sorted, least);
+  return next != sorted.end() && *next <= greatest;
+}
+
+// Those that are not null.
+std::span<Datum> ValuesOf(const Bound& bound) {
+  if (bound.value.isnull) return {};
+  if (!bound.any) return {As<Datum>(&bound.value.value), 1};
+  ArrayType* const array = DatumGetArrayTypeP(bound.value.value);
+  const TypeCacheEntry* const type = lookup_type_cache(ARR_ELEMTYPE(array), 0);
+  Datum* values = nullptr;
+  bool* nulls = nullptr;
+  int count = 0;
+  deconstruct_array(array, type->type_id, type->typlen, type->typbyval, type->typalign, &values, &nulls,
+                    &count);
+  size_t kept = 0;
+  for (int i = 0; i < count; ++i) {
+    if (!nulls[i]) values[kept++] = values[i];
+  }
+  return {values, kept};
+}
+
+}  // namespace
+
+// As the keeper converts them: see past/history/copy_rows.cc.
+int64 InFiles(Datum value, Oid type) {
+  const auto since_1970 = [](int64 number, int64 offset, int64 most) {
+    return number < -most ? -most : std::min(number, most - offset) + offset;
+  };
+  if (type == INT2OID) return DatumGetInt16(value);
+  if (type == INT4OID) return DatumGetInt32(value);
+  if (type == DATEOID) return since_1970(DatumGetDateADT(value), kEpochDays, INT32_MAX);
+  return type == INT8OID ? DatumGetInt64(value) : since_1970(DatumGetInt64(value), kEpochMicros, INT64_MAX);
+}
+
+bool AreAlike(Oid column, Oid field) {
+  return IsWhole(column) ? IsWhole(field) : column == (field == VARCHAROID ? TEXTOID : field);
+}
+
+Expr* AsBound(PlannerInfo* root, const RelOptInfo& rel, Expr* clause) {
+  const auto is_ours = [&](void* side) {
+    return bms_is_member(static_cast<int>(rel.relid), pull_varnos(root, As(side)));
+  };
+  const bool is_any = IsA(clause, ScalarArrayOpExpr) && As<ScalarArrayOpExpr>(clause)->useOr;
+  if ((!is_any && !IsA(clause, OpExpr)) || list_length(PartsOf(clause).sides) != 2) return nullptr;
+  if (IsA(clause, OpExpr) && is_ours(ValueOfBound(clause)) &&
+      get_commutator(PartsOf(clause).op) != InvalidOid) {
+    clause = CopyOf(clause);
+    CommuteOpExpr(As<OpExpr>(clause));
+  }
+  const auto [op, collation, sides] = PartsOf(clause);
+  Node* const column = Unlabelled(As(linitial(sides)));
+  Node* const value = As(ValueOfBound(clause));
+  if (!IsA(column, Var) || !is_ours(column) || is_ours(value) || contain_volatile_functions(value) ||
+      contain_subplans(value) || op >= FirstNormalObjectId)
+    return nullptr;
+  const Oid type = ComparedType(exprType(column));
+  const Oid other = TypeOfValue(op);
+  const bool alike = (IsWhole(type) && IsWhole(other)) || (IsTime(type) && IsTime(other)) ||
+                     (IsString(type) && type == other);
+  const int strategy = alike ? StrategyOf(op, type) : 0;
+  if (strategy == 0 || (strategy != BTEqualStrategyNumber && (IsString(type) || !IsA(clause, OpExpr))))
+    return nullptr;
+  const bool by_bytes =
+      type != TEXTOID || (collation != InvalidOid && get_collation_isdeterministic(collation) &&
+                          get_collation_isdeterministic(exprCollation(column)));
+  return by_bytes ? clause : nullptr;
+}
+
+const Var& ColumnOfBound(const Expr* clause) {
+  return *As<Var>(Unlabelled(As(linitial(PartsOf(clause).sides))));
+}
+
+Expr* ValueOfBound(const Expr* clause) { return As<Expr>(lsecond(PartsOf(clause).sides)); }
+
+List* Bound::Describe(const Expr* clause) {
+  const Var& column = ColumnOfBound(clause);
+  return list_make4_oid(static_cast<Oid>(column.varattno), ComparedType(column.vartype), PartsOf(clause).op,
+                        IsA(clause, OpExpr) ? 0U : 1U);
+}
+
+Bound Bound::Prepare(const List* description, ExprState* expression) {
+  const Oid type = lsecond_oid(description);
+  const Oid comparison = lthird_oid(description);
+  return {static_cast<AttrNumber>(linitial_oid(description)),
+          type,
+          TypeOfValue(comparison),
+          comparison,
+          StrategyOf(comparison, type),
+          lfourth_oid(description) != 0,
+          expression};
+}
+
+void Bound::Evaluate(ExprContext* context) {
+  value.value = ExecEvalExpr(expression, context, &value.isnull);
+  const std::span<Datum> values = ValuesOf(*this);
+  listed = strategy == BTEqualStrategyNumber || values.empty();
+  low = INT64_MAX;
+  high = INT64_MIN;
+  numbers = Allocate<int64>(values.size());
+  strings = Allocate<std::string_view>(values.size());
+  for (size_t i = 0; i < values.size(); ++i) {
+    Around around;
+    if (IsString(column_type)) {
+      const auto bytes = BytesInFiles(values[i], column_type);
+      strings[i] = bytes.value_or("");
+      around.exact = bytes.has_value();
+    } else if (IsWhole(column_type) || column_type == value_type) {
+      around = {InFiles(values[i], value_type), InFiles(values[i], value_type), true};
+    } else {
+      around = Converted(values[i], value_type, column_type);
+    }
+    listed &= around.exact;
+    numbers[i] = around.low;
+    if (around.exact && strategy == BTLessStrategyNumber && around.high > INT64_MIN) --around.high;
+    if (around.exact && strategy == BTGreaterStrategyNumber && around.low < INT64_MAX) ++around.low;
+    low = std::min(low, strategy < BTEqualStrategyNumber ? INT64_MIN : around.low);
+    high = std::max(high, strategy > BTEqualStrategyNumber ? INT64_MAX : around.high);
+  }
+  std::ranges::sort(numbers);
+  std::ranges::sort(strings);
+}
+
+bool Bound::Fits(const parquet::Field& field) const {
+  return (listed || !IsString(column_type)) && AreAlike(column_type, field.type_oid);
+}
+
+bool Bound::MayHoldIn(int64 least, int64 greatest) const {
+  return listed ? AnyBetween(numbers, least, greatest) : low <= greatest && least <= high;
+}
+
+bool Bound::MayHoldIn(const parquet::Chunk& chunk) const {
+  if (chunk.nulls == chunk.rows) return false;
+  if (!chunk.min.present) return true;
+  return IsString(column_type) ? AnyBetween(strings, chunk.min.bytes, chunk.max.bytes)
+                               : MayHoldIn(chunk.min.number, chunk.max.number);
+}
+
+bool Bound::HoldsThroughout(const parquet::Chunk& chunk) const {
+  if (chunk.nulls > 0 || !chunk.min.present) return false;
+  return listed ? chunk.min == chunk.max && MayHoldIn(chunk)
+                : low <= chunk.min.number && chunk.max.number <= high;
+}
+
+std::span<uint32> Bound::Filter(const parquet::Column& values, std::span<uint32> rows) const {
+  size_t left = 0;
+  const auto keep = [&](const auto& holds) {
+    for (const uint32 row : rows) {
+      if (holds(row) && values.present[row] != 0) rows[left++] = row;
+    }
+  };
+  if (IsString(column_type)) {
+    keep([&](uint32 row) { return std::ranges::binary_search(strings, values.strings[row]); });
+  } else {
+    keep([&](uint32 row) {
+      const int64 number = values.numbers[row];
+      return low <= number && number <= high && MayHoldIn(number, number);
+    });
+  }
+  return rows.first(left);
+}
+
+bool MayTouch(const Table& table, std::span<const Bound> bounds, int64 from, int64 to) {
+  int64 least = from == 0 ? INT64_MIN : table.ValueAt(from);
+  int64 greatest = to > HistoryIndex::kYear2100 ? INT64_MAX : table.ValueAt(to) - 1;
+  for (const Bound& bound : bounds) {
+    if (bound.column != table.time) continue;
+    if (!bound.MayHoldIn(least, greatest)) return false;
+    least = std::max(least, bound.low);
+    greatest = std::min(greatest, bound.high);
+  }
+  return least <= greatest;
+}
+
+}  // namespace pgdiode::kept

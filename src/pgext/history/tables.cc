@@ -1,0 +1,303 @@
+#include "pgext/history/tables.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <utility>
+
+#include "lake/parquet/format.h"
+
+extern "C" {
+#include <catalog/pg_collation.h>
+#include <catalog/pg_inherits.h>
+#include <commands/dbcommands.h>
+#include <commands/extension.h>
+#include <utils/json.h>
+#include <utils/plancache.h>
+}
+
+namespace pgdiode::kept {
+namespace {
+
+// A hub sets `expected`: see hub/fdw/history.h. The mirror sets those after it: see past/history/config.h.
+struct {
+  bool on;
+  char* coverage;
+  char* expected;
+  char* directory;
+  char* database;
+  char* tables;
+  char* opened;
+} history;
+
+List* WordsOf(const char* setting) {
+  List* words = NIL;
+  SplitGUCList(pstrdup(pg_any_to_server(setting, static_cast<int>(strlen(setting)), PG_UTF8)), ',', &words);
+  return words;
+}
+
+// A name as in SQL, whose schema is public unless it has one.
+RangeVar* ParseName(const char* name) {
+  List* parts = NIL;
+  if (!SplitIdentifierString(pstrdup(name), '.', &parts) || parts == NIL) parts = list_make1(pstrdup(name));
+  const std::span<char*> words = Items<char>(parts);
+  return makeRangeVar(words.size() > 1 ? words[words.size() - 2] : pstrdup("public"), words.back(), -1);
+}
+
+const char* PathIn(const char* series, const char* file) {
+  return psprintf("%s/%s/%s", history.directory, series, file);
+}
+
+// The index, or only its head, after `room` bytes of zeros. Null if it is missing or unsound.
+char* ReadIndex(const char* series, size_t room, bool whole) {
+  const int fd = OpenTransientFile(PathIn(series, HistoryIndex::kFileName), O_RDONLY);
+  if (fd < 0) return nullptr;
+  struct stat file {};
+  const size_t size = whole && fstat(fd, &file) == 0 ? file.st_size : sizeof(HistoryIndex);
+  char* const bytes = Allocate<char>(room + size).data();
+  const auto* const index = As<HistoryIndex>(bytes + room);
+  const bool sound =
+      size >= sizeof *index && std::cmp_equal(read(fd, bytes + room, size), size) &&
+      index->version == HistoryIndex::kVersion &&
+      (!whole || (index->crc == parquet::Crc({bytes + room + sizeof index->crc, size - sizeof index->crc}) &&
+                  index->bytes() == size));
+  CloseTransientFile(fd);
+  errno = 0;
+  return sound ? bytes : nullptr;
+}
+
+// None in another database than the history's.
+std::span<Series> ReadSettings() {
+  constexpr size_t kWords = 5;
+  const std::span<char*> database = Items<char>(WordsOf(history.database));
+  if (database.empty() || strcmp(database[0], get_database_name(MyDatabaseId)) != 0) return {};
+  std::span<char*> words = Items<char>(WordsOf(history.tables));
+  const auto settings = Allocate<Series>(words.size() / kWords);
+  for (Series& each : settings) {
+    const auto number = [&](size_t word) { return static_cast<int64>(strtoul(words[word], nullptr, 10)); };
+    each = {words[0], words[1], *words[2] != 0 ? words[2] : nullptr, number(3), number(4)};
+    words = words.subspan(kWords);
+  }
+  return settings;
+}
+
+const char* NameInJson(const char* schema, const char* table) {
+  const bool quote_all = std::exchange(quote_all_identifiers, false);
+  const char* const name = quote_qualified_identifier(schema, table);
+  quote_all_identifiers = quote_all;
+  StringInfo json = makeStringInfo();
+  escape_json(json, name);
+  return json->data;
+}
+
+void AppendTime(StringInfo json, const char* key, int64 micros) {
+  constexpr int kUtc = 0;
+  appendStringInfo(
+      json, R"(, "%s": "%s")", key,
+      JsonEncodeDateTime(nullptr, TimestampTzGetDatum(micros - kEpochMicros), TIMESTAMPTZOID, &kUtc));
+}
+
+// Up to version 15, each reading of pg_settings calls this. The mirror's own must not wait for that disk.
+const char* ShowCoverage() {
+  if (!IsReader()) return "";
+  StringInfo json = makeStringInfo();
+  for (const Series& series : ReadSettings()) {
+    if (series.pattern != nullptr) continue;
+    const RangeVar* const name = ParseName(series.table);
+    appendStringInfo(json, R"(%s{"table_name": %s)", json->len > 0 ? ", " : "",
+                     NameInJson(name->schemaname, name->relname));
+    const auto* const index = As<HistoryIndex>(ReadIndex(series.name, 0, /*whole=*/true));
+    if (index != nullptr && index->cut > 0) {
+      const auto entries = index->entries();
+      AppendTime(json, "kept_from",
+                 std::max(index->expired_until,
+                          entries.empty() ? index->cut : std::min(index->cut, entries[0].from)));
+      AppendTime(json, "files_until", index->cut);
+      const auto in_doubt = [](const auto& entry) {
+        return entry.kind >= HistoryIndex::Entry::Kind::kDisputed;
+      };
+      appendStringInfo(json, R"(, "days_in_doubt": %d)",
+                       static_cast<int>(std::ranges::count_if(entries, in_doubt)));
+    }
+    appendStringInfoChar(json, '}');
+  }
+  return psprintf("[%s]", json->data);
+}
+
+// A plant's ALTER DATABASE or ALTER ROLE must not reach the mirror's own work.
+bool CheckSwitch(bool* on, void** /*extra*/, GucSource source) {
+  *on &= !IsOwnSession() || source >= PGC_S_CLIENT;
+  return true;
+}
+
+bool ForbidsNull(Oid domain) {
+  HeapTuple row = SearchSysCacheCopy1(TYPEOID, ObjectIdGetDatum(domain));
+  const auto* const type = As<FormData_pg_type>(GETSTRUCT(row));
+  return type->typnotnull || (type->typbasetype != InvalidOid && ForbidsNull(type->typbasetype));
+}
+
+// A row without a time would be in neither half.
+void FindTimeColumn(Table& table, int64 unit_of_numbers) {
+  table.time = table.Successor(static_cast<AttrNumber>(table.index().time));
+  HeapTuple row = SearchSysCacheCopyAttNum(table.relid, table.time);
+  if (const auto* column = row == nullptr ? nullptr : As<FormData_pg_attribute>(GETSTRUCT(row));
+      column != nullptr && (column->attnotnull || ForbidsNull(column->atttypid)))
+    table.time_type = getBaseType(column->atttypid);
+  const Oid type = table.time_type;
+  if (type == TIMESTAMPOID || type == TIMESTAMPTZOID) table.unit = 1;
+  if (type == DATEOID) table.unit = USECS_PER_DAY;
+  if (type == INT2OID || type == INT4OID || type == INT8OID) table.unit = unit_of_numbers;
+  if (table.unit == 0) {
+    Refuse(
+        psprintf("%s no longer has the time column by which its history is cut", get_rel_name(table.relid)),
+        "It must be NOT NULL, and a timestamp, a date or a whole number.");
+  }
+}
+
+}  // namespace
+
+void Refuse(const char* message, const char* hint) {
+  ereport(ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE), errmsg_internal("%s", message),
+          errhint("%s", hint), err_generic_string(PG_DIAG_CONSTRAINT_NAME, "pgdiode.history"));
+  pg_unreachable();
+}
+
+const char* TimeText(int64 micros) { return pstrdup(timestamptz_to_str(micros - kEpochMicros)); }
+
+void DefineHistorySettings(GucShowHook show) {
+  DefineCustomBoolVariable(
+      "pgdiode.history", "Adds the rows that the mirror has kept to their tables.", nullptr, &history.on,
+      false, PGC_USERSET, GUC_NO_SHOW_ALL, CheckSwitch,
+      [](bool on, void* /*extra*/) {
+        if (on != history.on) ResetPlanCache();
+      },
+      show);
+  DefineCustomStringVariable("pgdiode.history_coverage", "Which times it has of each kept table.", nullptr,
+                             &history.coverage, "", PGC_USERSET, GUC_NO_SHOW_ALL, nullptr, nullptr,
+                             ShowCoverage);
+  DefineCustomStringVariable(
+      "pgdiode.history_expected", "The tables that other mirrors keep.", nullptr, &history.expected, "",
+      PGC_USERSET, GUC_NO_SHOW_ALL, nullptr,
+      [](const char* names, void* /*extra*/) {
+        if (*names != 0) ResetPlanCache();
+      },
+      nullptr);
+  const auto define = [](const char* name, char** value) {
+    DefineCustomStringVariable(name, "From the mirror's settings of history.", nullptr, value, "",
+                               PGC_POSTMASTER, GUC_NO_SHOW_ALL | GUC_SUPERUSER_ONLY, nullptr, nullptr,
+                               nullptr);
+  };
+  define("pgdiode.history_directory", &history.directory);
+  define("pgdiode.history_database", &history.database);
+  define("pgdiode.history_tables", &history.tables);
+  define("pgdiode.history_open", &history.opened);
+}
+
+bool IsHistoryOn() { return history.on; }
+
+bool IsOpened(Oid schema, const char* name) {
+  return std::ranges::any_of(Items<char>(WordsOf(history.opened)), [&](const char* word) {
+    const RangeVar* const opened = ParseName(word);
+    return strcmp(opened->relname, name) == 0 && get_namespace_oid(opened->schemaname, true) == schema;
+  });
+}
+
+Const* Table::ConstantAt(int64 micros) const {
+  const int64 value = ValueAt(micros);
+  if (time_type == DATEOID)
+    return makeConst(DATEOID, -1, InvalidOid, 4, Int32GetDatum(value - kEpochDays), false, true);
+  const bool stamp = time_type == TIMESTAMPOID || time_type == TIMESTAMPTZOID;
+  return makeConst(stamp ? time_type : INT8OID, -1, InvalidOid, 8,
+                   Int64GetDatum(value - (stamp ? kEpochMicros : 0)), false, true);
+}
+
+const HistoryIndex::Column* Table::Known(Oid table, AttrNumber attnum) const {
+  for (const HistoryIndex::Column& column : index().columns()) {
+    if (column.table == table && column.attnum == attnum) return &column;
+  }
+  return nullptr;
+}
+
+AttrNumber Table::Successor(AttrNumber attnum) const {
+  if (index().table == relid) return attnum;
+  const HistoryIndex::Column* const known = Known(index().table, attnum);
+  if (known == nullptr || known->name[0] == 0) return InvalidAttrNumber;
+  const char* const name = known->name.data();
+  return get_attnum(relid, pg_any_to_server(name, static_cast<int>(strlen(name)), PG_UTF8));
+}
+
+const HistoryIndex::Column* Table::Follow(AttrNumber column) const {
+  for (const HistoryIndex::Column& known : index().columns()) {
+    if (known.table == index().table && Successor(static_cast<AttrNumber>(known.attnum)) == column)
+      return &known;
+  }
+  return nullptr;
+}
+
+const char* Table::PathOf(const char* file) const { return PathIn(NameStr(series), file); }
+
+Tables Tables::Find() {
+  Tables tables;
+  tables.series_ = ReadSettings();
+  for (Series& series : tables.series_) {
+    if (series.pattern != nullptr) continue;
+    const RangeVar* const name = ParseName(series.table);
+    series.named = get_relname_relid(name->relname, get_namespace_oid(name->schemaname, true));
+    if (const auto* head = As<HistoryIndex>(ReadIndex(series.name, 0, /*whole=*/false)))
+      series.packed = head->table;
+  }
+  return tables;
+}
+
+bool Tables::IsKept(Oid relation) const {
+  if (relation < FirstNormalObjectId || get_rel_relkind(relation) == RELKIND_VIEW) return false;
+  if (series_.empty()) {
+    Refuse("this mirror keeps no history of this database",
+           "Ask a mirror that has history.tables, or SET pgdiode.history = off.");
+  }
+  if (std::ranges::count(series_, relation, &Series::named) > 0) return true;
+  const char* const name = get_rel_name(relation);
+  const char* const schema = get_namespace_name(get_rel_namespace(relation));
+  if (strstr(history.expected, NameInJson(schema, name)) != nullptr) {
+    Refuse(psprintf("it keeps no history of %s, as another mirror does", name), "Add it to history.tables.");
+  }
+  for (const Series& series : series_) {
+    if (series.packed == relation) {
+      Refuse(psprintf("the history of %s is kept under its former name, %s", name, series.table),
+             "The operator must set its new name in history.tables.");
+    }
+    if (series.pattern == nullptr) continue;
+    const char* const whole = psprintf("%s.%s", schema, name);
+    if (DatumGetBool(DirectFunctionCall2Coll(texticlike, DEFAULT_COLLATION_OID, CStringGetTextDatum(whole),
+                                             CStringGetTextDatum(series.pattern)))) {
+      Refuse(psprintf("%s is kept by the pattern %s, whose history SQL cannot read", name, series.table),
+             "Read its files.");
+    }
+  }
+  return false;
+}
+
+Const* Tables::Load(Oid relation) const {
+  const Series& series = *std::ranges::find(series_, relation, &Series::named);
+  const char* const name = get_rel_name(relation);
+  // Its chunks inherit from it.
+  if (get_extension_oid("timescaledb", true) != InvalidOid && get_rel_relkind(relation) == RELKIND_RELATION &&
+      has_subclass(relation))
+    Refuse(psprintf("%s is a TimescaleDB hypertable, whose history SQL cannot read", name),
+           "Read its files.");
+  auto* const table = As<Table>(ReadIndex(series.name, sizeof(Table), /*whole=*/true));
+  if (table == nullptr && errno == EACCES)
+    Refuse(psprintf("the history of %s cannot be opened", name),
+           "Restart the mirror if its directory is new.");
+  if (table == nullptr || table->index().cut == 0)
+    Refuse(psprintf("the history of %s is not packed yet, or is missing", name), "See the mirror's status.");
+  SET_VARSIZE(table, sizeof(Table) + table->index().bytes());
+  table->relid = relation;
+  table->plant_keeps = series.plant_keeps;
+  namestrcpy(&table->series, series.name);
+  table->key = table->Successor(static_cast<AttrNumber>(table->index().key));
+  FindTimeColumn(*table, series.unit);
+  return makeConst(INTERNALOID, -1, InvalidOid, -1, PointerGetDatum(table), false, false);
+}
+
+}  // namespace pgdiode::kept

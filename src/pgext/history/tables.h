@@ -1,0 +1,73 @@
+// The setting pgdiode.history, and the tables whose history this mirror keeps.
+#pragma once
+
+#include "pgext/history/nodes.h"
+#include "pgext/shared/history_index.h"
+
+namespace pgdiode::kept {
+
+void DefineHistorySettings(GucShowHook show);
+bool IsHistoryOn();
+// The name of each entry of a kept table that is meant to have only today's rows. Its partitions inherit it.
+inline constexpr const char* kLiveName = "pgdiode_live";
+// Whether history.open names it.
+bool IsOpened(Oid schema, const char* name);
+
+// A plan has its own copy, so that both of its halves go by one cut. The index follows it in memory.
+struct Table {
+  int32 varlena_header;
+  Oid relid;
+  AttrNumber key;  // Or 0.
+  AttrNumber time;
+  Oid time_type;  // A domain's base type.
+  int64 unit;     // The microseconds that one step of the time column stands for.
+  int64 plant_keeps;
+  NameData series;
+
+  const HistoryIndex& index() const { return *reinterpret_cast<const HistoryIndex*>(this + 1); }
+  // The first value of the time column from that time on, as files have it.
+  int64 ValueAt(int64 micros) const { return (micros + unit - 1) / unit; }
+  // The same as a constant for SQL.
+  Const* ConstantAt(int64 micros) const;
+  // Null if the keeper has not seen that column.
+  const HistoryIndex::Column* Known(Oid table, AttrNumber attnum) const;
+  // The same for a column of today's table, which may have been made again since the keeper last saw it.
+  const HistoryIndex::Column* Follow(AttrNumber column) const;
+  // The column of today's table that had this number when the keeper last saw it, or 0.
+  AttrNumber Successor(AttrNumber attnum) const;
+  const char* PathOf(const char* file) const;
+};
+
+// It is a constant of the type `internal`, which no SQL can forge.
+inline const Table& TableIn(const void* constant) {
+  return *As<Table>(DatumGetPointer(As<Const>(constant)->constvalue));  // NOLINT(performance-no-int-to-ptr)
+}
+
+// An entry of history.tables.
+struct Series {
+  const char* name;
+  const char* table;
+  const char* pattern;  // For ILIKE. Null if it names one table.
+  int64 unit;
+  int64 plant_keeps;
+  Oid named;   // The table that has that name today.
+  Oid packed;  // The one that the keeper last read.
+};
+
+// As they are for one statement.
+class Tables {
+ public:
+  static Tables Find();
+
+  bool empty() const { return series_.empty(); }
+  // It fails for a table that lacks the history which a reader would expect of it.
+  bool IsKept(Oid relation) const;
+  Const* Load(Oid relation) const;
+
+ private:
+  std::span<Series> series_;
+};
+
+const char* TimeText(int64 micros);
+
+}  // namespace pgdiode::kept

@@ -1,0 +1,42 @@
+// Turns what a file has for a column into values of that column as it is today.
+#pragma once
+
+#include "lake/parquet/decoder.h"
+#include "pgext/history/tables.h"
+
+namespace pgdiode::kept {
+
+class Converter {
+ public:
+  // Call for each file, in memory that lasts for the scan. `field` is null if the file is older than the
+  // column. It fails if the plant would have had other values for those rows than the file can tell.
+  void Prepare(const Table& table, AttrNumber column, const parquet::Field* field, ExprContext* context);
+
+  // `values` is null if `field` was. The result may be in the current memory context.
+  NullableDatum At(const parquet::Column* values, uint32 row) {
+    if (values == nullptr) return older_;
+    if (values->present[row] == 0) return {0, true};
+    if (verbatim_) return {static_cast<Datum>(values->numbers[row]), false};
+    return {Convert((*values)[row]), false};
+  }
+
+ private:
+  void PrepareFor(const parquet::Field& field);
+  NullableDatum FindOlderValue();
+  Datum Stored(const parquet::Value& value);
+  Datum Convert(const parquet::Value& value);
+  [[noreturn]] void Fail(const char* why) const;
+
+  const Table* table_;
+  AttrNumber column_;
+  ExprContext* context_;
+  bool has_older_;
+  NullableDatum older_;
+  parquet::Field field_;  // Without its name.
+  bool verbatim_;
+  FmgrInfo input_;  // For a type that is kept as its text.
+  Oid input_parameter_;
+  ExprState* cast_;
+};
+
+}  // namespace pgdiode::kept

@@ -1,0 +1,76 @@
+// What a standby's scan needs of a history's list, in a form that takes no parsing. The list is the record.
+// This file lies beside it, is made again whenever that changes, and is read only on the same machine.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <span>
+
+namespace pgdiode {
+
+// Times are in microseconds since 1970. The columns follow it in the file, and then the entries.
+struct HistoryIndex {
+  static constexpr const char* kFileName = "index";
+  static constexpr uint32_t kVersion = 1;
+  using Hash = std::array<char, 72>;  // Each text ends with a zero byte.
+
+  // A column of the table, or of an earlier one of its name.
+  struct alignas(8) Column {
+    enum class Older : uint32_t { kNull, kValue, kUnknown };
+
+    uint32_t table;
+    int32_t attnum;
+    uint32_t id;  // It outlasts a rename, and a table that is made again.
+    Older older;  // What it is in the rows from before it was added.
+    uint32_t type;
+    int32_t typmod;
+    std::array<char, 256> name;   // Empty once it is dropped.
+    std::array<char, 256> value;  // As that type's text. Both are in UTF-8.
+  };
+
+  // They are in the order of time.
+  struct Entry {
+    enum class Kind : uint32_t { kRows, kAdded, kDisputed, kLate };  // Only the first two have a file.
+
+    int64_t from;
+    int64_t to;
+    Kind kind;
+    uint32_t table;
+    uint64_t bytes;
+    uint64_t rows;
+    uint64_t moment_lsn;
+    int64_t moment_time;
+    Hash sha256;
+  };
+
+  // The slice that ends after this has all later times too, as the one from 0 has all earlier ones.
+  static constexpr int64_t kYear2100 = 4'102'444'800'000'000;
+
+  // A correction takes no more rows of a slice than this.
+  static constexpr uint64_t MostCorrected(uint64_t rows) { return std::max<uint64_t>(10, rows / 100); }
+
+  uint32_t crc;  // Of all that follows.
+  uint32_t version;
+  Hash head;  // The list's last hash.
+  int64_t day;
+  int64_t expired_until;
+  int64_t cut;  // Every earlier time is closed. 0 before the first step.
+  uint32_t table;
+  int32_t key;  // The attnums of its first key, or 0, and of its time.
+  int32_t time;
+  uint32_t column_count;
+  uint64_t entry_count;
+
+  uint64_t bytes() const {
+    return sizeof *this + column_count * sizeof(Column) + entry_count * sizeof(Entry);
+  }
+  std::span<const Column> columns() const {
+    return {reinterpret_cast<const Column*>(this + 1), column_count};
+  }
+  std::span<const Entry> entries() const {
+    return {reinterpret_cast<const Entry*>(columns().data() + column_count), entry_count};
+  }
+};
+
+}  // namespace pgdiode
