@@ -1,4 +1,3 @@
-#include "base/signals.h"
 #include "cli/restore_options.h"
 #include "cli/vault_options.h"
 #include "ops/node/control.h"
@@ -35,10 +34,7 @@ Action DeclarePast(CLI::App& app) {
                              ->excludes(json);
   const auto* serve = app.add_flag("--serve")->group("")->needs(config);  // Only a mirror gives it.
   return [=]() -> Result<> {
-    if (*serve) {
-      BlockEndingSignals();  // Ctrl-C is for the mirror.
-      RunSharedServer([&] { return LoadRestoreSetup(Value(config)); });
-    }
+    if (*serve) RunSharedServer([&] { return LoadRestoreSetup(Value(config)); });
     const vault::Store store = TRY(vault.Open());
     if (*snapshot) return TakeSnapshot(TRY(LoadMirrorConfig(Value(config))).data_dir);
     const Json description = TRY(DescribeVault(store));

@@ -81,7 +81,8 @@ class RunningServer {
   Adopter adopter_;
   InventoryCheck inventory_;
   ConflictGuards guards_;
-  ReadersBudget memory_{directory_.bulletin().page().activity};
+  ReadersBudget memory_{directory_.bulletin().page().activity,
+                        !directory_.past() || directory_.past()->ticket.empty()};
   ReplayMonitor replay_;
   LastCommit last_commit_{directory_};
   Installation installation_{directory_.root()};

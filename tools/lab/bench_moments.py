@@ -124,8 +124,9 @@ def measure_sessions(args: argparse.Namespace) -> None:
         before = [memory_mb(node) for node in (hub, h.mirrors[0])]
         with ThreadPoolExecutor(4) as pool:
             opened = pool.map(lambda _: hub.session(dbname=h.name), range(args.sessions))
-            sessions = [stack.enter_context(session) for session in opened]
-        if any(session.execute("TABLE tags").fetchall() != [(7,)] for session in sessions):
+            sessions = [stack.enter_context(contextlib.closing(session)) for session in opened]
+        # psycopg's own wait cannot watch so many sockets.
+        if any(session.pgconn.exec_(b"TABLE tags").get_value(0, 0) != b"7" for session in sessions):
             raise LabError("a wrong answer")
         on_hub, on_mirror = (memory_mb(node) - was for node, was in zip((hub, h.mirrors[0]), before))
         print(

@@ -43,8 +43,8 @@ class MirrorNode final : public Node {
 
   Result<> Start(const MirrorArchives& archives) {
     TRY(machine_.CheckPostgres());
-    moments_ = TRY(moments::Pool::Open(archives.moments, archives.config_file, config_.data_dir,
-                                       config_.standby.host, config_.standby.moments_socket));
+    moments_ =
+        TRY(moments::Pool::Open(archives.moments, archives.config_file, config_.data_dir, config_.standby));
     auto memory = OpenBootMemory(config_.name, config_.keys.states.at(0).id, config_.data_dir);
     lifecycle_ = TRY(
         Lifecycle::Open({config_.name, config_.data_dir, Names(config_.receivers), Names(config_.siblings),

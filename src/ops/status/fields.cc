@@ -206,7 +206,7 @@ const std::vector<StatusSection>& StatusSections() {
       {"past.signed_copy_lsn", kLsn, "Where the newest signed copy of its vault's last period starts"},
       {"past.damaged_files", kNumber, "Files of its vault that are damaged or missing", "vault_damaged_files"},
       {"past.scrubbed_seconds_ago", kNumber, "Since its vault was last read in full", "vault_scrub_age_seconds"},
-      {"past.servers", kList, "Each server of the past that it runs for hubs: its moment, state, port, sessions, memory and disk"},
+      {"past.servers", kList, "Each server of the past that it runs for hubs: its moment, state, process ID, port, sessions, memory and disk"},
       {"past.servers_running", kNumber, "Servers of the past that it runs for hubs", "past_servers"},
       {"past.max_servers", kNumber, "Limit of those servers", "past_max_servers"},
       {"past.refusals", kNumber, "Sessions of the past that it has refused for want of room", "past_refusals_total"},

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/container_hash/hash.hpp>
 #include <climits>
 #include <string_view>
 
+#include "base/crypto/key_ring.h"
 #include "past/moments/target.h"
 
 namespace pgdiode::moments {
@@ -18,7 +20,10 @@ struct Order {
   std::array<char, PATH_MAX> directory{};  // For all its files. The mirror removes it.
   std::array<char, 64> ticket{};
   std::array<char, 64> person{};  // Who asked first.
+  size_t keys = 0;                // The mirror may have refused the key file that the process will find.
 };
+
+inline size_t DigestOf(const KeyRing& channel_keys) { return boost::hash_value(channel_keys.tags()); }
 
 // One comes about four times a second.
 struct Report {

@@ -5,10 +5,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/un.h>
 
-#include <fstream>
-
 #include "base/crypto/secret.h"
-#include "base/units.h"
+#include "standby/readers/memory_budget.h"
 
 namespace pgdiode::moments {
 namespace {
@@ -30,12 +28,10 @@ Error WithCode(Error error, const char* sqlstate) {
   return error;
 }
 
-uint64_t AvailableMemoryMb() {
-  std::ifstream facts("/proc/meminfo");
-  for (std::string line; std::getline(facts, line);) {
-    if (line.starts_with("MemAvailable:")) return std::stoull(line.substr(line.find(':') + 1)) >> 10;
-  }
-  return UINT64_MAX;
+uint64_t SpareMemoryMb() { return std::max<int64_t>(SpareMemory(), 0) >> 20; }
+
+void SweepOrWarn(const Path& directory) {
+  if (const Result<> swept = Sweep(directory); !swept) spdlog::warn("{}", swept.error().Text());
 }
 
 void Send(const Fd& socket, MomentAnswer::Kind kind, const Error& words) {
@@ -51,13 +47,14 @@ void Send(const Fd& socket, MomentAnswer::Kind kind, const Error& words) {
 std::string Pool::NewSocketName() { return fmt::format("pgdiode-moments-{:016x}", RandomNumber()); }
 
 Result<std::unique_ptr<Pool>> Pool::Open(Config config, const Path& config_file, const Path& data_dir,
-                                         const std::string& host, const std::string& socket_name) {
-  ServerProcess::Setup setup{config_file, absolute(data_dir) / "moments", host, config.first_port};
+                                         const StandbyConfig& standby) {
+  ServerProcess::Setup setup{config_file, absolute(data_dir) / "moments", standby.host, config.first_port,
+                             standby.channel_keys};
   std::unique_ptr<Pool> pool(new Pool(std::move(config), std::move(setup)));
   if (pool->config_.servers == 0) return pool;
   // The standby's sandbox allows only abstract names.
   sockaddr_un address{.sun_family = AF_UNIX};
-  const size_t length = 1 + socket_name.copy(&address.sun_path[1], sizeof address.sun_path - 1);
+  const size_t length = 1 + standby.moments_socket.copy(&address.sun_path[1], sizeof address.sun_path - 1);
   pool->listener_ = Fd(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
   if (bind(pool->listener_.get(), reinterpret_cast<sockaddr*>(&address),
            offsetof(sockaddr_un, sun_path) + length) != 0 ||
@@ -67,7 +64,7 @@ Result<std::unique_ptr<Pool>> Pool::Open(Config config, const Path& config_file,
 }
 
 void Pool::Run(const PlantNow& plant_now, const std::stop_token& stop) {
-  if (const Result<> swept = Sweep(setup_.parent); !swept) spdlog::warn("{}", swept.error().Text());
+  SweepOrWarn(setup_.parent);
   if (!listener_) return;
   const std::stop_callback on_stop(stop, [this] { shutdown(listener_.get(), SHUT_RD); });  // It ends poll().
   for (; !stop.stop_requested(); AwaitNews()) {
@@ -80,7 +77,7 @@ void Pool::Run(const PlantNow& plant_now, const std::stop_token& stop) {
     Summarize();
   }
   askers_.clear();
-  servers_.clear();
+  servers_.clear();  // Their files wait for the next start, or they would delay that.
 }
 
 void Pool::AwaitNews() const {
@@ -142,6 +139,8 @@ void Pool::EndThoseDue() {
       End(server, {TextOf(report.text), TextOf(report.hint), report.lacks_room ? kNoRoom : kCannotRestore});
     } else if (Now() - server.heard_at > kSilenceLimit) {
       End(server, {"the process of that server of the past does not respond", "try again", kCannotRestore});
+    } else if (server.keys_version != setup_.channel_keys.version()) {
+      End(server, {"the mirror's keys have changed", "try again", kCannotRestore});
     } else if (Now() - server.started_at > kLongestLife) {
       End(server, {"a server of the past runs for a day at most", "try again", kCannotRestore});
     } else if (IsIdle(server) && Now() - server.used_at > config_.idle) {
@@ -155,7 +154,10 @@ void Pool::End(Server& server, const Error& why) {
   for (Asker& asker : askers_) {
     if (asker.server == &server) Refuse(asker, why);
   }
+  const Path directory = server.process->directory();
   servers_.remove_if([&](const Server& each) { return &each == &server; });
+  sweeper_ = {};
+  sweeper_ = StartThread("moments-sweep", [directory](const std::stop_token&) { SweepOrWarn(directory); });
 }
 
 // It leaves the asker without a server if room may yet come.
@@ -164,16 +166,17 @@ Result<> Pool::FindServer(Asker& asker) {
   if (found == servers_.end()) {
     if (Result<> room = MakeRoom(asker); !room)
       return Now() - asker.came_at < kWaitForRoom ? Result<>() : room;
+    const uint64_t keys_version = setup_.channel_keys.version();
     auto process = TRY(ServerProcess::Start(setup_, *asker.moment, asker.person));
     spdlog::info("starting a server of {} for {}", FormatMoment(*asker.moment), asker.person);
-    found = servers_.insert(found, {*asker.moment, std::move(process)});
+    found = servers_.insert(found, {*asker.moment, std::move(process), keys_version});
   }
   asker.server = &*found;
   return {};
 }
 
 Result<> Pool::MakeRoom(const Asker& asker) {
-  while (servers_.size() >= config_.servers || AvailableMemoryMb() < config_.memory_mb) {
+  while (servers_.size() >= config_.servers || SpareMemoryMb() < config_.memory_mb) {
     Server* oldest = nullptr;
     for (Server& server : servers_) {
       if (IsIdle(server) && (oldest == nullptr || server.used_at < oldest->used_at)) oldest = &server;
@@ -182,8 +185,9 @@ Result<> Pool::MakeRoom(const Asker& asker) {
       End(*oldest, {"it is idle, and its place is needed for " + FormatMoment(*asker.moment)});
     } else if (servers_.size() < config_.servers) {
       return Fail(
-          fmt::format("the mirror's machine has {} MB of memory free, and a server of the past may take {}",
-                      AvailableMemoryMb(), config_.memory_mb),
+          fmt::format(
+              "the mirror's machine has {} MB of memory to spare, and a server of the past may take {}",
+              SpareMemoryMb(), config_.memory_mb),
           "try again later. An operator can lower the mirror's past.server_memory_mb");
     } else {
       std::vector<std::string> served;
@@ -223,6 +227,7 @@ void Pool::Summarize() {
     const Report& report = server.report;
     summary.servers.push_back({{"moment", FormatMoment(server.moment)},
                                {"state", report.state == Report::kOpen ? "past" : "restoring"},
+                               {"pid", server.process->pid()},
                                {"port", server.process->port()},
                                {"sessions", report.sessions},
                                {"memory_bytes", report.memory_bytes},

@@ -7,6 +7,7 @@
 #include "past/moments/config.h"
 #include "past/moments/server_process.h"
 #include "pgext/shared/moment_request.h"
+#include "standby/access/standby_config.h"
 
 namespace pgdiode::moments {
 
@@ -17,9 +18,9 @@ class Pool {
   // For StandbyConfig::moments_socket.
   static std::string NewSocketName();
 
-  // It listens on `socket_name` if the configuration allows any server.
+  // It listens on the standby's `moments_socket` if the configuration allows any server.
   static Result<std::unique_ptr<Pool>> Open(Config config, const Path& config_file, const Path& data_dir,
-                                            const std::string& host, const std::string& socket_name);
+                                            const StandbyConfig& standby);
 
   // Needs a thread of its own. It first removes what an earlier run has left, and ends all servers at its
   // end.
@@ -31,6 +32,7 @@ class Pool {
   struct Server {
     NamedMoment moment;
     std::unique_ptr<ServerProcess> process;
+    uint64_t keys_version = 0;  // At its start. It does not follow the key file.
     Instant started_at = Now();
     Instant heard_at = Now();
     Instant asked_at = Now();  // When an Asker last had it.
@@ -74,6 +76,7 @@ class Pool {
   std::list<Asker> askers_;
   uint64_t refusals_ = 0;  // For want of room.
   Guarded<Summary> summary_;
+  std::jthread sweeper_;  // Of the server that ended last.
 };
 
 }  // namespace pgdiode::moments

@@ -1,7 +1,6 @@
 #include "past/moments/server_process.h"
 
 #include <spawn.h>
-#include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -76,16 +75,16 @@ Result<std::unique_ptr<ServerProcess>> ServerProcess::Start(const Setup& setup, 
   std::unique_ptr<ServerProcess> server(new ServerProcess);
   server->port_holder_ = TRY(HoldFreePort(setup.host, setup.first_port));
   server->port_ = Address::Of(server->port_holder_).port();
-  server->ticket_ = fmt::format("{} {:016x}", server->port_, RandomNumber());
-  server->directory_ = setup.parent / fmt::to_string(server->port_);
-  TRY(RealDisk().MakeDirectories(server->directory_));
+  const std::string word = fmt::format("{:016x}", RandomNumber());
+  server->ticket_ = fmt::format("{} {}", server->port_, word);
+  server->directory_ = setup.parent / word;
 
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0)
     return FailErrno("cannot start a server of the past");
   server->reports_ = Fd(ends[0]);
   const Fd theirs(ends[1]);
-  Order order{moment, server->port_};
+  Order order{.moment = moment, .port = server->port_, .keys = DigestOf(setup.channel_keys)};
   Put(server->ticket_, order.ticket);
   Put(person, order.person);
   Put(server->directory_.string(), order.directory);
@@ -95,12 +94,9 @@ Result<std::unique_ptr<ServerProcess>> ServerProcess::Start(const Setup& setup, 
 }
 
 ServerProcess::~ServerProcess() {
-  if (pid_ > 0) {
-    kill(pid_, SIGKILL);
-    while (waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) continue;
-  }
-  if (directory_.empty()) return;
-  if (const Result<> swept = Sweep(directory_); !swept) spdlog::warn("{}", swept.error().Text());
+  if (pid_ == 0) return;
+  kill(pid_, SIGKILL);
+  while (waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) continue;
 }
 
 std::optional<Report> ServerProcess::TakeReport() const {

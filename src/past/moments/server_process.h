@@ -9,9 +9,8 @@ namespace pgdiode::moments {
 // Ends every PostgreSQL that works within `directory`, and removes that.
 Result<> Sweep(const Path& directory);
 
-// A process that runs one server of the past, with its port and its directory. It is always ended by force,
-// so that a crash of the mirror leaves nothing that Sweep() does not remove. It dies with the thread that
-// started it.
+// A process that runs one server of the past, with its port. It is always ended by force, and also dies with
+// the thread that started it. Its directory is left for Sweep(), so a crash of the mirror is no other case.
 class ServerProcess {
  public:
   struct Setup {
@@ -19,12 +18,15 @@ class ServerProcess {
     Path parent;  // Of its directory.
     std::string host;
     uint16_t first_port = 0;  // As in Config.
+    KeyRing channel_keys;
   };
 
   static Result<std::unique_ptr<ServerProcess>> Start(const Setup& setup, const NamedMoment& moment,
                                                       const std::string& person);
   ~ServerProcess();
 
+  pid_t pid() const { return pid_; }
+  const Path& directory() const { return directory_; }
   uint16_t port() const { return port_; }
   const std::string& ticket() const { return ticket_; }
   // Readable when there is news for TakeReport().

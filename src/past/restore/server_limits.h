@@ -29,7 +29,8 @@ class UsageWatch {
 
   // Fails if they take too much, unless it can end a session instead. `pgdata` is empty during replay.
   Result<uint64_t> CheckDisk(const Path& pgdata);
-  // Ends the largest session if together they take too much.
+  // Ends the largest session if together they take too much, as many can that are each too small to be
+  // refused.
   Result<Usage> CheckSessions(Connection& superuser, uint64_t buffers_mb) const;
 
  private:

@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "base/signals.h"
 #include "base/units.h"
 #include "past/moments/orders.h"
 #include "past/restore/moment.h"
@@ -52,6 +53,9 @@ class SharedServer {
   }
 
   [[noreturn]] void Run() {
+    if (moments::DigestOf(setup_.server.standby.channel_keys) != order_.keys)
+      GiveUp({"the mirror does not run with the keys that are in its key file", "see `pgdiode status`"});
+    OrGiveUp(RealDisk().MakeDirectories(setup_.server.work_dir));
     std::optional<Threads> reporter(std::in_place);
     reporter->Every("past-progress", kBetweenReports, [this] {
       Report report{.begun_at = Now(), .disk_bytes = OrGiveUp(watch_.CheckDisk({}), /*lacks_room=*/true)};
@@ -126,6 +130,9 @@ class SharedServer {
 
 void RunSharedServer(const std::function<Result<RestoreSetup>()>& setup) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);  // If the mirror has gone already, the first report fails.
+  sigset_t ending = BlockEndingSignals();
+  sigdelset(&ending, SIGINT);  // Ctrl-C is for the mirror.
+  pthread_sigmask(SIG_UNBLOCK, &ending, nullptr);
   moments::Order order;
   if (recv(STDIN_FILENO, &order, sizeof order, 0) != sizeof order) _exit(2);
   YieldToTheMirror();

@@ -133,7 +133,8 @@ RestoreRefusal RefuseAmbiguous(const std::vector<Cover>& /*covers*/, Lsn lsn, co
   return {RestoreRefusal::kAmbiguous,
           {fmt::format("position {} is in more than one history of the plant: {}", FormatLsn(lsn),
                        ListMeanings(meanings)),
-           "choose one with --period. `pgdiode past` lists their times"}};
+           "choose one with --period, or on a hub by adding it as in \"period 2\". `pgdiode past` lists "
+           "their times"}};
 }
 
 }  // namespace pgdiode::vault

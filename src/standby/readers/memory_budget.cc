@@ -67,6 +67,7 @@ int64_t SpareMemory(const Path& root) {
 
 // What a process has claimed and not yet touched is still part of the spare memory.
 void ReadersBudget::Renew(const Observation& seen) {
+  if (!spare_memory_) return;
   if (const uint32_t refusals = report_.refused_claims; std::exchange(refusals_, refusals) != refusals)
     warn_until_ = seen.at + 1min;
   const bool at_work =

@@ -14,7 +14,8 @@ int64_t SpareMemory(const Path& root = "/");
 
 class ReadersBudget {
  public:
-  explicit ReadersBudget(ActivityReport& report) : report_(report) {}
+  // Without `spare_memory`, all readers together get only what one of them may have.
+  ReadersBudget(ActivityReport& report, bool spare_memory) : report_(report), spare_memory_(spare_memory) {}
 
   // Call with each observation.
   void Renew(const Observation& seen);
@@ -23,6 +24,7 @@ class ReadersBudget {
 
  private:
   ActivityReport& report_;
+  const bool spare_memory_;
   Instant due_;
   uint32_t refusals_ = report_.refused_claims;
   Instant warn_until_;

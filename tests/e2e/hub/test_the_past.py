@@ -12,6 +12,7 @@ import psycopg
 import pytest
 from hub_tools import HUB_SERVERS, change, fails, hub_over, needs_hub, outcome, rows
 from hub_tools import wait_until_ended, wait_until_live
+from kits.keys import Keeper
 from restore_tools import wait_until_kept
 from steps import records
 
@@ -209,8 +210,13 @@ def test_number_memory_and_disk_are_limited(hub, moments):
                 hub.session(dbname=f"north@{third}")
         with past(hub, third, "bob") as bob:  # It takes the place of the idle one.
             assert value(bob, "SELECT now()") == third
-        with fails("53200", "out of memory"):
-            alice.execute("SELECT length(repeat('x', 200 * 1000 * 1000))")
+        large = "SELECT length(repeat('x', n)) FROM generate_series(80000000, 80000001) n"
+        with past(hub, first, "bob") as bob:
+            alice.execute(f"BEGIN; DECLARE holds CURSOR FOR {large}; FETCH holds")
+            with fails("53200", "out of memory"):
+                bob.execute(large)
+            alice.execute("ROLLBACK")
+            assert len(rows(bob, large)) == 2
         with fails("53400", "temp_file_limit"):
             alice.execute("SELECT count(*) FROM (SELECT repeat('x', 1000) FROM generate_series(1, 1e7)) s")
         assert value(alice, "SELECT now()") == first
@@ -235,3 +241,19 @@ def test_servers_end_when_idle_and_do_not_outlive_a_crash(hub, lab, then):
     with past(hub, then) as alice:
         assert value(alice, "SELECT now()") == then
     wait_for(lambda: none_is_left() and not servers(mirror), "the idle server to end")
+
+
+def test_a_revoked_key_of_the_hubs_ends_its_sessions(hub, lab, then):
+    keeper, file = Keeper(lab.historian), lab.historian.key_file("receiver")
+    (old,) = keeper.ids("channel")
+    with past(hub, then) as alice:
+        keeper.run("keys", "rotate", file)
+        keeper.run("keys", "revoke", file, old)
+        wait_until_ended(alice)
+    keeper.wait_for(old, "revoked")
+
+    def answers_again():
+        with contextlib.suppress(psycopg.OperationalError), past(hub, then) as alice:
+            return value(alice, "SELECT now()") == then
+
+    wait_for(answers_again, "the hub and a new server to have the new key", 120)
