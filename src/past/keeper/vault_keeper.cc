@@ -350,7 +350,10 @@ bool VaultKeeper::SnapshotIfDue(Lifecycle& lifecycle, const std::stop_token& sto
   if (!first_failure || outcome.error().code == kDiskFull)
     troubles_.Note("no snapshot is stored in the vault", outcome);
   snapshot_failed_ = !outcome;
-  const Duration pause = std::min(state.snapshot && !first_failure ? kRetry : 5s,
+  // A busy plant writes gigabytes in the usual pause.
+  const bool busy = outcome && state.snapshot &&
+                    state.recording->end >= state.snapshot->id.consistent_at + past_.wal_between_snapshots;
+  const Duration pause = std::min(state.snapshot && !first_failure && !busy ? kRetry : 5s,
                                   std::min(past_.between_snapshots, past_.keep / 4));
   next_snapshot_ = Now() + pause + (outcome ? 0s : (Now() - began) * kRestPerFailure);
   return !outcome;

@@ -154,10 +154,14 @@ void Pool::End(Server& server, const Error& why) {
   for (Asker& asker : askers_) {
     if (asker.server == &server) Refuse(asker, why);
   }
-  const Path directory = server.process->directory();
-  servers_.remove_if([&](const Server& each) { return &each == &server; });
   sweeper_ = {};
-  sweeper_ = StartThread("moments-sweep", [directory](const std::stop_token&) { SweepOrWarn(directory); });
+  sweeper_ =
+      StartThread("moments-sweep", [process = std::move(server.process)](const std::stop_token&) mutable {
+        const Path directory = process->directory();
+        process.reset();
+        SweepOrWarn(directory);
+      });
+  servers_.remove_if([&](const Server& each) { return &each == &server; });
 }
 
 // It leaves the asker without a server if room may yet come.

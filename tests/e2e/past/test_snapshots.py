@@ -7,6 +7,7 @@ from files_tools import PAGE, ask, file_of, fill, make_visible, overwrite, settl
 from kits.copies import slow_first_copy
 from kits.vaults import periods, take_snapshot
 from restore_tools import KEEPS_PAST, restore, wait_until_kept
+from steps import lsn_number
 from story import LOSSLESS, commit, wait_for_copy
 
 from lab import Load, compare, copies, wait_for
@@ -113,3 +114,15 @@ def test_a_copy_that_was_resumed_and_a_database_that_was_patched_are_restored(cr
     for moment, rows in moments:
         with restore(h, moment) as past:
             assert past.operator.value(query) == rows
+
+
+def test_the_volume_of_wal_brings_a_snapshot_forward(start_lab):
+    config = {"mirror": KEEPS_PAST["mirror"] | {"past.snapshot_minutes": 600, "past.snapshot_wal_gb": 0.002}}
+    h = start_lab(config=config, diode_args=LOSSLESS, receivers=1).historian
+    wait_until_kept(h)
+    h.primary.sql("CREATE TABLE bulk AS SELECT generate_series(1, 100000)")
+    written = lsn_number(h.primary.lsn())
+    h.primary.sql("CHECKPOINT")
+    h.mirrors[0].wait_until(
+        lambda status: lsn_number(status["past"]["snapshot_lsn"]) >= written, "take a snapshot", 240
+    )
