@@ -72,3 +72,21 @@ At first it took only the plant's present run while that was heard, lest the aba
 It now passes over only those runs that ended before the period began, and warns of the gap, since the mirror speaks only of the fork.
 
 At a gap the vault still waits for its mirror. An import can fill a gap, and only the last period can grow, so a period that began beyond the gap would cost the gap's moments and a whole database.
+
+## While the vault waits
+
+At a gap, and after a fork until a copy has come, the vault can store nothing. Whatever the receivers evicted meanwhile was lost to it, though the mirror had kept that WAL for its next database.
+A trial of a reseed by disk also left the vault with no signed copy. The receiver had only passed the copy on, and the inbox had dropped its part because the receiver seemed to hold all of it.
+
+Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Begin a period beyond the gap at once, and let the earlier one grow after an import | Those moments could be restored during the halt. But it needs a second writer, and expiry, key records and snapshots all rely on only the last period growing |
+| A second store of waiting WAL, in the vault's inbox | It would have the vault's room. But it holds the same frames twice, often on one disk, and needs its own rules for what to collect |
+| **Read the mirror's waiting WAL as a receiver, keep that until the vault has caught up, and keep each copy whose WAL waits** | Chosen. No format and no rule about periods changes |
+
+An import now waits for a vault as it does for a mirror that builds.
+A period also used to reach back only within the run that its copy names. A copy can take days, so it now reaches back over the sender's restarts since the fork.
+
+The mirror may reseed from a later copy, and then never tries the patch that began a period. Those moments were restorable and not listed. They are now listed with that condition, and as certain if one run is on both sides of the gap, since a run is one history.

@@ -31,4 +31,4 @@ When the spool is full, its oldest WAL goes. To stop instead would keep a copy's
 
 ## What is left
 
-The vault, archivers and the search for revocations read only the receivers and the database's own spool. They see waiting WAL once a database has taken it.
+Archivers and the search for revocations read only the receivers and the database's own spool. They see waiting WAL once a database has taken it. [The vault reads it directly](a-vault-of-every-history.md#while-the-vault-waits).

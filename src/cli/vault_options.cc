@@ -78,7 +78,9 @@ bool IsVault(const vault::Store& store) {
 Result<Json> DescribeVault(const vault::Store& store) {
   const auto all_spans =
       TRY(TRY(Vault::Open(*store.disk, store.directory, store.keys, Trust::kAny))->Spans());
-  const auto spans = TRY(TRY(Vault::Open(*store.disk, store.directory, store.keys))->Spans());
+  const auto proven = TRY(Vault::Open(*store.disk, store.directory, store.keys));
+  const auto spans = TRY(proven->Spans());
+  const auto patched_spans = TRY(proven->SpansIfPatchesFit());
   Json periods = Json::array();
   uint64_t total = 0;
   for (const vault::Period& period : TRY(vault::Period::List(store))) {
@@ -94,7 +96,8 @@ Result<Json> DescribeVault(const vault::Store& store) {
                                            {"patches", patches},
                                            {"missing_snapshots", Json::array()},
                                            {"spans", Json::array()},
-                                           {"unproven_spans", Json::array()}});
+                                           {"unproven_spans", Json::array()},
+                                           {"spans_if_patch_fits", Json::array()}});
     for (const SnapshotId& id : TRY(period.MissingSnapshots()))
       json["missing_snapshots"].push_back(period.PathOf(vault::SnapshotName(id)).string());
     for (const VaultSpan& span : spans) {
@@ -102,6 +105,9 @@ Result<Json> DescribeVault(const vault::Store& store) {
     }
     for (const VaultSpan& span : UnprovenSpans(all_spans, spans)) {
       if (span.period == period.number()) json["unproven_spans"].push_back(ToJson(span));
+    }
+    for (const VaultSpan& span : UnprovenSpans(patched_spans, spans)) {
+      if (span.period == period.number()) json["spans_if_patch_fits"].push_back(ToJson(span));
     }
   }
   return Json{{"historian", store.keys.verifier.historian()}, {"bytes", total}, {"periods", periods}};
@@ -115,10 +121,11 @@ void PrintPeriods(const Json& description) {
                FormatBytes(period["bytes"]), period["snapshots"].dump(), period["signed_copies"].dump(),
                period["patches"] == 0 ? "" : ", patches: " + period["patches"].dump());
     PrintSpans(period["unproven_spans"], "  only with --unproven");
+    PrintSpans(period["spans_if_patch_fits"], "  only if the patch fits, which a restore finds out");
     PrintSpans(period["spans"], "");
     for (const Json& path : period["missing_snapshots"])
       fmt::print("  {} is missing.\n", path.get<std::string>());
-    if (period["spans"].empty() && period["unproven_spans"].empty())
+    if (period["spans"].empty() && period["unproven_spans"].empty() && period["spans_if_patch_fits"].empty())
       fmt::print("  No time in it can be restored.\n");
   }
 }

@@ -174,11 +174,14 @@ Result<> Lifecycle::TendWaitingWal() {
   const bool settled = current_.report.health.state == State::kLive && current_.report.cleared &&
                        !staged_.replica && !WantsAnother() && !from;
   lock.unlock();
-  if (settled) {
+  const Instant now = machine_.now();
+  settled_at_ = settled ? std::min(settled_at_, now) : Instant::max();
+  const bool vault_lags = waiting_wal_.bytes() > 0 && waiting_wal_.stored_at() < settled_at_;
+  if (settled && !vault_lags) {
     collecting_.reset();
     return waiting_wal_.Clear();
   }
-  const Instant now = machine_.now();
+  if (vault_lags && waiting_end != 0) from = std::min(from.value_or(waiting_end), waiting_end);
   const Outlook outlook = sources_.outlook(now);
   lock.lock();
   for (const Running* running : std::initializer_list<const Running*>{&current_, &staged_}) {

@@ -172,6 +172,7 @@ class Lifecycle {
 
   // Only for Step().
   std::unique_ptr<Activity> collecting_;  // For `waiting_wal_`.
+  Instant settled_at_ = Instant::max();   // Since when no database has had a use for that.
   Repair repair_;
   int repairs_ = 0;  // That have succeeded since a database was last open.
 

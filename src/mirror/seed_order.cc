@@ -42,6 +42,27 @@ bool CannotFinish(RunId copy, uint64_t fetched, const Outlook& outlook) {
   return outlook.answering > 0 && ProspectOf(rest, outlook) == Prospect::kHopeless;
 }
 
+std::optional<std::string> WalThatAnImportLacks(const Outlook& outlook) {
+  const RunSummary* copy = outlook.heard ? outlook.catalog.Find(outlook.heard->beacon.copy.run) : nullptr;
+  if (!copy || !(copy->CompleteCopy() || outlook.catalog.importing.contains(copy->run))) return std::nullopt;
+  // WAL of a history that the plant has left fills no hole, and the plant could export none before it.
+  const Beacon& beacon = outlook.heard->beacon;
+  std::vector<RunSummary> runs = outlook.catalog.runs;
+  std::erase_if(runs, [&](const RunSummary& run) {
+    return run.run != beacon.run && run.facts.time < beacon.forked_at;
+  });
+  const Intervals held = HeldLog(runs, copy->facts.system_id);
+  const Lsn from = ReachFrom(held, copy->facts.log_start);
+  const std::optional<Lsn> to = NextAbove(held, from);
+  if (!to || copy->facts.is_patch()) return std::nullopt;
+  return fmt::format(
+      "waiting for a base copy whose WAL is held, since copy {0} lacks that from {1} to {2}. Hint: bring it "
+      "across "
+      "with `pgdiode export --from {1} --to {2}` and `pgdiode import`, or run `pgdiode resend --copy` on the "
+      "plant",
+      FormatRun(copy->run), FormatLsn(from), FormatLsn(*to));
+}
+
 std::vector<SeedSource> SeedOrder(const Outlook& outlook, size_t siblings, bool reseed,
                                   uint64_t quick_replay) {
   std::vector<SeedSource> order;

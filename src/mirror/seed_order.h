@@ -13,6 +13,10 @@ Prospect ProspectOf(const RunSummary& copy, const Outlook& outlook);
 // `fetched` bytes.
 bool CannotFinish(RunId copy, uint64_t fetched, const Outlook& outlook);
 
+// A copy that has come on disks is worth a second export, of the WAL that was evicted while they travelled.
+// Returns what to tell the operator, if the newest copy lacks such WAL.
+std::optional<std::string> WalThatAnImportLacks(const Outlook& outlook);
+
 struct SeedSource {
   enum class Kind { kCopy, kSibling, kPatch };
   Kind kind = Kind::kCopy;

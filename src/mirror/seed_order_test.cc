@@ -60,6 +60,18 @@ TEST(SeedOrderTest, SiblingsComeFirstOnceTheWalSinceACopyExceedsBothItsSizeAndAG
   EXPECT_THAT(order(100, kGiB + 1, true), ElementsAre(Copy(5), kSibling));
 }
 
+TEST(SeedOrderTest, NoExportIsAskedForThatEndsAtAbandonedWal) {
+  RunSummary abandoned{2, {.system_id = kSystem, .time = kNoon - 1h}, Intervals(Interval(0x700, 0x800))};
+  Outlook outlook{HeardBeacon{TestBeacon(1, 1)},
+                  {.runs = {Log(0, 0x600), abandoned, HeldCopy(5, kNoon, 0x500, 100, 100)}}};
+  outlook.heard->beacon.run = 1;
+  outlook.heard->beacon.copy = {.run = 5};
+  outlook.heard->beacon.forked_at = kNoon - 1min;
+  EXPECT_EQ(WalThatAnImportLacks(outlook), std::nullopt);
+  outlook.catalog.runs[0].held.add(Interval(0x900, 0xA00));
+  EXPECT_THAT(WalThatAnImportLacks(outlook).value_or(""), ::testing::HasSubstr("--from 0/600 --to 0/900"));
+}
+
 TEST(SeedOrderTest, WhatAMirrorHasFetchedOfACopyNeedNoLongerBeHeld) {
   Outlook outlook{HeardBeacon{TestBeacon(1, 1)}, {.runs = {Log(0, 600), HeldCopy(5, kNoon, 500, 100, 10)}}};
   outlook.heard->beacon.copy = {.run = 5, .first_held = 40};

@@ -40,22 +40,6 @@ uint64_t EstimatedSize(RunId copy, const Outlook& outlook) {
                                                                  : 0;
 }
 
-// A copy that has come on disks is worth a second export, of the WAL that was evicted while they travelled.
-std::optional<std::string> WalThatAnImportLacks(const Outlook& outlook) {
-  const RunSummary* copy = outlook.heard ? outlook.catalog.Find(outlook.heard->beacon.copy.run) : nullptr;
-  if (!copy || !(copy->CompleteCopy() || outlook.catalog.importing.contains(copy->run))) return std::nullopt;
-  const Intervals held = HeldLog(outlook.catalog.runs, copy->facts.system_id);
-  const Lsn from = ReachFrom(held, copy->facts.log_start);
-  const std::optional<Lsn> to = NextAbove(held, from);
-  if (!to || copy->facts.is_patch()) return std::nullopt;
-  return fmt::format(
-      "waiting for a base copy whose WAL is held, since copy {0} lacks that from {1} to {2}. Hint: bring it "
-      "across "
-      "with `pgdiode export --from {1} --to {2}` and `pgdiode import`, or run `pgdiode resend --copy` on the "
-      "plant",
-      FormatRun(copy->run), FormatLsn(from), FormatLsn(*to));
-}
-
 }  // namespace
 
 Result<> FinishDatabase(Disk& disk, const Path& directory, const Branch& branch) {

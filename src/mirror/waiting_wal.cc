@@ -143,6 +143,12 @@ std::vector<Frame> WaitingWal::Read(const FetchRequest& request) {
   return frames;
 }
 
+std::vector<Frame> WaitingWal::ReadUnshown(RunId run, Lsn from) {
+  FetchRequest request{run, from};
+  request.waiting_until = BatchEnd(request);
+  return request.waiting_until != 0 ? Read(request) : std::vector<Frame>();
+}
+
 uint64_t WaitingWal::bytes() const {
   return state_.With([](const State& state) { return state.spool ? state.spool->bytes() : 0; });
 }

@@ -33,6 +33,14 @@ class WaitingWal final : public FrameSink {
   // That batch, once `request.waiting_until` is that end.
   std::vector<Frame> Read(const FetchRequest& request);
 
+  // The same for a reader that shows nothing, and so need not tell a receiver.
+  std::vector<Frame> ReadUnshown(RunId run, Lsn from);
+
+  // For a vault, which wants this WAL too: it has all that the database had at that time.
+  void NoteStored(Instant at) { stored_at_ = at; }
+  // Instant::max() if there is no vault.
+  Instant stored_at() const { return stored_at_; }
+
   uint64_t bytes() const;
   Lsn end() const;  // Of its WAL of the plant's present history.
 
@@ -61,6 +69,7 @@ class WaitingWal final : public FrameSink {
   std::mutex publishing_;
   bool looked_ = false;  // For a directory from before the start.
   Instant sync_at_;
+  std::atomic<Instant> stored_at_ = Instant::max();
 };
 
 }  // namespace pgdiode

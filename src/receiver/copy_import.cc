@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kStepInterval = 100ms;
 constexpr Duration kTimeToBegin = 15s;      // A mirror leaves a source that has stalled after 10 s.
+constexpr Duration kTimeForAVault = 2s;     // To begin, if a mirror has been quicker.
 constexpr Duration kMirrorPatience = 2min;  // With one that reads nothing, as while it restarts.
 constexpr int kBatchesPerSync = 128;        // The live log's syncs must not wait behind gigabytes.
 constexpr const char* kNoRoom = "the receiver's spool.quota_mb has no room to keep the base copy";
@@ -125,14 +126,15 @@ Result<bool> CopyImport::AwaitMirrors(Instant now) {
     }
     const std::pair place(taker.pass, taker.position);
     if (seen_[name].place != place) seen_[name] = {place, now};
+    // A vault is waited for, but neither fails an import nor makes it a success.
     if (taker.pass == passes_.back().run && taker.position >= pass->end) {
-      taken = true;
+      taken |= !taker.is_vault;
     } else if (taker.position < pass->end && !Offers(taker.pass, taker.position) &&
                !Holds(receiver_.spool().Held(taker.pass), taker.position)) {
-      missing = {taker.pass, taker.position};
+      if (!taker.is_vault) missing = {taker.pass, taker.position};
     } else if (now - seen_[name].since < kMirrorPatience) {
       return false;
-    } else {
+    } else if (!taker.is_vault) {
       stalled = name;
     }
   }
@@ -141,7 +143,7 @@ Result<bool> CopyImport::AwaitMirrors(Instant now) {
     return Fail(fmt::format("mirror \"{}\" has stopped reading it, and {}", *stalled, kNoRoom),
                 "import this disk again once that mirror is running, or let it build from a sibling");
   }
-  if (taken || may_begin) return taken;
+  if (taken || may_begin) return taken && now - serving_since_ >= kTimeForAVault;
   if (const auto lacking = FirstLacking(); lacking && !Offers(lacking->run, lacking->from))
     return ReportMissing(*lacking);
   return Fail(fmt::format("no mirror is building from it, and {}", kNoRoom),

@@ -69,7 +69,8 @@ struct FetchRequest {
   // Unless zero, the asker has these frames itself and will take them up to here. The receiver only notes
   // that.
   Lsn waiting_until = 0;
-  std::string builder;  // The mirror that asks, if it builds a database from this copy.
+  // The mirror that asks, if it builds a database from this copy or, with `scouting`, stores it in its vault.
+  std::string builder;
 
   // The reply to all but the first is made of ReplyParts. A receiver of 0.5.1 takes each for the first.
   enum class Mode : uint8_t {

@@ -4,9 +4,12 @@
 
 namespace pgdiode {
 
-ArchiveFeed::ArchiveFeed(const MirrorConfig& config, Follower& follower, const std::stop_token& stop)
-    : follower_(follower), reader_(config.keys.verifier, [this](const FetchRequest& request) {
-        return follower_.Frames(request.from, request.until, cursor_);
+ArchiveFeed::ArchiveFeed(const MirrorConfig& config, Follower& follower, const std::stop_token& stop,
+                         FrameReader elsewhere)
+    : follower_(follower),
+      reader_(config.keys.verifier, [this, elsewhere = std::move(elsewhere)](const FetchRequest& request) {
+        Result<std::vector<Frame>> own = follower_.Frames(request.from, request.until, cursor_);
+        return elsewhere && (!own || own->empty()) ? elsewhere(request) : own;
       }) {
   for (const Endpoint& receiver : config.receivers)
     reader_.AddReceiver(std::make_shared<ReceiverClient>(receiver, *config.keys.channel, stop));

@@ -10,7 +10,9 @@ namespace pgdiode {
 // receiver, so an archiver that stays away costs the mirror no disk.
 class ArchiveFeed final : public WalFeed {
  public:
-  ArchiveFeed(const MirrorConfig& config, Follower& follower, const std::stop_token& stop);
+  // `elsewhere` is asked before the receivers, if it is given.
+  ArchiveFeed(const MirrorConfig& config, Follower& follower, const std::stop_token& stop,
+              FrameReader elsewhere = {});
 
   End end() override { return follower_.end(); }
   std::string History(Timeline timeline) override { return follower_.History(timeline); }

@@ -51,7 +51,8 @@ class MirrorNode final : public Node {
                          config_.keys.verifier, config_.max_skew, kQuickReplay, config_.skips_gaps},
                         machine_, memory ? std::move(*memory) : std::make_unique<BootMemory>()));
     lifecycle_->context().troubles.Note("memory of this boot", memory);
-    if (archives.past) vault_ = std::make_unique<VaultKeeper>(config_, *archives.past);
+    if (archives.past)
+      vault_ = std::make_unique<VaultKeeper>(config_, *archives.past, lifecycle_->context().waiting_wal);
     if (archives.history) {
       history_.emplace(*archives.history, archives.config_file,
                        history::Keeper::Vault{std::bind_front(&VaultKeeper::until, vault_.get()),

@@ -25,7 +25,11 @@ Result<std::vector<Frame>> HeldFrames::Fetch(RunId run, uint64_t position, uint6
   };
   if (std::vector<Frame> frames = verified(inbox_.Read(run, position)); !frames.empty()) return frames;
   for (size_t tried = 0; tried < receivers_.size(); ++tried) {
-    if (std::vector<Frame> frames = verified(receivers_.front().Fetch({run, position, until}));
+    if (std::vector<Frame> frames = verified(receivers_.front().Fetch({.run = run,
+                                                                       .from = position,
+                                                                       .until = until,
+                                                                       .scouting = !builder_.empty(),
+                                                                       .builder = builder_}));
         !frames.empty())
       return frames;
     std::rotate(receivers_.begin(), receivers_.begin() + 1, receivers_.end());

@@ -19,10 +19,13 @@ class HeldFrames {
 
   // The first holds that position, each of the others begins where the last ended, and all are the plant's.
   Result<std::vector<Frame>> Fetch(RunId run, uint64_t position, uint64_t until = UINT64_MAX);
+  // From now on an import of disks waits for these fetches, as it does for a mirror that builds from them.
+  void HoldUpImports(const std::string& mirror) { builder_ = mirror; }
 
  private:
   const VaultInbox& inbox_;
   const Verifier verifier_;
+  std::string builder_;
   std::deque<ReceiverClient> receivers_;  // The last that helped comes first.
 };
 

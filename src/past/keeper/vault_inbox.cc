@@ -25,10 +25,12 @@ bool HasLostAPart(const std::vector<EarlierPass>& passes, const Catalog& catalog
 }  // namespace
 
 // Copies of the vault leave out names with that ending.
-VaultInbox::VaultInbox(const MirrorConfig& config, const vault::Store& vault, const vault::Space& space)
+VaultInbox::VaultInbox(const MirrorConfig& config, const vault::Store& vault, const vault::Space& space,
+                       WaitingWal& waiting_wal)
     : config_(config),
       store_{vault.disk, vault.directory / (std::string("inbox") + vault::kUnfinished), vault.keys},
-      space_(space) {}
+      space_(space),
+      waiting_wal_(waiting_wal) {}
 
 void VaultInbox::Collection::Note(const FrameHeader& header) {
   pass.run = header.place.segment.run;
@@ -37,7 +39,9 @@ void VaultInbox::Collection::Note(const FrameHeader& header) {
 }
 
 // They are those of the newest copy, and of the newest that has ended, since a new period may need that.
-std::vector<EarlierPass> VaultInbox::Wanted(const Outlook& receivers, const Outlook& with_inbox) {
+// Then come the others whose WAL waits, since each may be the first after a gap or a fork.
+std::vector<EarlierPass> VaultInbox::Wanted(const Outlook& receivers, const Outlook& with_inbox,
+                                            const Catalog* waiting) {
   const Catalog& catalog = with_inbox.catalog;
   const RunSummary* newest = nullptr;
   const RunSummary* ended = nullptr;
@@ -47,16 +51,25 @@ std::vector<EarlierPass> VaultInbox::Wanted(const Outlook& receivers, const Outl
     if (HasAllPasses(run, catalog.runs) && (ended == nullptr || run.facts.time > ended->facts.time))
       ended = &run;
   }
+  const auto waits = [&](const RunSummary& copy) {
+    return waiting != nullptr && Holds(HeldLog(waiting->runs, copy.facts.system_id), copy.facts.log_start);
+  };
+  std::vector<const RunSummary*> copies{newest, ended != newest ? ended : nullptr};
+  for (const HeldCopy& held : HeldCopy::All(with_inbox)) {
+    if (const RunSummary* copy = catalog.Find(held.run); copy != newest && copy != ended && waits(*copy))
+      copies.push_back(copy);
+  }
   const Collections collections = collections_.Get();
   std::vector<EarlierPass> wanted;
   uint64_t bytes = 0;
-  for (const RunSummary* copy : {newest, ended != newest ? ended : nullptr}) {
+  for (const RunSummary* copy : copies) {
     if (copy == nullptr || released_.Get().contains(copy->run)) continue;
     const RunSummary* offered = receivers.catalog.Find(copy->run);
     const std::vector<EarlierPass> passes = PassesOf(*copy, catalog);
-    if ((offered != nullptr && HasAllPasses(*offered, receivers.catalog.runs)) ||
-        HasLostAPart(passes, catalog))
-      continue;
+    // A receiver offers what is on an import's disks only while that lasts.
+    const bool is_safe = offered != nullptr && HasAllPasses(*offered, receivers.catalog.runs) &&
+                         !waits(*copy) && !receivers.catalog.importing.contains(copy->run);
+    if (is_safe || HasLostAPart(passes, catalog)) continue;
     for (const EarlierPass& pass : passes)
       bytes += collections.contains(pass.run) ? collections.at(pass.run).stored_bytes : 0;
     // The vault needs as much room again to take the copy, and its WAL comes first.
@@ -80,12 +93,12 @@ Result<> VaultInbox::KeepOnly(const std::vector<EarlierPass>& wanted) {
   return {};
 }
 
-Result<bool> VaultInbox::Step(const Outlook& receivers, const std::stop_token& stop) {
+Result<bool> VaultInbox::Step(const Outlook& receivers, const Catalog* waiting, const std::stop_token& stop) {
   // With two plants no copy suits, and either's may be wanted later.
   if (receivers.plants == Plants::kTwo) return false;
   if (!std::exchange(resumed_, false)) TRY(Resume());
   const Outlook with_inbox = AddTo(receivers);
-  const std::vector<EarlierPass> wanted = Wanted(receivers, with_inbox);
+  const std::vector<EarlierPass> wanted = Wanted(receivers, with_inbox, waiting);
   TRY(KeepOnly(wanted));
   bool more = false;
   for (const EarlierPass& pass : wanted) {
@@ -95,7 +108,7 @@ Result<bool> VaultInbox::Step(const Outlook& receivers, const std::stop_token& s
     const RunSummary* offered = receivers.catalog.Find(pass.run);
     const uint64_t limit = offered != nullptr ? std::min(pass.bytes, ReachFrom(offered->held, start)) : 0;
     if (start >= limit || space_.room() / 2 < kFileBytes) continue;
-    TRY(Collect(pass.run, start, limit, stop));
+    TRY(Collect(pass.run, start, limit, !receivers.catalog.importing.empty(), stop));
     more |= collections_.With(
         [&](const Collections& all) { return !Holds(all.at(pass.run).pass.held, limit - 1); });
   }
@@ -103,11 +116,13 @@ Result<bool> VaultInbox::Step(const Outlook& receivers, const std::stop_token& s
   return more;
 }
 
-Result<> VaultInbox::Collect(RunId pass, uint64_t start, uint64_t limit, const std::stop_token& stop) {
+Result<> VaultInbox::Collect(RunId pass, uint64_t start, uint64_t limit, bool from_disks,
+                             const std::stop_token& stop) {
   if (start == 0) TRY(store_.disk->MakeDirectories(store_.directory));
   Collection collection =
       start == 0 ? Collection{TRY(vault::Period::Create(store_))} : collections_.Get().at(pass);
   HeldFrames held(config_, *this, stop);
+  if (from_disks) held.HoldUpImports(config_.name);
   vault::SealedWriter file = TRY(vault::SealedWriter::Create(collection.files, vault::DataName(start)));
   for (uint64_t end = start; end < limit && file.size() < kFileBytes;) {
     for (const Frame& frame : TRY(held.Fetch(pass, end, limit))) {
@@ -160,15 +175,15 @@ Outlook VaultInbox::AddTo(Outlook outlook) const {
   return outlook;
 }
 
-Result<std::vector<Frame>> VaultInbox::Read(RunId pass, uint64_t position) const {
+Result<std::vector<Frame>> VaultInbox::Read(RunId run, uint64_t position) const {
   using Place = std::optional<std::pair<vault::Period, uint64_t>>;
   const Place place = collections_.With([&](const Collections& all) -> Place {
-    const auto found = all.find(pass);
+    const auto found = all.find(run);
     if (found == all.end() || !Holds(found->second.pass.held, position)) return std::nullopt;
     return std::pair(found->second.files, *std::prev(found->second.starts.upper_bound(position)));
   });
+  if (!place) return waiting_wal_.ReadUnshown(run, position);
   std::vector<Frame> frames;
-  if (!place) return frames;
   const auto file = TRY(vault::SealedReader::Open(place->first, vault::DataName(place->second)));
   TRY(file.ForEachBlock([&](const vault::SealedReader::Block& block) -> Result<> {
     std::optional<Frame> frame = Frame::Parse(block.content);

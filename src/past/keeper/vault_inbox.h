@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/thread.h"
-#include "mirror/sources.h"
+#include "mirror/waiting_wal.h"
 #include "ops/node/config.h"
 #include "past/vault/period.h"
 #include "past/vault/space.h"
@@ -9,19 +9,21 @@
 namespace pgdiode {
 
 // A base copy or a patch can be larger than a receiver's spool, and a vault can take it only once it has
-// ended. So this collects the frames of each pass while it arrives, sealed, on the vault's disk. Step() is
-// for one thread.
+// ended. So this collects the frames of each pass while it arrives, sealed, on the vault's disk. It also
+// keeps each copy whose WAL waits on the mirror, since the vault may have to wait as long. Step() is for one
+// thread.
 class VaultInbox {
  public:
-  VaultInbox(const MirrorConfig& config, const vault::Store& vault, const vault::Space& space);
+  VaultInbox(const MirrorConfig& config, const vault::Store& vault, const vault::Space& space,
+             WaitingWal& waiting_wal);
 
-  // Returns whether there may be more to collect at once.
-  Result<bool> Step(const Outlook& receivers, const std::stop_token& stop);
+  // `waiting` is what the WaitingWal holds, or null. Returns whether there may be more to collect at once.
+  Result<bool> Step(const Outlook& receivers, const Catalog* waiting, const std::stop_token& stop);
 
   // Adds what is here to the catalog.
   Outlook AddTo(Outlook outlook) const;
-  // The first holds `position`. None if that is not here.
-  Result<std::vector<Frame>> Read(RunId pass, uint64_t position) const;
+  // The first holds `position`. None if that is neither here nor among the WAL that waits.
+  Result<std::vector<Frame>> Read(RunId run, uint64_t position) const;
   // The vault has no more use for that copy.
   void Release(RunId copy) {
     released_.With([&](std::set<RunId>& released) { released.insert(copy); });
@@ -40,9 +42,10 @@ class VaultInbox {
   using Collections = std::map<RunId, Collection>;
 
   // The passes to have, the oldest first, each with the bytes that count.
-  std::vector<EarlierPass> Wanted(const Outlook& receivers, const Outlook& with_inbox);
+  std::vector<EarlierPass> Wanted(const Outlook& receivers, const Outlook& with_inbox,
+                                  const Catalog* waiting);
   Result<> KeepOnly(const std::vector<EarlierPass>& wanted);
-  Result<> Collect(RunId pass, uint64_t start, uint64_t limit, const std::stop_token& stop);
+  Result<> Collect(RunId pass, uint64_t start, uint64_t limit, bool from_disks, const std::stop_token& stop);
   // Takes up what an earlier start has collected, and removes what cannot be read.
   Result<> Resume();
   Result<Collection> Reopen(const vault::Period& files) const;
@@ -50,6 +53,7 @@ class VaultInbox {
   const MirrorConfig& config_;
   const vault::Store store_;
   const vault::Space& space_;
+  WaitingWal& waiting_wal_;
   bool resumed_ = false;  // The disk has only what `collections_` says.
   mutable Guarded<Collections> collections_;
   Guarded<std::set<RunId>> released_;

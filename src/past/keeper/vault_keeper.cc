@@ -29,9 +29,10 @@ Json Milliseconds(const std::optional<WallTime>& time) {
 
 }  // namespace
 
-VaultKeeper::VaultKeeper(const MirrorConfig& config, PastConfig past)
+VaultKeeper::VaultKeeper(const MirrorConfig& config, PastConfig past, WaitingWal& waiting_wal)
     : config_(config),
       past_(std::move(past)),
+      waiting_wal_(waiting_wal),
       space_(past_, disk_),
       sums_(config.data_dir, *config.logbook),
       store_{&disk_,
@@ -44,6 +45,7 @@ VaultKeeper::VaultKeeper(const MirrorConfig& config, PastConfig past)
       witness_(config.data_dir, *config.logbook),
       expiry_(store_) {
   std::ignore = RealDisk().Remove(config.data_dir / kOutcomeName);  // Nobody will answer an earlier request.
+  waiting_wal_.NoteStored(Instant::min());
 }
 
 VaultKeeper::~VaultKeeper() {
@@ -107,7 +109,7 @@ void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std:
   const auto step = [&]() -> Result<bool> {
     TRY(Open());
     TRY(space_.Check(kLeastRoom));
-    const bool caught_up = TRY(recorder.Step(inbox_.AddTo(sources.outlook(Now())), now()));
+    const bool caught_up = TRY(recorder.Step(inbox_.AddTo(sources.OutlookOfBranches(Now())), now()));
     if (const State before = state_.Get(); before.closes_done < before.closes_asked) {
       TRY(recorder.Close(now()));
       state_.With([&](State& state) { state.closes_done = before.closes_asked; });
@@ -187,7 +189,7 @@ void VaultKeeper::CollectCopies(const Sources& sources, const std::stop_token& s
     if (!Sleep(kBetweenSteps, stop)) return;
   }
   for (std::string last_failure; !stop.stop_requested();) {
-    const Result<bool> more = inbox_.Step(sources.outlook(Now()), stop);
+    const Result<bool> more = inbox_.Step(sources.outlook(Now()), sources.waiting().get(), stop);
     if (!more && std::exchange(last_failure, more.error().message) != more.error().message)
       spdlog::info("the vault cannot collect the base copy that is arriving: {}", last_failure);
     if (!more.value_or(false)) Sleep(kBetweenSteps / 2, stop);
@@ -230,7 +232,11 @@ void VaultKeeper::Maintain(Lifecycle& lifecycle, const std::stop_token& stop) {
         next_expiry = {};
       }
       copy_waits = !settled.value_or(true);
+      if (settled && state.caught_up && recording->replica != nullptr)
+        waiting_wal_.NoteStored(state.caught_up_at);
     }
+    // That WAL may take the very room that the vault lacks.
+    if (state.full) waiting_wal_.NoteStored(Now());
     // A first snapshot waits for a copy whose WAL is being stored, so as to share its pages.
     const bool waits = copy_waits && !state.caught_up && !state.full && !state_.Get().snapshot;
     if (!waits && SnapshotIfDue(lifecycle, stop)) next_expiry = {};

@@ -22,7 +22,7 @@ class VaultKeeper {
   // In the data directory. It is empty from RequestSnapshot() until it has the outcome, for the operator.
   static constexpr const char* kOutcomeName = "snapshot-outcome";
 
-  VaultKeeper(const MirrorConfig& config, PastConfig past);
+  VaultKeeper(const MirrorConfig& config, PastConfig past, WaitingWal& waiting_wal);
   ~VaultKeeper();
 
   // Each needs a thread of its own, and returns on a stop request, even if the vault's disk hangs.
@@ -102,11 +102,12 @@ class VaultKeeper {
 
   const MirrorConfig& config_;
   const PastConfig past_;
+  WaitingWal& waiting_wal_;
   vault::StoppableDisk disk_{RealDisk()};
   vault::Space space_;
   VaultSums sums_;
   const vault::Store store_;
-  VaultInbox inbox_{config_, store_, space_};
+  VaultInbox inbox_{config_, store_, space_, waiting_wal_};
   Troubles troubles_;
   std::mutex opening_;  // Guards the next three.
   VaultWitness witness_;

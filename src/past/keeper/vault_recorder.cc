@@ -1,5 +1,6 @@
 #include "past/keeper/vault_recorder.h"
 
+#include "link/spool/backfill_run.h"
 #include "mirror/halts.h"
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
@@ -65,6 +66,21 @@ bool LeadsOn(const Outlook& outlook, uint64_t system_id, Lsn from, Lsn goal) {
   return reach >= goal;
 }
 
+// The sender may have been restarted since the plant's last fork. Returns the earliest run since then whose
+// WAL leads up to `run`'s, which begins at `from`, and where that one begins.
+std::pair<RunId, Lsn> FirstSinceFork(const Outlook& outlook, RunId run, Lsn from) {
+  std::vector<RunSummary> runs = outlook.catalog.runs;
+  std::ranges::sort(runs, std::greater(), [](const RunSummary& each) { return each.facts.time; });
+  for (const RunSummary& earlier : runs) {
+    if (earlier.facts.is_copy || IsBackfillRun(earlier.run) || outlook.shunned.contains(earlier.run) ||
+        earlier.facts.time < outlook.heard->beacon.forked_at)
+      continue;
+    if (const auto stretch = earlier.held.find(from - 1); stretch != earlier.held.end())
+      std::tie(run, from) = std::pair(earlier.run, stretch->lower());
+  }
+  return {run, from};
+}
+
 // Whether a copy's `inventory` has the settings with which `period` ends. If not, nothing says when they
 // changed.
 bool KeepsSettings(const vault::Period& period, const std::string& inventory) {
@@ -84,7 +100,8 @@ VaultRecorder::VaultRecorder(const MirrorConfig& config, vault::Store store, con
       store_(std::move(store)),
       replica_(replica),
       stop_(stop),
-      feed_(config, replica.follower(), stop),
+      feed_(config, replica.follower(), stop,
+            [&inbox](const FetchRequest& request) { return inbox.Read(request.run, request.from); }),
       held_(config, inbox, stop) {}
 
 Result<> VaultRecorder::Written(Result<> outcome) {
@@ -325,17 +342,26 @@ Result<std::optional<VaultRecorder::Beginning>> VaultRecorder::BeginningAt(const
 
   Lsn start = ours ? std::min(from, standby_start) : from;
   // After a fork, the WAL before the copy can be replayed over the last period's snapshots.
+  RunId first_run = run;
   if (const auto stretch = held.find(start); writer_ && run != writer_->run() && stretch != held.end()) {
-    const Lsn first = read->layout.SegmentStart(stretch->lower() + read->layout.segment_bytes - 1);
+    const WallTime forked_at = outlook.heard ? outlook.heard->beacon.forked_at : WallTime();
+    const bool follows_fork =
+        TimeOfFirstFrame(writer_->period()).value_or(forked_at) < forked_at && forked_at <= copy.facts.time;
+    const auto [earliest, held_from] =
+        follows_fork ? FirstSinceFork(outlook, run, stretch->lower()) : std::pair(run, stretch->lower());
+    const Lsn first = read->layout.SegmentStart(held_from + read->layout.segment_bytes - 1);
     if (first < writer_->end() && first > after && KeepsSettings(writer_->period(), read->inventory))
-      start = first;
+      std::tie(first_run, start) = std::pair(first < stretch->lower() ? earliest : run, first);
   }
   // The mirror's position says nothing of a history that it may have left.
   const Lsn served_from = run == branch.legs.back().run ? branch.tip.point.lsn : read->pinned_until;
   vault::WalContext context{read->layout, served_from, 0, read->histories, read->inventory};
   if (ours) context.histories = branch.histories;
-  if (const Result<std::vector<Frame>> frames = held_.Fetch(run, start, start + 1))
+  if (const Result<std::vector<Frame>> frames = held_.Fetch(first_run, start, start + 1)) {
+    // Should the runs not be proven to join, the copy must still begin a period.
+    if (first_run != run) return Beginning{context, start, frames->front()};
     return Beginning{context, start, frames->front(), false, copy.run, copy.facts.is_patch()};
+  }
   const std::optional<Frame> first = ours ? feed_.ReadFrame(start).value_or(std::nullopt) : std::nullopt;
   return first ? std::optional(Beginning{context, start, *first, true, copy.run, copy.facts.is_patch()})
                : std::nullopt;

@@ -119,17 +119,23 @@ Result<std::optional<Cover>> BeginAtPatch(Cover cover, const Cover& earlier, con
   return cover;
 }
 
+// Whether the gap between the two hides no fork. One run is one history.
+Result<bool> IsKnownToLeadTo(const Cover& earlier, const Cover& later) {
+  const Period& period = later.wal->period();
+  if (earlier.span.period + 1 == period.number() && period.disk().Exists(period.PathOf(kPatchFitsReceipt)))
+    return true;
+  return TRY(earlier.wal->BlockHolding(earlier.span.to_lsn - 1)).context.run ==
+         TRY(later.wal->BlockHolding(later.wal_from)).context.run;
+}
+
 // `cover` has all its WAL from `wal_from` on, and no snapshot until `consistent_at`. Damage to an earlier
 // period must not take this one with it.
 std::optional<Cover> BeginEarlier(const Cover& cover, const std::vector<Cover>& earlier,
                                   const std::vector<SnapshotId>& stored, Patches patches) {
-  const Period& period = cover.wal->period();
   for (const Cover& other : boost::adaptors::reverse(earlier)) {
     if (other.layout != cover.layout) continue;
     if (auto begun = BeginAtSharedCommit(cover, other).value_or(std::nullopt)) return begun;
-    if (patches == Patches::kKnownToFit &&
-        (other.span.period + 1 != period.number() || !period.disk().Exists(period.PathOf(kPatchFitsReceipt))))
-      continue;
+    if (patches == Patches::kKnownToFit && !IsKnownToLeadTo(other, cover).value_or(false)) continue;
     for (const SnapshotId& id : stored) {
       if (auto begun = id.patch ? BeginAtPatch(cover, other, id).value_or(std::nullopt) : std::nullopt)
         return begun;

@@ -205,6 +205,7 @@ TEST(ExpiryTest, ACopyAndThePatchesSinceStayUntilThereIsALaterCopy) {
     vault.plant.Work(1);
   }
   const RestoreTarget after_patch{vault.plant.clock};
+  EXPECT_EQ(vault.Open()->Spans()->back().period, 3) << "one run is on both sides of each gap";
   vault.Days(4);
   ASSERT_TRUE(vault.Expire(24h));
   const RestorePlan plan = std::get<RestorePlan>(vault.Open()->Find(after_patch).value());

@@ -116,6 +116,19 @@ Result<RestorePlan> MakePlan(const Cover& cover, Lsn stop, Lsn settings_at, Wall
   return plan;
 }
 
+// A leap forward of the plant's clock does not end a span.
+std::vector<VaultSpan> SpansOf(const std::vector<Cover>& covers) {
+  std::vector<VaultSpan> spans;
+  for (const Cover& cover : covers) {
+    const VaultSpan& next = cover.span;
+    if (spans.empty() || spans.back().period != next.period || spans.back().to + 1us != next.from)
+      spans.push_back(next);
+    spans.back().to = next.to;
+    spans.back().to_lsn = next.to_lsn;
+  }
+  return spans;
+}
+
 class OpenVault final : public Vault {
  public:
   explicit OpenVault(Trust trust) : trust_(trust) {}
@@ -129,18 +142,8 @@ class OpenVault final : public Vault {
     return {};
   }
 
-  // A leap forward of the plant's clock does not end a span.
-  Result<std::vector<VaultSpan>> Spans() override {
-    std::vector<VaultSpan> spans;
-    for (const Cover& cover : promised_) {
-      const VaultSpan& next = cover.span;
-      if (spans.empty() || spans.back().period != next.period || spans.back().to + 1us != next.from)
-        spans.push_back(next);
-      spans.back().to = next.to;
-      spans.back().to_lsn = next.to_lsn;
-    }
-    return spans;
-  }
+  Result<std::vector<VaultSpan>> Spans() override { return SpansOf(promised_); }
+  Result<std::vector<VaultSpan>> SpansIfPatchesFit() override { return SpansOf(covers_); }
 
   Result<RestoreAnswer> Find(const RestoreTarget& target) override {
     if (target.period != 0) TRY(WalOf(target.period));

@@ -112,6 +112,8 @@ class Vault {
 
   // In the order in which they were recorded.
   virtual Result<std::vector<VaultSpan>> Spans() = 0;
+  // The same, with the moments that need a patch which may not fit.
+  virtual Result<std::vector<VaultSpan>> SpansIfPatchesFit() = 0;
   virtual Result<RestoreAnswer> Find(const RestoreTarget& target) = 0;
   // Fails if the snapshot has expired since. The result may outlive this object. For a patch it has no files.
   virtual Result<std::unique_ptr<RestoreSource>> Pin(const RestorePlan& plan) = 0;

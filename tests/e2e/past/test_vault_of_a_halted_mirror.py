@@ -1,0 +1,99 @@
+"""A vault gets the moments whose WAL the receivers evict while its mirror waits for an operator."""
+
+from kits.damage import lose_wal
+from kits.vaults import fork, periods, store_wal_after_a_backup, wait_until_stored
+from restore_tools import KEEPS_PAST, now, past_answer
+from small_labs import FOR_READERS, bring_up
+from steps import lsn_number, noise, serving
+from story import LOSSLESS, commit, send_a_copy, wait_for_cause, write
+
+from lab import wait_for
+from lab.disk import used_bytes
+from lab.plant import PATIENCE
+
+COUNT = "SELECT count(*) FROM public.notes"
+SMALL_RECEIVER = {"spool.quota_mb": 32, "spool.borrow_percent": 0}
+
+
+def start(new_lab, sender):
+    config = {**KEEPS_PAST, "receiver": SMALL_RECEIVER, "sender": sender}
+    lab = new_lab(FOR_READERS, config=config, diode_args=LOSSLESS)
+    commit(lab.historian)
+    bring_up(lab)
+    return lab.historian, lab.historian.mirrors[0]
+
+
+def note(h, moments):
+    rows = commit(h)
+    moments[now(h)] = rows
+    commit(h)
+
+
+def outlast_the_receiver(h):
+    """Writes until the receiver has evicted all that is written so far, as fast as the mirror stores it."""
+    written, waiting = lsn_number(h.primary.lsn()), h.mirrors[0].data_dir / "waiting-wal"
+    wait_for(waiting.exists, "the mirror to store WAL", PATIENCE)
+    while lsn_number(h.receivers[0].status()["spool"]["wal"][0][0]) <= written:
+        stored = used_bytes(waiting)
+        noise(h, 4)
+        wait_for(lambda: used_bytes(waiting) > stored + 3e6, "the mirror to store that", PATIENCE)
+
+
+def assert_kept(h, moments):
+    mirror = h.mirrors[0]
+    wait_for(lambda: serving(mirror), "the mirror to be live", PATIENCE)
+    wait_until_stored(h)
+    wait_for(lambda: not (mirror.data_dir / "waiting-wal").exists(), "the vault to catch up", PATIENCE)
+    assert {moment: past_answer(h, moment, COUNT) for moment in moments} == moments
+
+
+def test_at_a_gap_whose_patch_the_receiver_evicts_too(new_lab):
+    h, mirror = start(new_lab, {"copy.patch_from_mb": 0})
+    moments = {}
+    wait_until_stored(h)
+    lose_wal(h)
+    wait_for_cause(mirror, "halted", "gap", PATIENCE)
+    wait_for(lambda: list(mirror.data_dir.glob("vault/inbox.part/*/data/*.data")), "the patch", PATIENCE)
+    note(h, moments)
+    outlast_the_receiver(h)
+    send_a_copy(h)
+    note(h, moments)
+    outlast_the_receiver(h)
+    send_a_copy(h)
+    mirror.stop()
+    mirror.start()
+    wait_for_cause(mirror, "halted", "gap", PATIENCE)
+    mirror.run("reseed")
+    assert_kept(h, moments)
+    assert len(periods(mirror)[1]["spans_if_patch_fits"]) == 1
+
+
+def test_after_a_fork_until_a_copy_comes_on_disks_that_the_receiver_only_passes_on(new_lab):
+    """The copy over the link is slow, and what follows the sender's restart is cut off."""
+    h, mirror = start(new_lab, {})
+    moments = {}
+    for _ in range(4):
+        write(h, 8)
+        h.sync()
+    _, backup = store_wal_after_a_backup(h)
+    h.sender.stop()
+    h.sender.configure({"copy.max_mb_per_s": 1})
+    h.sender.start()
+    fork(h, backup)
+    note(h, moments)
+    outlast_the_receiver(h)
+
+    h.proxy.cut()
+    h.sender.stop()
+    h.sender.configure({"copy.max_mb_per_s": 200})
+    h.sender.start()
+    disk = h.sender.home / "disk"
+    disk.mkdir()
+    h.sender.site.hand_over(disk)
+    h.sender.run("export", "--copy", "--out", disk)
+    h.proxy.mend()
+    note(h, moments)
+    mirror.run("reseed")
+    assert "Imported all" in h.receivers[0].run("import", disk).stdout
+    assert_kept(h, moments)
+    assert periods(mirror)[1]["signed_copies"]
