@@ -30,6 +30,8 @@ Error WithCode(Error error, const char* sqlstate) {
 
 uint64_t SpareMemoryMb() { return std::max<int64_t>(SpareMemory(), 0) >> 20; }
 
+bool IsDone(const std::future<void>& work) { return work.wait_for(0s) == std::future_status::ready; }
+
 void SweepOrWarn(const Path& directory) {
   if (const Result<> swept = Sweep(directory); !swept) spdlog::warn("{}", swept.error().Text());
 }
@@ -154,13 +156,14 @@ void Pool::End(Server& server, const Error& why) {
   for (Asker& asker : askers_) {
     if (asker.server == &server) Refuse(asker, why);
   }
-  sweeper_ = {};
-  sweeper_ =
-      StartThread("moments-sweep", [process = std::move(server.process)](const std::stop_token&) mutable {
-        const Path directory = process->directory();
-        process.reset();
-        SweepOrWarn(directory);
-      });
+  // A busy disk can take many seconds. Without a thread, the files wait for the next start.
+  auto sweep = Detached([process = std::move(server.process)]() mutable {
+    const Path directory = process->directory();
+    process.reset();
+    SweepOrWarn(directory);
+  });
+  sweeps_.remove_if(IsDone);
+  if (sweep) sweeps_.push_back(std::move(*sweep));
   servers_.remove_if([&](const Server& each) { return &each == &server; });
 }
 
@@ -168,6 +171,8 @@ void Pool::End(Server& server, const Error& why) {
 Result<> Pool::FindServer(Asker& asker) {
   auto found = std::ranges::find(servers_, *asker.moment, &Server::moment);
   if (found == servers_.end()) {
+    sweeps_.remove_if(IsDone);
+    if (sweeps_.size() > config_.servers) return {};
     if (Result<> room = MakeRoom(asker); !room)
       return Now() - asker.came_at < kWaitForRoom ? Result<>() : room;
     const uint64_t keys_version = setup_.channel_keys.version();
@@ -210,13 +215,12 @@ void Pool::Tell(Asker& asker) {
   if (!asker.moment || asker.has_ticket) return;
   if (const Result<> found = asker.server == nullptr ? FindServer(asker) : Result<>(); !found)
     return Refuse(asker, WithCode(found.error(), kNoRoom));
-  if (asker.server == nullptr) return;
-  const Report& report = asker.server->report;
-  asker.has_ticket = report.state == Report::kOpen;
+  asker.has_ticket = asker.server != nullptr && asker.server->report.state == Report::kOpen;
   if (asker.has_ticket) return Send(asker.socket, MomentAnswer::kOpen, {asker.server->process->ticket()});
   if (Now() - asker.told_at < kBetweenProgress) return;
   asker.told_at = Now();
-  Send(asker.socket, MomentAnswer::kProgress, {TextOf(report.text)});
+  Send(asker.socket, MomentAnswer::kProgress,
+       {asker.server != nullptr ? TextOf(asker.server->report.text) : "making room for that moment"});
 }
 
 void Pool::Refuse(Asker& asker, const Error& error) {

@@ -76,7 +76,7 @@ class Pool {
   std::list<Asker> askers_;
   uint64_t refusals_ = 0;  // For want of room.
   Guarded<Summary> summary_;
-  std::jthread sweeper_;  // Of the server that ended last.
+  std::list<std::future<void>> sweeps_;  // Of servers that have ended. Too many hold a new one back.
 };
 
 }  // namespace pgdiode::moments
