@@ -146,3 +146,15 @@ In `SELECT * FROM (SELECT historian, name, sum(1 / v) ... GROUP BY 1, 2) g WHERE
 | After such an error, plan again with no parts | Every query that really fails would first pull all its rows |
 | Always move the condition down | A filter by `ILIKE` on any roll-up would pull the raw rows |
 | **Copy it down only if the groups work out something that can fail** | Chosen. `guards.cc` lists what cannot, so a function that it lacks costs only speed |
+
+## A table's first rows
+
+DBeaver opens a table with no `LIMIT`, and limits the rows through its driver. The hub pulled every row first, so a table of 1.1 GB failed at `max_pull` after 6 to 16 s.
+
+| Option | Verdict |
+|---|---|
+| Stream the one query | The mirror's query then waits for the client, and cannot be repeated after a conflict |
+| Ask with `LIMIT`, and later for all but those rows | A view with `random()` or the clock never gives them again |
+| **A cursor on each mirror, read in three batches** | Chosen. Each batch is a later scan of the statement, so a new transaction can take over if it gives the same rows |
+
+`FETCH 200` of that table then took 65 ms in a new session, with its login at the mirror, against 12 ms on the mirror. That is one run, on a loaded machine.

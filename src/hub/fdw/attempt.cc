@@ -210,10 +210,18 @@ bool Attempt::SendMembers() {
 bool Attempt::SendScan() {
   PGconn* const to = connection();
   return SendSettings() && SendIfIncluded(Step::kSavepoint, "SAVEPOINT scan") &&
-         SendDescribe(to, question_->columns_sql) &&
-         SendStatement(to, question_->rows_sql, question_->parameters) &&
-         SendStatement(to, question_->labels_sql) && SendStatement(to, question_->absence_sql) &&
-         SendEnding();
+         SendDescribe(to, question_->columns_sql) && SendRows() && SendStatement(to, question_->labels_sql) &&
+         SendStatement(to, question_->absence_sql) && SendEnding();
+}
+
+// A cursor that is lost must give the same rows again, so it starts at the table's first page.
+bool Attempt::SendRows() const {
+  PGconn* const to = connection();
+  if (!Includes(Step::kDeclare)) return SendStatement(to, question_->rows_sql, question_->parameters);
+  return SendStatement(to, "SET LOCAL synchronize_seqscans = off") &&
+         SendStatement(to, psprintf("DECLARE scan NO SCROLL CURSOR FOR %s", question_->rows_sql),
+                       question_->parameters) &&
+         SendStatement(to, FetchSql(question_->first_rows));
 }
 
 // Parsing and planning the statements around a small scan would take longer than the scan. If one cannot be
@@ -307,6 +315,9 @@ bool Attempt::Includes(Step step) const {
     case Step::kParse:
     case Step::kColumns:
       return question_->columns_sql != nullptr;
+    case Step::kInOrder:
+    case Step::kDeclare:
+      return question_->rows_sql != nullptr && question_->first_rows > 0;
     case Step::kRows:
       return question_->rows_sql != nullptr;
     case Step::kLabels:

@@ -45,6 +45,8 @@ class Attempt {
     kSavepoint,
     kParse,
     kColumns,
+    kInOrder,
+    kDeclare,
     kRows,
     kLabels,
     kAbsence,
@@ -66,6 +68,7 @@ class Attempt {
   bool Prepare(const char* sql);
   bool SendMembers();
   bool SendScan();
+  bool SendRows() const;
   bool SendSettings() const;
   bool SendIfIncluded(Step step, const char* sql) const;
   bool SendEnding();

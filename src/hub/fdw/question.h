@@ -67,6 +67,9 @@ struct Question {
   // `rows_sql` has empty slots for `uses`, a list of TableUse, and the question has no checks of its tables.
   const char* members_sql = nullptr;
   List* uses = NIL;
+  // Unless it is 0, `rows_sql` becomes a cursor that gives only so many rows. Later questions have
+  // FetchSql().
+  int64 first_rows = 0;
   Parameters parameters;
   bool has_infinite_interval = false;  // Among the parameters.
   // Returns one row, with the labels for each of `enums`, a list of ExpectedEnum.
@@ -81,6 +84,11 @@ struct Question {
   // The reader has written it. So they need a route, and its connection is not used for another statement.
   bool is_readers = false;
 };
+
+// Takes that many further rows from the cursor of a question with `first_rows`, or all if it is 0.
+inline const char* FetchSql(int64 rows) {
+  return rows == 0 ? "FETCH ALL scan" : psprintf("FETCH " INT64_FORMAT " scan", rows);
+}
 
 // From the best to the worst.
 enum class Outcome {

@@ -32,6 +32,7 @@ struct OpenQuery {
   int commands;         // How many were running when it began.
   bool finished = false;
   bool running = false;          // Within ExecutorRun().
+  uint64 wanted = 0;             // By that run. 0 stands for all.
   bool runs_queries = false;     // By a built-in function.
   Readings* readings = nullptr;  // Shared by all that have the snapshot. Null until one of them has a scan.
   OpenQuery* next = nullptr;
@@ -154,6 +155,7 @@ void NoteQueryRun(QueryDesc* query, ScanDirection direction, uint64 count, Rest.
     return RunUntilItKeepsItsMoment(*query);
   }
   open->running = true;
+  open->wanted = count;
   Finally(run, [&] { open->running = false; });
   if (open->readings != nullptr && !IsRunning(open->snapshot)) open->readings->MakeOwedChecks();
   const bool at_end =
@@ -249,6 +251,16 @@ bool Readings::IsLastFetch(const ScanState& scan) const {
          plan.rowMarks == NIL && plan.invalItems == NIL;
 }
 
+uint64 Readings::RowsWantedOf(const ScanState& scan) const {
+  uint64 wanted = 0;
+  for (const OpenQuery* each = open_queries; each != nullptr; each = each->next) {
+    if (!each->running) continue;
+    if (each->query->planstate != &scan.ps) return 0;
+    wanted = each->wanted;
+  }
+  return any_recorded_ || !IsLastFetch(scan) ? 0 : wanted;
+}
+
 bool Readings::MayScanAgain(const PlannedStmt& plan) const {
   return scans_ > 1 || has_rescans_ || plan.invalItems != NIL;
 }
@@ -288,7 +300,8 @@ void Readings::Attach(std::span<Question> questions, const ScanState& scan, Oid 
     if (checks < kScansWithOwnCheck) reading->checked_tables = lappend_oid(reading->checked_tables, table);
     question.reading = reading;
     // A family's members are found by one query and read by another.
-    question.keeps_snapshot = any_recorded_ || !IsLastFetch(scan) || question.members_sql != nullptr;
+    question.keeps_snapshot =
+        any_recorded_ || !IsLastFetch(scan) || question.members_sql != nullptr || question.first_rows > 0;
     question.outlasts_error = question.keeps_snapshot && (may_repeat || may_catch);
     question.checks_definitions = question.keeps_snapshot && !checks_later;
   }

@@ -37,6 +37,8 @@ class Readings {
   void CountScan(const List* tables, const Plan& scan);
   // Whether the query's plan may ask a historian more than once.
   bool MayScanAgain(const PlannedStmt& plan) const;
+  // If the scan is the whole statement, and only some rows have been asked for, their number. Otherwise 0.
+  uint64 RowsWantedOf(const ScanState& scan) const;
   // Sets each question's `reading`, and what it does in that transaction. `may_repeat` says that the scan may
   // ask again after an error.
   void Attach(std::span<Question> questions, const ScanState& scan, Oid table, bool may_repeat);

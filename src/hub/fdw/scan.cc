@@ -30,6 +30,11 @@ extern "C" {
 namespace pgdiode::hub {
 namespace {
 
+// Of a table that a client opens. Up to the first of these, the rows of all historians together come at once.
+constexpr uint64 kFewestFirstRows = 400;
+constexpr uint64 kMostFirstRows = 100'000;
+constexpr int64 kGrowthOfBatch = 32;
+
 // The answer of a mirror that needs more years of a time zone's offsets, or null.
 const Answer* LackOfOffsets(const List* answers) {
   for (const Answer* answer : Each<Answer>(answers)) {
@@ -92,8 +97,12 @@ class FleetScan {
 
   TupleTableSlot* Next() {
     if (rows_ == nullptr) Fetch();
-    const Historian* const historian = rows_->Next();
-    if (historian == nullptr) return ExecClearTuple(slot());
+    const Historian* historian = nullptr;
+    while ((historian = rows_->Next()) == nullptr) {
+      if (rows_ == llast(stores_) && unfinished_.empty()) return ExecClearTuple(slot());
+      if (rows_ == llast(stores_)) FetchMore();
+      rows_ = As<RowStore>(list_nth(stores_, ++stores_read_));
+    }
     StartRow(*historian);
     for (int i = 0; i < list_length(statement_.targets); ++i) {
       const NullableDatum item = rows_->Value(i);
@@ -104,11 +113,16 @@ class FleetScan {
     return slot();
   }
 
-  void Rescan() { rows_ != nullptr && node_->ps.chgParam == nullptr ? rows_->Rewind() : End(); }
+  void Rescan() {
+    if (rows_ == nullptr || node_->ps.chgParam != nullptr) return End();
+    for (RowStore* store : Each<RowStore>(stores_)) store->Rewind();
+    rows_ = As<RowStore>(list_nth(stores_, stores_read_ = 0));
+  }
 
   void End() {
-    if (rows_ != nullptr) rows_->End();
+    for (RowStore* store : Each<RowStore>(std::exchange(stores_, NIL))) store->End();
     rows_ = nullptr;
+    stores_read_ = 0;
     if (is_each()) tables_[0]->SetReadersQuery(kUnknownQuery);
     MemoryContextReset(memory_);
   }
@@ -254,15 +268,64 @@ class FleetScan {
     return questions.first(count);
   }
 
-  void Fetch() {
-    MemoryContext caller = MemoryContextSwitchTo(memory_);
+  RowStore* NewStore() const {
     List* types = NIL;
     for (int i = 0; i < list_length(statement_.targets); ++i)
       types = lappend_oid(types, TupleDescAttr(slot()->tts_tupleDescriptor, target(i))->atttypid);
+    return New<RowStore>(types);
+  }
+
+  // How many rows to take from each historian at first, or 0 for all. A mirror's cursor runs no parallel
+  // plan, so it serves only for a table. A historian whose rows have been used could no longer be left out.
+  int64 FirstRows(const Readings& readings, size_t historians) const {
+    const uint64 wanted = readings.RowsWantedOf(*node_);
+    if (wanted == 0 || wanted > kMostFirstRows || historians == 0 || !IsA(node_, ForeignScanState) ||
+        statement_.needs.zones != NIL || settings.allow_partial)
+      return 0;
+    return static_cast<int64>(Max(wanted, kFewestFirstRows / historians));
+  }
+
+  // Keeps a question for each historian whose cursor may have more than the `batch` that it has given.
+  void NoteUnfinished(std::span<const Question> questions, const List* answers, int64 batch) {
+    const auto next = NewArray<Question>(questions.size());
+    size_t count = 0;
+    for (size_t i = 0; i < questions.size(); ++i) {
+      if (batch != 0 && As<Answer>(list_nth(answers, static_cast<int>(i)))->rows == batch) {
+        next[count++] = {.historian = questions[i].historian, .table = questions[i].table};
+      } else {
+        questions[i].reading->EndTransaction();
+      }
+    }
+    unfinished_ = next.first(count);
+    batch_ = batch;
+  }
+
+  // A live mirror may cancel a cursor that stays open, so the third batch is all the rest.
+  void FetchMore() {
+    MemoryContext caller = MemoryContextSwitchTo(memory_);
+    const int64 batch = list_length(stores_) == 1 ? kGrowthOfBatch * batch_ : 0;
+    const std::span<Question> questions = unfinished_;
+    for (Question& question : questions) question.rows_sql = FetchSql(batch);
+    const Tolerance tolerance{.stale = true, .partial = false};
+    RowStore* const rows = NewStore();
+    Readings& readings = Readings::Of(*node_->ps.state);
+    readings.Attach(questions, *node_, linitial_oid(table_oids_), /*may_repeat=*/false);
+    const List* const answers = AskAll(questions, tolerance, *rows);
+    readings.Record(questions, answers, tolerance);
+    Report(answers, tolerance);
+    stores_ = lappend(stores_, rows);
+    NoteUnfinished(questions, answers, batch);
+    MemoryContextSwitchTo(caller);
+  }
+
+  void Fetch() {
+    MemoryContext caller = MemoryContextSwitchTo(memory_);
     const Tolerance tolerance{settings.allow_stale, settings.allow_partial};
-    auto* const rows = New<RowStore>(types);
+    RowStore* const rows = NewStore();
     Readings& readings = Readings::Of(*node_->ps.state);
     const std::span<Question> questions = WriteQuestions();
+    const int64 first_rows = FirstRows(readings, questions.size());
+    for (Question& question : questions) question.first_rows = first_rows;
     bool of_catalogs = true;
     const char* const objections = CurrentObjections(questions, of_catalogs);
     const uint64 digest = DigestOf(objections);
@@ -291,6 +354,9 @@ class FleetScan {
     }
     Report(answers, tolerance);
     rows_ = rows;
+    stores_ = lappend(NIL, rows);
+    unfinished_ = {};
+    if (first_rows > 0) NoteUnfinished(questions, answers, first_rows);
     for (const Question& question : questions) {
       if (question.rows_sql != nullptr) question.reading->passed.Add(digest);
     }
@@ -304,7 +370,11 @@ class FleetScan {
   ExprState* historian_test_;
   List* parameters_;      // Of ExprState.
   MemoryContext memory_;  // For one fetch.
-  RowStore* rows_ = nullptr;
+  List* stores_ = NIL;    // A RowStore for each batch.
+  int stores_read_ = 0;
+  RowStore* rows_ = nullptr;  // The one after those.
+  std::span<Question> unfinished_;
+  int64 batch_ = 0;  // The rows that each historian was last asked for.
   TupleDesc whole_row_ = nullptr;
 };
 

@@ -3,7 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from hub_tools import HUB_SERVERS, change, fails, hub_over, needs_hub, outcome, rows
+from hub_tools import HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, outcome, rows
 from verdict import promise
 
 from lab import wait_for
@@ -34,11 +34,11 @@ def alice(site):
         yield session
 
 
-def cancel_by_replay(lab):
+def cancel_by_replay(lab, holders=_HOLDERS):
     def cancelled():
         change(lab, "UPDATE latest SET n = n + 1")
         change(lab, "VACUUM latest")
-        return not lab.historian.mirrors[0].sql(_HOLDERS)
+        return not lab.historian.mirrors[0].sql(holders)
 
     wait_for(cancelled, "replay to cancel the statement's transaction", 120)
 
@@ -74,3 +74,31 @@ def test_a_statement_that_has_sent_no_row_outlasts_a_change_of_its_rows(site):
     right = got in ([(9,)], [(11,)])
     assert right or got.sqlstate == "40001", got
     promise(right, got)
+
+
+def test_a_cursor_of_a_table_pulls_only_its_first_rows_and_keeps_its_moment(site):
+    lab, hub = site
+    change(
+        lab, "DROP TABLE IF EXISTS captures; CREATE TABLE captures AS SELECT generate_series(1, 20000) AS id"
+    )
+    hub.reload()
+    holders = _HOLDERS.replace("tags", "captures")
+    with hub.session() as session, session.transaction():
+        session.execute("DECLARE page CURSOR WITH HOLD FOR SELECT id FROM captures")
+        got = rows(session, "FETCH 200 page")
+        assert last_query(session, "rows") == {"north": 400}
+        cancel_by_replay(lab, holders)
+        got += rows(session, "FETCH 300 page")
+        assert last_query(session, "rows") == {"north": 400 + 32 * 400}
+        session.execute("COMMIT; BEGIN")
+        change(lab, "DELETE FROM captures WHERE id > 19000")
+        assert got + rows(session, "FETCH ALL page") == [(id,) for id in range(1, 20001)]
+
+        session.execute("DECLARE lost CURSOR FOR SELECT id FROM captures; FETCH 400 lost")
+        change(lab, "DELETE FROM captures WHERE id = 7")
+        cancel_by_replay(lab, holders)
+        with fails("40001", 'historian "north" could not finish'), session.transaction():
+            session.execute("FETCH lost")
+
+        session.execute("DECLARE small CURSOR FOR TABLE tags; FETCH small")
+        wait_for(lambda: not lab.historian.mirrors[0].sql(_HOLDERS), "the mirror's transaction to end")

@@ -229,7 +229,9 @@ def test_memory_does_not_grow_with_an_answer_and_the_pull_has_a_limit(hub, mirro
         assert peak_kb() - before < 15_000
 
         session.execute("SET pgdiode.max_pull = '3MB'")
-        session.execute("BEGIN; DECLARE held CURSOR FOR SELECT filler FROM large WHERE n <= 10; FETCH held")
+        session.execute(
+            "BEGIN; DECLARE held CURSOR FOR SELECT filler FROM large WHERE n <= 10; MOVE 1999 held"
+        )
         with fails("53400", r"pulled more than pgdiode.max_pull \(3072 kB\)"):
             session.execute(pull.format(10))
         session.execute("ROLLBACK")
