@@ -94,9 +94,17 @@ The refusal came with the hub's upgrade, and so closed a plant that 0.5.1 served
 | Let the mirror show a hub the hidden catalogs | Not built. The plant has hidden them, and a hub shows its stubs to everybody |
 | Put an empty table of the same name in a `WITH` clause before each query of the catalogs | Chosen. The queries are the same for all plants |
 
-With stand-ins alone, `round(real)` took the built-in function, where 0.5.1 had refused it. So one query of `pg_depend` refuses each name that a hidden definition has for built-in types. It does not compare the arguments, and so refuses some calls that 0.5.1 answered.
 Two fallbacks came back, since a plant of any age can revoke `pg_get_ruledef` or `pg_lock_status`: judging a view by `pg_rewrite` alone, and seeing a replaced function in either of two catalogs.
-What 0.5.1 missed on such a plant is still missed: an overload for one of the plant's own types, a cast if `pg_cast` is hidden, and any overload if `pg_depend` is hidden too.
+
+With empty stand-ins, the hub took the built-in `round()` for the plant's `round(real)`.
+
+| Option | Outcome |
+|---|---|
+| Refuse each name that `pg_depend` shows to be overloaded for built-in types | Built first. It missed an overload for one of the plant's own types, a cast if `pg_cast` was hidden, and everything if `pg_depend` was. It also refused calls with other arguments |
+| Ask the mirror to explain each call with and without `pg_catalog` before its name | Not built. It shows no cast, since that changes both alike |
+| **Fill the stand-ins with the rows that overload something built in** | Chosen. The mirror's extension reads them whatever the grants, and the hub's usual checks then apply |
+
+That shows a hub's people the signatures of such overloads, though the plant hides its catalogs. Its own readers can find the same by trying each built-in name. No other function's name crosses, and no code.
 
 ## A column that is a name on some plants
 

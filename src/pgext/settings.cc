@@ -3,6 +3,7 @@
 #include "pgext/compat/find_setting.h"
 #include "pgext/history/tables.h"
 #include "pgext/hub_sessions.h"
+#include "pgext/overloads.h"
 #include "pgext/self_test.h"
 #include "pgext/shared/shim.h"
 
@@ -77,6 +78,7 @@ void DefineSettings() {
   DefineCustomStringVariable("pgdiode.changes",
                              "Stays the same while this session's catalogs and settings do.", nullptr,
                              &changes, "", PGC_USERSET, GUC_NO_SHOW_ALL, nullptr, nullptr, ShowChanges);
+  DefineOverloads();
   LetClusterNameBeReloaded();
 }
 

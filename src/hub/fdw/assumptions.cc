@@ -21,21 +21,17 @@ constexpr const char* kNeededCatalogs =
     "pg_ts_dict, "
     "pg_ts_template";
 
-// Gives a WITH clause that puts an empty table in the place of each of those that the plant hides, or ''. So
-// the hub goes on serving such a plant while its sender is of 0.5.1. With a later sender, it gives null.
+// Gives a WITH clause that puts a table in the place of each of those that the plant hides, or ''. It has
+// only the rows that give a built-in name another meaning, which the mirror tells. So the hub goes on serving
+// such a plant while its sender is of 0.5.1. With a later sender, it gives null.
 constexpr const char* kStandInsSql = R"(
   SELECT CASE WHEN pg_catalog.count(*) OPERATOR(pg_catalog.=) 0 THEN ''
               WHEN pg_catalog.current_setting('pgdiode.old_sender', true)::pg_catalog.bool IS NOT FALSE
               THEN pg_catalog.concat('WITH ', pg_catalog.string_agg(
-                pg_catalog.format('%%s AS (SELECT (NULL::%%1$s).* WHERE false) ', c), ', ')) END
+                pg_catalog.format($f$%%s AS (SELECT * FROM pg_catalog.jsonb_populate_recordset(NULL::%%1$s,
+                  pg_catalog.current_setting('pgdiode.overloads', true)::pg_catalog.jsonb
+                    OPERATOR(pg_catalog.->) %%1$L)) $f$, c), ', ')) END
   FROM pg_catalog.unnest('{%s}'::pg_catalog.text[]) c WHERE NOT pg_catalog.has_table_privilege(c, 'SELECT'))";
-
-// Gives the cure if the plant hides a function or an operator, for built-in types, that has a name in use.
-constexpr const char* kHiddenOverloadsSql = R"(
-  SELECT %s FROM pg_depend, pg_identify_object_as_address(classid, objid, 0)
-  WHERE classid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND refclassid = 'pg_namespace'::regclass
-    AND NOT has_table_privilege(classid, 'SELECT') AND NOT pg_is_other_temp_schema(refobjid) AND %s
-    AND NOT EXISTS (SELECT FROM unnest(object_args) argument WHERE argument !~ '^(pg_catalog[.])?[^.]*$'))";
 
 // Each of these queries gives the name of a definition, and all of it that the hub goes by. Each takes a
 // condition. A definition for an extension's type does not count, since no value on a hub has such a type.
@@ -236,11 +232,6 @@ const char* Assumptions::ObjectionsSql(const List* tables) const {
   const char* const cure = quote_literal_cstr(CureForHiddenCatalogs());
   SqlList checks;
   checks.Add(psprintf("CASE WHEN stand_ins IS NULL THEN %s END", cure));
-  if (const List* const called = list_concat_copy(functions_, operators_); called != NIL) {
-    const char* const overloads = psprintf(kHiddenOverloadsSql, cure, AmongSql("object_names[2]", called));
-    checks.Add(psprintf("CASE WHEN stand_ins OPERATOR(pg_catalog.<>) '' THEN %s END",
-                        AnyWordSql(AfterStandIns(WordsLiteral(overloads)))));
-  }
   checks.Add(psprintf(
       "CASE WHEN EXISTS (SELECT pg_catalog.ts_stat(%s)) THEN %s END",
       AfterStandIns(

@@ -43,6 +43,13 @@ CREATE OPERATOR / (LEFTARG = real, RIGHTARG = int, FUNCTION = halve);
 CREATE FUNCTION sign(real, zero int DEFAULT 0) RETURNS int LANGUAGE sql RETURN zero;
 CREATE FUNCTION abs(real) RETURNS int LANGUAGE sql RETURN 0;
 CREATE FUNCTION power(VARIADIC real[]) RETURNS int LANGUAGE sql RETURN 0;
+CREATE DOMAIN tag_name AS text;
+CREATE TABLE labels AS SELECT 'Pump'::tag_name AS tag;
+CREATE FUNCTION upper(tag_name) RETURNS text LANGUAGE sql RETURN 'own';
+CREATE FUNCTION join_tag(tag_name, text) RETURNS text LANGUAGE sql RETURN 'own';
+CREATE OPERATOR || (LEFTARG = tag_name, RIGHTARG = text, FUNCTION = join_tag);
+CREATE FUNCTION spell(real) RETURNS varchar LANGUAGE sql RETURN 'own';
+CREATE CAST (real AS varchar) WITH FUNCTION spell(real);
 CREATE SCHEMA unused;
 CREATE FUNCTION unused.ceil(real) RETURNS int LANGUAGE sql RETURN 0;
 CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE EXTENSION intarray; CREATE EXTENSION pg_trgm;
@@ -139,11 +146,8 @@ def test_the_status_has_the_cure_too(lab, hub):
         change(lab, "GRANT SELECT ON pg_proc TO PUBLIC")
 
 
-@pytest.mark.parametrize(
-    "catalogs, sees_overloads",
-    [("pg_proc", True), ("pg_proc, pg_operator", True), ("pg_depend, pg_rewrite", True), (_NEEDED, False)],
-)
-def test_the_refusal_begins_with_the_senders_upgrade(lab, hub, catalogs, sees_overloads):
+@pytest.mark.parametrize("catalogs", ["pg_proc", "pg_proc, pg_operator", "pg_depend, pg_rewrite", _NEEDED])
+def test_the_refusal_begins_with_the_senders_upgrade(lab, hub, catalogs):
     hub.stop()
     hub.wipe()
     with hidden_by_an_old_plant(lab, catalogs):
@@ -157,8 +161,12 @@ def test_the_refusal_begins_with_the_senders_upgrade(lab, hub, catalogs, sees_ov
             alice.execute("SET pgdiode.allow_mixed_joins = on")
             assert rows(alice, query) == lab.historian.primary.sql(query)
         promise_right_or_refused(lab, hub, _FINDS.format("", "pump down"))
-        for value in ["round(value)", "sign(value)", "value / 2", "power(value, value)"] * sees_overloads:
+        for value in ["round(value)", "sign(value)", "value / 2", "power(value, value)", "value::varchar"]:
             promise_right_or_refused(lab, hub, f"SELECT {value} FROM setpoints")
+        for value in ["upper(tag)", "tag || 'x'::text"]:
+            promise_right_or_refused(lab, hub, f"SELECT {value} FROM labels")
+        assert hub.value("SELECT lower(tag) FROM labels") == "pump"
+        assert lab.historian.mirrors[0].value("SHOW pgdiode.overloads") == "{}"
         change(lab, "ALTER ROLE reader RESET pgdiode.old_sender")
         with hub.session() as alice:
             assert "GRANT SELECT ON pg_cast" in str(outcome(alice, "TABLE notes"))
