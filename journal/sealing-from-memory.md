@@ -58,6 +58,13 @@ That file also marks a database that 0.3.0 built, which is then built again once
 
 One case is left. A sibling's copy does not carry that file, so a database that a release from 0.4.0 to 0.5.1 copied from such a sibling has no trace. It names the same base copy as its source, but nothing says which release first unpacked that.
 
+Two rules would need no trace. Neither was built.
+
+| Option | Why not |
+|---|---|
+| Build again every database that an earlier release copied from a sibling | Each such mirror of every site would need room for two databases and a new base copy, for a fault that few can have |
+| Leave it to the comparison with the next base copy | That runs already, and finds such damage in the tables and indexes that it can compare. It cannot judge pages that have changed since, or those that have only a seal |
+
 ## Wrong guesses
 
 - That a GiST page with a true LSN is compared. Replay gives a built page its record's LSN, where the plant keeps 1. So all GiST pages get seals.

@@ -22,6 +22,8 @@ That left a gap: until a numbered file had been edited, a copy without a serial 
 | Refuse it once any file has been numbered | Not built. A tool would fail at every change |
 | Take it if the last file came the same way | Not built. Somebody who keeps the file on a laptop looks just like a tool |
 | Refuse it only if a setting or a mapping returns to an earlier value, or to being absent | Built in ef832c06, and taken out again. It refused ordinary edits of a file that is copied in from git, or put in force by `systemctl reload`: lowering a value that had been raised, and removing a mapping that had been added. So a revocation did not take place, by a way of working that 0.5.1 documents |
+| Ask for a confirmation if the command has a terminal | Not built. `ssh -t` gives a script one too, and that script would then hang before a revocation |
+| Number the file in place when the package is upgraded | Not built. It would cover the first edit after the upgrade, but not a change made under 0.5.1. A tool that owns the file would take the line out again |
 
 What remains: a copy that never had a serial is taken until a numbered file has been changed, and a tool that writes no serial gets no such check.
 An editor that saves a buffer from before the last `site apply` has written an old copy, and is refused like one.

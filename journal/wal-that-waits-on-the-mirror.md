@@ -22,6 +22,7 @@ Only the chosen ones were built.
 | **Lift the bound only for a database that is damaged or to be replaced** | Chosen. The mirror that was 1.7 GB behind now takes one page, and answers 5.6 s after its start |
 
 When the spool is full, its oldest WAL goes. To stop instead would keep a copy's start for longer, but would lose everything at once when the receivers' WAL moved past its end.
+Stopping only while a copy is being built would let that copy outlast the sum of this spool and the receivers', in place of the larger. It was not built: a mirror's disk is sized for two databases, so the receivers add little, and WAL that outgrows both has nowhere to stay.
 
 ## What was not obvious
 
