@@ -160,7 +160,7 @@ class Rewriter {
  public:
   void Visit(Node* node, const Surroundings& around) {
     check_stack_depth();
-    if (!IsA(node, Query)) around.NoteCalls(node);
+    calls_deciding_ |= !IsA(node, Query) && around.NoteCalls(node);
     AnyChild(
         node, [&](Node* child) { return Visit(child, around), false; }, QTW_IGNORE_RANGE_TABLE);
     if (!IsA(node, Query)) return;
@@ -181,16 +181,18 @@ class Rewriter {
     plan.invalItems = lappend(plan.invalItems, lists);
   }
 
+  bool calls_deciding() const { return calls_deciding_; }
+
  private:
   bool NeedsHistory(const RangeTblEntry& entry) const {
-    return entry.rtekind == RTE_RELATION && strcmp(entry.eref->aliasname, kLiveName) != 0 &&
+    return on_ && entry.rtekind == RTE_RELATION && strcmp(entry.eref->aliasname, kLiveName) != 0 &&
            tables_.IsKept(entry.relid);
   }
 
   void VisitEntry(const Query& query, RangeTblEntry& entry, int index, const Surroundings& around) {
     List* const policies = std::exchange(entry.securityQuals, NIL);
     if (policies != NIL) Visit(As(policies), {.in_policy = true});
-    const Surroundings inside = entry.rtekind == RTE_SUBQUERY ? around.Within(entry) : around;
+    const Surroundings inside = on_ && entry.rtekind == RTE_SUBQUERY ? around.Within(entry) : around;
     Walk([&](auto callback, void* context) { return range_table_entry_walker(&entry, callback, context, 0); },
          [&](Node* child) { return Visit(child, inside), false; });
     entry.securityQuals = policies;
@@ -201,16 +203,22 @@ class Rewriter {
     changed_ = true;
   }
 
-  Tables tables_ = Tables::Find();
+  bool on_ = IsHistoryOn();
+  Tables tables_ = on_ ? Tables::Find() : Tables();
+  bool calls_deciding_ = false;
   bool changed_ = false;
 };
 
 template <typename... Rest>
-PlannedStmt* RewriteAndPlan(Query* query, Rest... rest) {
-  if (!IsHistoryOn()) return earlier.plan(query, rest...);
+PlannedStmt* RewriteAndPlan(Query* query, const char* text, int options, Rest... rest) {
+  // A reader can turn history on while a query runs, so the functions of policies are noted in any case.
+  if (!IsHistoryOn() && !(query->hasRowSecurity && KeepsHistory()))
+    return earlier.plan(query, text, options, rest...);
   Rewriter rewriter;
   rewriter.Visit(As(query), {});
-  PlannedStmt* const plan = earlier.plan(query, rest...);
+  // A parallel worker would not know which functions are closed.
+  if (IsHistoryOn() && (rewriter.calls_deciding() || IsInNotedFunction())) options &= ~CURSOR_OPT_PARALLEL_OK;
+  PlannedStmt* const plan = earlier.plan(query, text, options, rest...);
   rewriter.Finish(*plan);
   return plan;
 }
@@ -258,8 +266,8 @@ void InstallHistory() {
   ExecutorStart_hook = StartAndForgetPlan;
   ProcessUtility_hook = RefuseCopy;
   needs_fmgr_hook = [](Oid function) {
-    return (earlier.needs_fmgr != nullptr && earlier.needs_fmgr(function)) ||
-           (IsHistoryOn() && (DecidesOnRows(function) || MayBeInlinedAsTable(function)));
+    return (earlier.needs_fmgr != nullptr && earlier.needs_fmgr(function)) || DecidesOnRows(function) ||
+           (IsHistoryOn() && MayBeInlinedAsTable(function));
   };
   fmgr_hook = [](FmgrHookEventType event, FmgrInfo* function, Datum* state) {
     if (earlier.fmgr != nullptr) earlier.fmgr(event, function, state);

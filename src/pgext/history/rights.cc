@@ -100,16 +100,19 @@ Surroundings Surroundings::Within(const RangeTblEntry& entry) const {
   return {.closed_view = open ? InvalidOid : view};
 }
 
-void Surroundings::NoteCalls(Node* node) const {
-  if (!in_policy && closed_view == InvalidOid) return;
-  const auto note = [](Oid function, void* /*context*/) {
+bool Surroundings::NoteCalls(Node* node) const {
+  if (!in_policy && closed_view == InvalidOid) return false;
+  bool calls = false;
+  const auto note = [](Oid function, void* found) {
     if (function < FirstNormalObjectId) return false;
+    *As<bool>(found) = true;
     MemoryContext caller = MemoryContextSwitchTo(TopMemoryContext);
     deciding_functions = list_append_unique_oid(deciding_functions, function);
     MemoryContextSwitchTo(caller);
     return false;
   };
-  check_functions_in_node(node, note, nullptr);
+  check_functions_in_node(node, note, &calls);
+  return calls;
 }
 
 void Surroundings::RefuseIfClosed(const RangeTblEntry& entry) const {
@@ -125,6 +128,8 @@ void Surroundings::RefuseIfClosed(const RangeTblEntry& entry) const {
 }
 
 bool DecidesOnRows(Oid function) { return list_member_oid(deciding_functions, function); }
+
+bool IsInNotedFunction() { return running_count > 0; }
 
 void NoteFunction(FmgrHookEventType event, Oid function) {
   if (event != FHET_START) {

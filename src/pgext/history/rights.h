@@ -12,8 +12,8 @@ struct Surroundings {
   // For the subquery of this entry, which may be a view's.
   Surroundings Within(const RangeTblEntry& entry) const;
 
-  // Call for each node of an expression.
-  void NoteCalls(Node* node) const;
+  // Call for each node of an expression. Returns whether it calls a function that decides on rows.
+  bool NoteCalls(Node* node) const;
   // For a kept table that is to get its history.
   void RefuseIfClosed(const RangeTblEntry& entry) const;
 
@@ -26,5 +26,6 @@ struct Surroundings {
 bool DecidesOnRows(Oid function);
 // For fmgr_hook, which sees each function that is SECURITY DEFINER.
 void NoteFunction(FmgrHookEventType event, Oid function);
+bool IsInNotedFunction();
 
 }  // namespace pgdiode::kept

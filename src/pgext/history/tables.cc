@@ -193,6 +193,8 @@ void DefineHistorySettings(GucShowHook show) {
   define("pgdiode.history_open", &history.opened);
 }
 
+bool KeepsHistory() { return history.tables != nullptr && *history.tables != 0; }
+
 bool IsHistoryOn() { return history.on; }
 
 bool IsOpened(Oid schema, const char* name) {
