@@ -1,0 +1,67 @@
+#include <gmock/gmock.h>
+
+#include "lake/parquet/file_reader.h"
+#include "tests/formats/history_sample.h"
+#include "tests/testing/postgres_server.h"
+
+namespace pgdiode::history {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::FieldsAre;
+
+void ExpectSampleRows(const Path& path, Micros day, int64_t rows) {
+  parquet::FileReader reader = parquet::FileReader::Open(RealDisk(), path).value();
+  EXPECT_TRUE(std::ranges::equal(reader.footer().fields, sample::Fields()));
+  ASSERT_EQ(reader.footer().rows, rows);
+  const std::vector<parquet::Column> columns = reader.ReadGroup(0).value();
+  for (int64_t row = 0; row < rows; ++row) {
+    for (size_t column = 0; column < columns.size(); ++column)
+      ASSERT_EQ(columns[column][row], sample::Row(day, row)[column]) << row << " " << column;
+  }
+}
+
+TEST(HistoryFormat, Version1OpensWhole) {
+  const ScratchDirectory scratch;
+  const Config config{scratch.path() / "history", scratch.path() / "heads"};
+  const auto lock = LockToWrite(config.directory).value();
+  const Path records = config.directory / kRecords / "readings";
+  create_directory(records);
+  const std::string packed = RealDisk().ReadFile(Path(PGDIODE_FIXTURES) / "version-1.history").value();
+  for (ByteReader in(AsBytes(packed)); in.ok() && !in.rest().empty();) {
+    const std::string name(AsText(in.Sized()));
+    ASSERT_TRUE(RealDisk().ReplaceFile(records / name, AsText(in.Sized())));
+  }
+  const Shelf shelf = Shelf::Open(config, "readings").value();
+  const List& list = shelf.list();
+  EXPECT_TRUE(list.CheckFits(sample::Readings()));
+  EXPECT_THAT(Verify(config.directory, "readings", list, [](uint64_t) {}), ElementsAre());
+  EXPECT_TRUE(HasIndexOf(config.directory, "readings", list));
+
+  const Micros second = sample::kFirstDay + kDay;
+  EXPECT_EQ(list.expired_until(), second);
+  EXPECT_EQ(list.step(),
+            (Step{{1, 0x1002, second + 2 * kDay}, second + kDay, second + 2 * kDay, sample::Tables()[1]}));
+  ASSERT_EQ(list.slices().size(), 2);
+  const Slice& disputed = list.slices().at(second);
+  EXPECT_TRUE(disputed.closed && disputed.AwaitsOperator() && !list.slices().at(second + kDay).closed);
+  ASSERT_EQ(disputed.files.size(), 6);
+  for (int role = 0; const RowFile& file : disputed.files) {
+    EXPECT_EQ(std::pair(static_cast<int>(file.role), file.table), std::pair(role, sample::Tables()[0].oid));
+    ExpectSampleRows(shelf.files().PathOf(file.sha256), second, role == 0 ? sample::kRows : role);
+    ++role;
+  }
+  ExpectSampleRows(config.directory / "readings/2024-10-06.parquet", second + kDay, sample::kRows);
+
+  // The new table's last column may be the old one's under another name.
+  std::vector<std::tuple<std::string, uint32_t, Older>> columns;
+  for (const auto& known : list.columns())
+    columns.emplace_back(known.column.name, known.id, known.column.older);
+  EXPECT_THAT(columns,
+              ElementsAre(FieldsAre("tag", 0, Older::kNull), FieldsAre("ts", 1, Older::kNull),
+                          FieldsAre("quality", 2, Older::kValue), FieldsAre("ts", 1, Older::kNull),
+                          FieldsAre("tag", 0, Older::kNull), FieldsAre("grade", 5, Older::kUnknown)));
+}
+
+}  // namespace
+}  // namespace pgdiode::history
