@@ -32,7 +32,20 @@ The keeper finds such a dispute only when it closes that day, up to a month late
 | The setting's name | A hub's own session still reads the mirror's runs under it | Hubs and mirrors of 0.5.1 use that name between them, and are upgraded one by one |
 | Rows with future times | Drafted from the day after next on | Drafting today's would dispute a day whenever a clock that is seconds ahead is corrected |
 
+## Speed
+
+[Performance](../docs/performance.md#history) has the table, in which three targets are missed. No profile was taken, so these causes are reasoned:
+
+- A tag with 144 readings a day costs a whole row group of 16,384 in each file. In the prototype, groups of 4,096 halved that query's time, and took 2 to 22% more room. Years of files would pay that for good, so they stay as they are.
+- An aggregate still passes each row through PostgreSQL's executor, as for plain rows. To be twice as fast, the scan would have to compute aggregates itself.
+
+## The test
+
+Each of these was broken on purpose, and the comparison with the twins then failed: the check for days in doubt; one cut for both halves; the check for a late keeper; keeping SQL functions from being inlined;
+policies on the files; the check for early retention; the rows that an operator has kept; and planning anew each time. The last passed at first, since a new partition had ended the cached plan each day.
+
 ## Wrong guesses
 
 - That a setting's show hook runs only when it is asked for. Up to PostgreSQL 15, each reading of `pg_settings` runs it, so the mirror's own session read the history's disk four times a second.
 - That libfaketime could turn a plant's calendar. A postmaster starts autovacuum's workers from a signal handler, where that library gives the true time, for good. Two runs in six then had a commit from 60 days ahead.
+- That a policy's functions need only be noted while history is on. A reader can open a cursor first, and turn it on before fetching.
