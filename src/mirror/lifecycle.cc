@@ -3,8 +3,10 @@
 namespace pgdiode {
 namespace {
 
-constexpr Duration kSlowAnswer = 1s;  // After this, there is no telling when its beacon came.
-constexpr Duration kFirstWord = 2s;   // Silence is no news until a beacon has had time to come.
+constexpr Duration kSlowAnswer = 1s;      // After this, there is no telling when its beacon came.
+constexpr Duration kFirstWord = 2s;       // Silence is no news until a beacon has had time to come.
+constexpr Duration kCalmBeforeRest = 2s;  // Step() clears up meanwhile.
+constexpr Duration kTickAtRest = 300ms;   // A beacon usually comes first.
 constexpr Duration kPauseAfterFailure = 1s;
 // Each costs a start's checks, and so many damaged files are a sign that more will be found.
 constexpr int kRepairsBeforeRebuild = 8;
@@ -114,15 +116,18 @@ DescribeRequest Lifecycle::Question() const {
   return request;
 }
 
-void Lifecycle::Hear(size_t receiver, Instant asked, Result<Catalog> catalog) {
+bool Lifecycle::Hear(size_t receiver, Instant asked, Result<Catalog> catalog) {
   troubles_.Note("receiver " + settings_.receivers[receiver], catalog);
-  if (!catalog) return sources_.NoteFailure(receiver, catalog.error());
+  if (!catalog) {
+    sources_.NoteFailure(receiver, catalog.error());
+    return false;
+  }
   records_.clock.Hear(catalog->testimony);
   // The beacon's age is counted from before we asked, so a slow answer cannot make it look younger.
   const WallTime answered = machine_.wall();
   const Duration took = machine_.now() - asked;
   if (took > kSlowAnswer) catalog->beacons.clear();
-  sources_.Note(receiver, std::move(*catalog), asked, answered, took);
+  return sources_.Note(receiver, std::move(*catalog), asked, answered, took);
 }
 
 MirrorNotes Lifecycle::notes() const {
@@ -145,9 +150,10 @@ Result<> Lifecycle::WriteNotes() {
   });
 }
 
-void Lifecycle::SaveNotes() {
-  troubles_.Note("notes", WriteNotes());
-  troubles_.Note("roll", roll_file_.With([&](RollFile& file) { return file.Save(sources_.roll()); }));
+bool Lifecycle::SaveNotes() {
+  const bool written = troubles_.Note("notes", WriteNotes());
+  const Result<> roll = roll_file_.With([&](RollFile& file) { return file.Save(sources_.roll()); });
+  return troubles_.Note("roll", roll) && written;
 }
 
 // Afterwards its standby is gone, so another can take its port or its directory.
@@ -459,7 +465,24 @@ Lifecycle::Report Lifecycle::Tick() {
   if (health.state == State::kLive && !current->standby.open)
     health = {State::kCatchingUp, "closed", current->closed_because};
   LogHalt(health);
+  PlanRest(report, now);
   return report;
+}
+
+void Lifecycle::PlanRest(Report& report, Instant now) {
+  std::vector<RunId> runs(report.outlook.catalog.runs.size());
+  std::ranges::transform(report.outlook.catalog.runs, runs.begin(), &RunSummary::run);
+  const bool same_runs = std::exchange(runs_, runs) == runs;
+  const std::optional<Replica::Report>& current = report.current;
+  const bool calm = same_runs && report.health.state == State::kLive && !report.building && !obstacle_ &&
+                    !replaceable_on_disk_ && current->cleared && !current->log.lost && !current->log.pinned &&
+                    report.outlook.plants == Plants::kOne && report.outlook.others.empty();
+  if (!calm) stirred_at_ = now;
+  report.at_rest = calm && now - stirred_at_ >= kCalmBeforeRest;
+  const Instant then = now + kTickAtRest;
+  const bool stays_live = report.at_rest && !Staleness(report.outlook.heard, then) &&
+                          then - current->current->at <= Judge::kLiveLimit;
+  report.next_tick = stays_live ? then : now + kTick;
 }
 
 // While the plant is proven to have this history, a run that contradicts it is no sign of a fork ahead.

@@ -22,18 +22,23 @@ class Lifecycle {
                                                  std::unique_ptr<BootMemory> memory);
 
   DescribeRequest Question() const;
-  // Call for each receiver, every kDescribeInterval, with its answer to a Question() that was put at `asked`.
-  void Hear(size_t receiver, Instant asked, Result<Catalog> catalog);
+  // Call for each receiver, with a catalog that it made after `asked` in answer to a Question(). That is due
+  // every kDescribeInterval, or at rest with each beacon. Returns whether the plant's latest beacon is new.
+  bool Hear(size_t receiver, Instant asked, Result<Catalog> catalog);
   // These two wait for disks and for PostgreSQL, so that Tick() never does. Step() says how long to pause
-  // after it, and SaveNotes() is due every kTick.
+  // after it. SaveNotes() is due after a Tick() that has changed them, and again if it returns false.
   Duration Step();
-  void SaveNotes();
+  bool SaveNotes();
 
   struct Report {
     Health health;
     Outlook outlook;
     std::optional<Replica::Report> current;
     std::optional<Seeder::Progress> building;  // While there is no database, or a new one is wanted.
+    // For some time it has been live and open, with nothing to build, replace or compare.
+    bool at_rest = false;
+    // Before then, the passing of time cannot change its state.
+    Instant next_tick;
 
     // What siblings are told in place of Presence::kServing. The Supervisor does not know of a halt at a gap
     // or a fork, and a frozen standby can hold it up.
@@ -42,7 +47,8 @@ class Lifecycle {
       return current && current->standby.open ? Presence::kServing : Presence::kReturning;
     }
   };
-  // Call every kTick.
+  // Call at Report::next_tick, and within kTick of a new beacon, new frames, a change in the standby or a
+  // command. A call that is missed cannot leave it live, since the state that SQL shows has an expiry.
   Report Tick();
 
   // Has another database built, which takes this one's place only if it continues its history.
@@ -131,6 +137,7 @@ class Lifecycle {
   void ReviewService(const Outlook& outlook);
   void ReviewOrder(const Outlook& outlook);
   Seeder::Progress Building() const;
+  void PlanRest(Report& report, Instant now);
   bool MaySwitch() const { return staged_.continues || notes_.MayPass(current_.ahead); }
   bool WantsAnother() const { return current_.replica && notes_.WantAnother(current_.report.health); }
   bool HasGivenUp() const { return WantsAnother() && current_.report.health.state == State::kHalted; }
@@ -159,6 +166,8 @@ class Lifecycle {
   Path current_directory_;           // Only for Step().
   std::string halted_by_;            // Only for Tick(): the cause that the logbook last gave.
   Instant receiver_silent_at_;       // Only for Tick().
+  Instant stirred_at_;               // Only for Tick().
+  std::vector<RunId> runs_;          // Only for Tick(): those that the receivers held.
   std::atomic<bool> empty_ = false;  // No database was found on the disk.
   std::atomic<bool> patch_is_ready_ = false;
 

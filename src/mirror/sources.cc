@@ -36,13 +36,13 @@ Sources::Sources(const std::vector<std::string>& receivers, const Verifier& veri
   for (const std::string& name : receivers) sources_.push_back({name});
 }
 
-void Sources::Note(size_t receiver, Catalog catalog, Instant now, WallTime wall, Duration slack) {
+bool Sources::Note(size_t receiver, Catalog catalog, Instant now, WallTime wall, Duration slack) {
   const std::lock_guard lock(mutex_);
   Source& source = sources_[receiver];
   source.catalog = std::make_shared<Catalog>(std::move(catalog));
   source.at = now;
   source.failure = "no answer lately";
-  source.catalog->OfferBeacons(beacons_, now, wall, slack);
+  const bool news = source.catalog->OfferBeacons(beacons_, now, wall, slack);
   const auto held = [&](RunId run) {
     return (waiting_ && waiting_->Find(run)) || std::ranges::any_of(sources_, [&](const Source& any) {
              return any.catalog && any.catalog->Find(run);
@@ -50,6 +50,7 @@ void Sources::Note(size_t receiver, Catalog catalog, Instant now, WallTime wall,
   };
   beacons_.rivalry().KeepVouched(held, now);
   live_ = Survey(now);
+  return news;
 }
 
 void Sources::NoteWaiting(std::vector<RunSummary> runs) {

@@ -33,8 +33,9 @@ class Sources {
  public:
   Sources(const std::vector<std::string>& receivers, const Verifier& verifier, Duration max_skew);
 
-  // The receiver was asked at `now`, and answered `slack` later, at `wall`.
-  void Note(size_t receiver, Catalog catalog, Instant now, WallTime wall, Duration slack = {});
+  // The receiver was asked at `now`, and answered `slack` later, at `wall`. Returns whether it had a later
+  // beacon than any other.
+  bool Note(size_t receiver, Catalog catalog, Instant now, WallTime wall, Duration slack = {});
   void NoteFailure(size_t receiver, const Error& error);
 
   // What the mirror's WaitingWal holds.

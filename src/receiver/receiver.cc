@@ -182,13 +182,31 @@ bool Receiver::Awaits(ByteView datagram) const {
          (claimed.type == PacketType::kFragment && !spool_->Holds(claimed.range));
 }
 
+void Receiver::TakeBeacon(ByteView beacon, Instant at, WallTime wall, Counters& counted) {
+  std::unique_lock lock(mutex_);
+  const BeaconTracker::Outcome outcome = beacons_.Offer(beacon, at, wall);
+  counted.bad_frame += outcome == BeaconTracker::Outcome::kForged;
+  fibre_heard_ = at;
+  if (outcome == BeaconTracker::Outcome::kNew) AnnounceBeacon(lock);
+}
+
+// It releases the lock first, which those who wake will need.
+void Receiver::AnnounceBeacon(std::unique_lock<std::mutex>& lock) {
+  const RunId run = beacons_.latest()->beacon.run;
+  const bool other_run = plants_run_.exchange(run) != run;
+  lock.unlock();
+  beacons_heard_.Notify();
+  if (other_run) frames_stored_.Notify();  // See IsAtEnd().
+}
+
+bool Receiver::IsAtEnd(RunId run, uint64_t position) const {
+  if (run != plants_run_) return false;
+  const Intervals held = spool_->Held(run);
+  return !held.empty() && held.rbegin()->upper() == position;
+}
+
 void Receiver::TakePacket(const Packet& packet, Instant at, WallTime wall, Counters& counted) {
-  if (packet.type == PacketType::kBeacon) {
-    const std::lock_guard lock(mutex_);
-    counted.bad_frame += beacons_.Offer(packet.payload, at, wall) == BeaconTracker::Outcome::kForged;
-    fibre_heard_ = at;
-    return;
-  }
+  if (packet.type == PacketType::kBeacon) return TakeBeacon(packet.payload, at, wall, counted);
   if (packet.type == PacketType::kExpress) {
     counted.bad_frame += !express_.With([&](ExpressStore& store) { return store.Add(packet, at); });
     return;
@@ -585,9 +603,9 @@ std::optional<FetchRequest> Receiver::NextFrame(Instant now) const {
 
 std::vector<FetchRequest> Receiver::Wanted(const Catalog& peer, Instant now, WallTime wall) {
   std::unique_lock lock(mutex_);
-  peer.OfferBeacons(beacons_, now, wall);
+  const bool news = peer.OfferBeacons(beacons_, now, wall);
   const RunId live = beacons_.latest() ? beacons_.latest()->beacon.run : 0;
-  lock.unlock();
+  news ? AnnounceBeacon(lock) : lock.unlock();
   std::optional<FetchRequest> next_frame = NextFrame(now);
   if (next_frame && !peer.Find(next_frame->run)) next_frame.reset();
 

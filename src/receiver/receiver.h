@@ -60,10 +60,13 @@ class Receiver {
   void Maintain(Instant now);
 
   Catalog Describe(const DescribeRequest& request, Instant now);
+  const Signal& beacons_heard() const { return beacons_heard_; }
   // Reads what the spool lacks from the Upstreams. Otherwise it does not wait: if there is nothing yet, wait
   // for frames_stored().
   Result<std::vector<Frame>> Fetch(const FetchRequest& request, Spool::Cursor& cursor);
   const Signal& frames_stored() const { return frames_stored_; }
+  // As FrameStore::at_end.
+  bool IsAtEnd(RunId run, uint64_t position) const;
 
   // How to ask a peer for its catalog.
   DescribeRequest AskPeer(Instant now) const;
@@ -141,6 +144,8 @@ class Receiver {
            Unblender unblender, const KeyRing& link_key, const Verifier& verifier, Instant now);
 
   void TakePacket(const Packet& packet, Instant at, WallTime wall, Counters& counted);
+  void TakeBeacon(ByteView beacon, Instant at, WallTime wall, Counters& counted);
+  void AnnounceBeacon(std::unique_lock<std::mutex>& lock);
   void TakeFragment(const Packet& packet, Instant at, Counters& counted);
   void PutOnDisk(const Packet& packet, Instant at, Counters& counted);
   void SpillFragments(Instant now);
@@ -183,6 +188,8 @@ class Receiver {
   Troubles troubles_;
   Signal solve_work_;
   Signal frames_stored_;
+  Signal beacons_heard_;
+  std::atomic<RunId> plants_run_ = 0;  // By the latest beacon.
   std::atomic<bool> disk_failed_ = false;
   SpaceLimit space_;
   std::atomic<uint64_t> senders_quota_ = 0;

@@ -331,8 +331,13 @@ class SupervisedStandby final : public Standby {
       if (std::count(before.warnings.begin(), before.warnings.end(), warning) == 0)
         spdlog::warn("{}", warning);
     }
+    const auto gist = [](const StandbyStatus& of) {
+      return std::tuple(of.open, of.replayed, of.stuck.has_value(), of.unanswerable.has_value());
+    };
+    const bool changed = gist(status) != gist(before);
     status_.Set(std::move(status));
     reported_ = Now();
+    if (changed) config_.on_change();
   }
 
   const StandbyConfig config_;

@@ -5,6 +5,7 @@
 using namespace pgdiode;
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  if (const auto part = WatchPart::Parse({data, size})) CHECK(WatchPart::Parse(part->Encode()));
   auto catalog = Catalog::Parse({data, size});
   if (!catalog) return 0;
   CHECK(Catalog::Parse(catalog->Encode())->Encode() == catalog->Encode());

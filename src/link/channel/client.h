@@ -19,6 +19,10 @@ class ReceiverClient {
   Result<> AskAhead(const DigestRequest& request) { return Send(request); }
   // An error ends all that are unanswered.
   Result<Bytes> NextDigest() { return Receive(); }
+  // Likewise for NextWatchPart(), until that has given the last.
+  Result<> Watch(const WatchRequest& request) { return Send(request); }
+  Result<WatchPart> NextWatchPart() { return WatchPart::Parse(TRY(Receive())); }
+  void HangUp() { channel_.reset(); }
   Result<Bytes> History() { return Ask(HistoryRequest{}); }
   Result<ExpressReply> Express(const ExpressRequest& request) {
     return ExpressReply::Parse(TRY(Ask(request)));

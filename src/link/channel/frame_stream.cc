@@ -27,11 +27,14 @@ bool Follows(const FetchRequest& request) {
 // Gives no frames only once the deadline has passed, or none can come.
 Result<std::vector<Frame>> AwaitFrames(const FetchRequest& request, const FrameStore& store, Instant deadline,
                                        const std::stop_token& stop) {
+  const Instant latest = Now() + std::min(request.linger, FrameStream::kLongestLinger);
   for (;;) {
     const uint64_t seen = store.stored.count();
     std::vector<Frame> frames = TRY(store.read(request));
-    if (!frames.empty() || Now() >= deadline || stop.stop_requested()) return frames;
-    store.stored.Wait(seen, deadline, stop);
+    if (!frames.empty() || stop.stop_requested()) return frames;
+    const Instant until = latest > deadline && store.at_end(request.run, request.from) ? latest : deadline;
+    if (Now() >= until) return frames;
+    store.stored.Wait(seen, until, stop);
   }
 }
 
@@ -169,6 +172,8 @@ Result<> FrameStream::AskAhead(const Next& next) {
 }
 
 Result<> FrameStream::Send(FetchRequest request, bool trial) {
+  // The leases that are asked ahead would linger one after another.
+  if (round_trip() >= kNear) request.linger = 0s;
   asked_.push_back({std::move(request), Now(), trial});
   return line_.channel->Send(EncodeRequest(asked_.back().request));
 }

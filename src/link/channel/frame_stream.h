@@ -12,6 +12,9 @@ namespace pgdiode {
 // Gets frames from one receiver, as far as a Lead leaves that to it. For one thread.
 class FrameStream {
  public:
+  // For FetchRequest::linger: a little more than lies between a quiet plant's heartbeats.
+  static constexpr Duration kLongestLinger = 1200ms;
+
   // What is wanted now.
   using Next = std::function<std::optional<FetchRequest>()>;
   // Takes a part of the reply to a request, which may be empty. False if it could not store the frames.
@@ -75,6 +78,8 @@ struct FrameStore {
   // Where the frames end that follow a position without a hole.
   std::function<uint64_t(RunId, uint64_t)> reach;
   const Signal& stored;
+  // Whether the plant is on that run, and nothing is held from that position on. `stored` tells of its end.
+  std::function<bool(RunId, uint64_t)> at_end = [](RunId, uint64_t) { return false; };
 };
 
 // Answers `first`. If a FrameStream sent it, this answers all that follow too, until the connection ends.

@@ -22,7 +22,8 @@ enum RequestType : uint8_t {
   kSeed = 9,
   kPresence = 10,
   kHistory = 11,
-  kExpress = 12
+  kExpress = 12,
+  kWatch = 14
 };
 
 void WriteTestimony(ByteWriter& out, const std::optional<Testimony>& testimony) {
@@ -65,6 +66,29 @@ std::vector<RunSummary> ReadRuns(ByteReader& in) {
   return runs;
 }
 
+void WriteDescribe(ByteWriter& out, const DescribeRequest& describe) {
+  out.Text(describe.mirror);
+  describe.offset.Write(out);
+  out.U8(describe.needs_copy);
+  describe.roll.Write(out);
+  for (const auto& [mirror, position, silence] : describe.mirrors) {
+    out.Text(mirror);
+    out.U64(position);
+    out.Span(silence);
+  }
+}
+
+// Reads to the end. Nothing if a name is too long.
+std::optional<DescribeRequest> ReadDescribe(ByteReader& in) {
+  DescribeRequest describe{in.Text(), ClockOffset::Read(in), in.U8() != 0, Roll::Read(in)};
+  size_t longest = describe.mirror.size();
+  while (in.ok() && !in.rest().empty()) {
+    describe.mirrors.push_back({in.Text(), in.U64(), in.Span()});
+    longest = std::max(longest, describe.mirrors.back().mirror.size());
+  }
+  return longest <= kMaxNameSize ? std::optional(std::move(describe)) : std::nullopt;
+}
+
 }  // namespace
 
 void Shown::Write(ByteWriter& out) const {
@@ -88,15 +112,12 @@ Bytes EncodeRequest(const Request& request) {
   out.U8(kVersion);
   if (const auto* describe = std::get_if<DescribeRequest>(&request)) {
     out.U8(kDescribe);
-    out.Text(describe->mirror);
-    describe->offset.Write(out);
-    out.U8(describe->needs_copy);
-    describe->roll.Write(out);
-    for (const auto& [mirror, position, silence] : describe->mirrors) {
-      out.Text(mirror);
-      out.U64(position);
-      out.Span(silence);
-    }
+    WriteDescribe(out, *describe);
+  } else if (const auto* watch = std::get_if<WatchRequest>(&request)) {
+    out.U8(kWatch);
+    out.Span(watch->span);
+    out.U64(watch->seen);
+    WriteDescribe(out, watch->describe);
   } else if (const auto* fetch = std::get_if<FetchRequest>(&request)) {
     out.U8(kFetch);
     out.U64(fetch->run);
@@ -110,12 +131,13 @@ Bytes EncodeRequest(const Request& request) {
       out.U32(fetch->statement->receivers);
     }
     if (fetch->forwarded || fetch->scouting || fetch->waiting_until != 0 || !fetch->builder.empty() ||
-        fetch->mode != FetchRequest::Mode::kPlain) {
+        fetch->mode != FetchRequest::Mode::kPlain || fetch->linger != 0s) {
       out.U8(fetch->forwarded);
       out.U8(fetch->scouting);
       out.U64(fetch->waiting_until);
       out.Text(fetch->builder);
       out.U8(static_cast<uint8_t>(fetch->mode));
+      out.Span(fetch->linger);
     }
   } else if (const auto* offer = std::get_if<ImportRequest>(&request)) {
     out.U8(kImport);
@@ -149,14 +171,13 @@ Result<Request> ParseRequest(ByteView bytes) {
   }
   std::optional<Request> request;
   switch (in.U8()) {
-    case kDescribe: {
-      DescribeRequest describe{in.Text(), ClockOffset::Read(in), in.U8() != 0, Roll::Read(in)};
-      size_t longest = describe.mirror.size();
-      while (in.ok() && !in.rest().empty()) {
-        describe.mirrors.push_back({in.Text(), in.U64(), in.Span()});
-        longest = std::max(longest, describe.mirrors.back().mirror.size());
-      }
-      if (longest <= kMaxNameSize) request = std::move(describe);
+    case kDescribe:
+      if (auto describe = ReadDescribe(in)) request = std::move(*describe);
+      break;
+    case kWatch: {
+      const Duration span = in.Span();
+      const uint64_t seen = in.U64();
+      if (auto describe = ReadDescribe(in)) request = WatchRequest{span, seen, std::move(*describe)};
       break;
     }
     case kFetch: {
@@ -167,6 +188,7 @@ Result<Request> ParseRequest(ByteView bytes) {
       fetch.waiting_until = in.rest().empty() ? 0 : in.U64();
       if (!in.rest().empty()) fetch.builder = in.Text();
       if (!in.rest().empty()) fetch.mode = static_cast<FetchRequest::Mode>(in.U8());
+      if (!in.rest().empty()) fetch.linger = in.Span();
       if (fetch.mode > FetchRequest::Mode::kOnward) break;
       if (fetch.builder.size() <= kMaxNameSize &&
           (!fetch.statement || fetch.statement->mirror.size() <= kMaxNameSize))
@@ -206,7 +228,7 @@ Result<Request> ParseRequest(ByteView bytes) {
     default:
       break;
   }
-  if (!request || !in.ok()) return Fail("a request is malformed");
+  if (!request || !in.ok()) return Fail(kMalformedRequest);
   return std::move(*request);
 }
 
@@ -281,11 +303,15 @@ void Catalog::TakeBeacons(const BeaconTracker& tracker, Instant now) {
   for (const HeardBeacon& other : tracker.Others(now)) take(other);
 }
 
-void Catalog::OfferBeacons(BeaconTracker& tracker, Instant now, WallTime wall, Duration slack) const {
+bool Catalog::OfferBeacons(BeaconTracker& tracker, Instant now, WallTime wall, Duration slack) const {
   tracker.Learn(offset);
   tracker.Learn(roll);
-  for (const Heard& heard : beacons)
-    tracker.Offer(heard.beacon, now - heard.age, wall - heard.age, heard.held_up, slack);
+  bool news = false;
+  for (const Heard& heard : beacons) {
+    news |= tracker.Offer(heard.beacon, now - heard.age, wall - heard.age, heard.held_up, slack) ==
+            BeaconTracker::Outcome::kNew;
+  }
+  return news;
 }
 
 Bytes Catalog::Encode() const {
@@ -333,6 +359,23 @@ Result<Catalog> Catalog::Parse(ByteView bytes) {
   catalog.runs = ReadRuns(in);
   if (!in.ok()) return Fail("a catalog is cut short");
   return catalog;
+}
+
+Bytes WatchPart::Encode() const {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.U8(last);
+  out.U64(seen);
+  out.Span(waited);
+  out.Raw(catalog.Encode());
+  return bytes;
+}
+
+Result<WatchPart> WatchPart::Parse(ByteView bytes) {
+  ByteReader in(bytes);
+  WatchPart part{in.U8() != 0, in.U64(), in.Span()};
+  part.catalog = TRY(Catalog::Parse(in.rest()));
+  return part;
 }
 
 Bytes EncodeRunIds(const std::vector<RunId>& runs) {

@@ -56,6 +56,13 @@ struct DescribeRequest {
   std::vector<MirrorPlace> mirrors;
 };
 
+// Asks for a Catalog with each beacon that comes within `span`, as WatchParts.
+struct WatchRequest {
+  Duration span{};
+  uint64_t seen = 0;  // As in the last part that the asker has had.
+  DescribeRequest describe;
+};
+
 // Asks for frames of a run, in order from the one that holds `from`, up to `until`, a hole or a few
 // megabytes.
 struct FetchRequest {
@@ -81,6 +88,9 @@ struct FetchRequest {
     kOnward,  // A lease that leaves out what the one before it has sent.
   };
   Mode mode = Mode::kPlain;
+  // The wait may last this long in all, for as long as the plant is on this run and nothing lies beyond
+  // `from`.
+  Duration linger{};
   uint64_t sent_to = 0;  // The receiver sets it: the frames before it are on their way to the asker.
 };
 
@@ -148,8 +158,12 @@ struct ExpressReply {
   static Result<ExpressReply> Parse(ByteView bytes);
 };
 
-using Request = std::variant<DescribeRequest, FetchRequest, ImportRequest, SeedRequest, DigestRequest,
-                             UpkeepRequest, PresenceRequest, MoveOnRequest, HistoryRequest, ExpressRequest>;
+using Request =
+    std::variant<DescribeRequest, FetchRequest, ImportRequest, SeedRequest, DigestRequest, UpkeepRequest,
+                 PresenceRequest, MoveOnRequest, HistoryRequest, ExpressRequest, WatchRequest>;
+
+// How a node also refuses a kind of request that its release does not know.
+inline constexpr const char* kMalformedRequest = "a request is malformed";
 
 Bytes EncodeRequest(const Request& request);
 Result<Request> ParseRequest(ByteView bytes);
@@ -176,11 +190,23 @@ struct Catalog {
   const RunSummary* Find(RunId run) const;
   uint64_t EvictedOf(RunId run) const { return evicted.contains(run) ? evicted.at(run) : 0; }
   void TakeBeacons(const BeaconTracker& tracker, Instant now);
-  // Passes on the offset, the roll, and the beacons as of when they came off the fibre.
-  void OfferBeacons(BeaconTracker& tracker, Instant now, WallTime wall, Duration slack = {}) const;
+  // Passes on the offset, the roll, and the beacons as of when they came off the fibre. Returns whether one
+  // of them is now the tracker's latest.
+  bool OfferBeacons(BeaconTracker& tracker, Instant now, WallTime wall, Duration slack = {}) const;
 
   Bytes Encode() const;
   static Result<Catalog> Parse(ByteView bytes);
+};
+
+// One message of the reply to a watch.
+struct WatchPart {
+  bool last = true;
+  uint64_t seen = 0;  // The receiver's count of the news that the catalog has.
+  Duration waited{};  // From when the receiver read the request, until it began on the catalog.
+  Catalog catalog;
+
+  Bytes Encode() const;
+  static Result<WatchPart> Parse(ByteView bytes);
 };
 
 // What a mirror is doing about its own files, so that its siblings need not all do the same at once.

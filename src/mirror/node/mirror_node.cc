@@ -5,10 +5,10 @@
 #include <csignal>
 
 #include "base/resident_code.h"
-#include "base/units.h"
-#include "link/channel/client.h"
+#include "link/channel/catalog_stream.h"
 #include "link/channel/server.h"
 #include "link/plants/primary_clock.h"
+#include "mirror/node/mirror_status.h"
 #include "mirror/node/real_machine.h"
 #include "mirror/node/shared_memory.h"
 #include "mirror/node/transfers.h"
@@ -20,26 +20,17 @@
 namespace pgdiode {
 namespace {
 
+constexpr Duration kStepAtRest = 1s;
+
 std::vector<std::string> Names(const std::vector<Endpoint>& endpoints) {
   std::vector<std::string> names(endpoints.size());
   std::transform(endpoints.begin(), endpoints.end(), names.begin(), std::mem_fn(&Endpoint::Text));
   return names;
 }
 
-void AddProof(const Prover::Report& report, Json& status) {
-  for (const std::string& warning : report.warnings) status["warnings"].push_back(warning);
-  Json& files = status["files"];
-  if (!report.undisputed) files["checked"] = false;
-  const std::optional<ProofNotes::Proof>& proof = report.proof;
-  files["proved_at"] = proof ? Json(FormatTime(proof->at)) : Json();
-  files["proved_seconds_ago"] = proof ? Json(std::max(0.0, Seconds(WallNow() - proof->at))) : Json();
-  files["proved_by"] = proof ? Json(proof->by_plant ? "plant" : "siblings") : Json();
-  files["proved_pages"] = proof ? proof->pages : 0;
-}
-
 class MirrorNode final : public Node {
  public:
-  explicit MirrorNode(MirrorConfig config) : config_(std::move(config)), machine_(config_) {}
+  explicit MirrorNode(MirrorConfig config) : config_(std::move(config)), machine_(config_, lull_, news_) {}
 
   Result<> Start(const MirrorArchives& archives) {
     TRY(machine_.CheckPostgres());
@@ -59,18 +50,18 @@ class MirrorNode final : public Node {
                                               std::bind_front(&VaultKeeper::KeepSince, vault_.get())});
     }
     machine_.Serve(lifecycle_->context(), vault_.get());
-    prover_.emplace(config_, *lifecycle_, machine_.early_digests());
+    prover_.emplace(config_, *lifecycle_, machine_.early_digests(), lull_);
     if (config_.channel) {
       server_ = TRY(ChannelServer::Start(*config_.channel, *config_.keys.channel,
                                          std::bind_front(&MirrorNode::Answer, this)));
     }
     NoteFingerprint();
-    Tick();
+    Check();
     for (size_t index = 0; index < config_.receivers.size(); ++index) {
       threads_.Start("describe", [this, index](const std::stop_token& stop) { Watch(index, stop); });
     }
     threads_.Start("manage", [this](const std::stop_token& stop) {
-      while (Sleep(lifecycle_->Step(), stop)) {
+      for (Lull::Sleeper sleeper(lull_, stop); sleeper.Sleep(lifecycle_->Step(), kStepAtRest);) {
       }
     });
     threads_.Start("prove-siblings", std::bind_front(&Prover::CompareWithSiblings, &*prover_));
@@ -87,18 +78,32 @@ class MirrorNode final : public Node {
           stop);
     });
     if (history_) threads_.Start("history", std::bind_front(&history::Keeper::Run, &*history_));
-    threads_.Every("certificate", 1s, [this] { NoteFingerprint(); });
+    if (config_.standby.tls.own.empty()) threads_.Every("certificate", 1s, [this] { NoteFingerprint(); });
     threads_.Start("notes", std::bind_front(&MirrorNode::SaveNotes, this));
-    threads_.Every("state", Lifecycle::kTick, [this] { Tick(); });
+    threads_.Start("state", std::bind_front(&MirrorNode::KeepChecking, this));
     return {};
   }
 
   Json Status() override {
-    auto [status, at] = status_.Get();
-    return Aged(std::move(status), Now() - at);
+    const std::shared_ptr<const SelfCheck> check = FreshCheck();
+    Json status = check->Status(config_);
+    status["tls_fingerprint"] = fingerprint_.Get();
+    if (vault_) vault_->Describe(status);
+    if (history_) history_->Describe(status);
+    moments_->Describe(status);
+    return Aged(std::move(status), Now() - check->at);
   }
 
   Result<> Act(const std::string& command) override {
+    Result<> outcome = Obey(command);
+    news_.Notify();
+    return outcome;
+  }
+
+  void RestartInTurn(bool wanted) override { *config_.standby.retire = wanted; }
+
+ private:
+  Result<> Obey(const std::string& command) {
     if (command == kOpenCommand) {
       lifecycle_->Overrule();
       return {};
@@ -111,17 +116,14 @@ class MirrorNode final : public Node {
     return StoreCommand([this] { return lifecycle_->WriteNotes(); });
   }
 
-  void RestartInTurn(bool wanted) override { *config_.standby.retire = wanted; }
-
- private:
   void Watch(size_t index, const std::stop_token& stop) {
-    ReceiverClient client(config_.receivers[index], *config_.keys.channel, stop);
+    CatalogStream stream(config_.receivers[index], *config_.keys.channel, stop);
+    const auto question = [this] { return lifecycle_->Question(); };
     do {
-      const Instant asked = Now();
-      auto catalog = client.Describe(lifecycle_->Question());
+      auto [asked, catalog] = stream.Next(question, /*pushed=*/lull_.at_rest());
       if (stop.stop_requested()) return;
-      lifecycle_->Hear(index, asked, std::move(catalog));
-    } while (Sleep(Lifecycle::kDescribeInterval, stop));
+      if (lifecycle_->Hear(index, asked, std::move(catalog))) news_.Notify();
+    } while (stream.pushing() || Sleep(Lifecycle::kDescribeInterval, stop));
   }
 
   Result<> Answer(const Request& request, Channel& channel, Spool::Cursor& cursor,
@@ -156,12 +158,12 @@ class MirrorNode final : public Node {
     return presence;
   }
 
-  // Tick() tells of changes. The timer is for a write that has failed.
+  // Check() tells of changes. The timer is for a write that has failed, here or on another thread.
   void SaveNotes(const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       const uint64_t seen = notes_changed_.count();
-      lifecycle_->SaveNotes();
-      notes_changed_.Wait(seen, Now() + 500ms, stop);
+      const bool saved = lifecycle_->SaveNotes();
+      notes_changed_.Wait(seen, Now() + (saved && lull_.at_rest() ? 5s : 500ms), stop);
     }
   }
 
@@ -170,79 +172,64 @@ class MirrorNode final : public Node {
     if (auto fingerprint = Fingerprint(config_.standby.tls)) fingerprint_.Set(std::move(*fingerprint));
   }
 
-  void Tick() {
-    const Instant now = Now();
-    const Lifecycle::Report told = lifecycle_->Tick();
-    const auto& [health, outlook, report, building] = told;
-    health_log_.Note(health);
+  // Nothing but its speed depends on `news_`: the next check has a deadline, and the state an expiry.
+  void KeepChecking(const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const uint64_t seen = news_.count();
+      const Instant next = Check();
+      const Instant earliest = Now() + Lifecycle::kTick;
+      if (next > earliest) news_.Wait(seen, next, stop);
+      if (Now() < earliest) Sleep(earliest - Now(), stop);
+    }
+  }
+
+  // Returns when the next is due.
+  Instant Check() {
+    const auto check = std::make_shared<SelfCheck>(SelfCheck{Now(), lifecycle_->Tick()});
+    const Lifecycle::Report& told = check->lifecycle;
+    health_log_.Note(told.health);
     const std::pair notes(lifecycle_->notes(), lifecycle_->context().sources.roll());
     if (std::exchange(last_notes_, notes) != notes) notes_changed_.Notify();
-    const Prover::Report proof = prover_->Tick(report && report->standby.damage);
-    const bool open = report && report->standby.open;
+    check->proof = prover_->Tick(told.current && told.current->standby.damage);
+    check->trouble = lifecycle_->context().troubles.Text();
+    if (const auto data_from = check->DataFrom())
+      check->clock_back_quiet = clock_repeats_.Note(*data_from, check->at);
     phase_by_status_ = told.phase();
     // The process ends as at any stop, and its service manager starts it again.
-    if (*config_.standby.retire && !(report && report->standby.admitting)) kill(getpid(), SIGTERM);
+    if (*config_.standby.retire && !(told.current && told.current->standby.admitting))
+      kill(getpid(), SIGTERM);
+    lull_.Set(told.at_rest);
+    last_check_.Set(check);
+    checked_.Notify();
+    return told.next_tick;
+  }
 
-    Json status = StatusOf(config_.keys, health);
-    status["name"] = config_.name;
-    status["mirror_role"] = config_.standby.role == StandbyConfig::kLive ? "live" : "audit";
-    status["listen"] = Endpoint{config_.standby.host, config_.standby.port}.Text();
-    status["tls_fingerprint"] = fingerprint_.Get();
-    status["open"] = open;
-    status["closed_because"] = report ? report->closed_because : "it has no database yet";
-    status["trouble"] = lifecycle_->context().troubles.Text();
-    if (report) {
-      status["run"] = FormatRun(report->log.run);
-      status["timeline"] = report->log.tip.point.timeline;
-      status["received_lsn"] = FormatLsn(report->log.tip.point.lsn);
-      status["replayed_lsn"] = FormatLsn(report->standby.replayed);
-      std::optional<WallTime> data_from = report->standby.replayed_time;
-      // A standby that starts from the plant's shutdown replays no commit.
-      const Tip& tip = report->log.tip;
-      if (!data_from && tip.record_end != 0 && report->standby.replayed >= tip.record_end)
-        data_from = tip.time;
-      status["data_from_ms"] = data_from ? Json(data_from->time_since_epoch() / 1ms) : Json();
-      const auto quiet = data_from ? clock_repeats_.Note(*data_from, now) : std::nullopt;
-      status["clock_back_quiet_seconds"] = quiet ? Json(Seconds(*quiet)) : Json();
-      status["lag_seconds"] = report->current ? Json(Seconds(now - report->current->at)) : Json();
-      status["current_as_of"] = report->current ? Json(FormatTime(report->current->plant_time)) : Json();
-      status["warnings"] = report->standby.warnings;
-      if (const StandbyStatus& standby = report->standby; standby.version != 0) {
-        const auto text = [](int version) { return fmt::format("{}.{}", version / 10000, version % 10000); };
-        status["postgres_version"] = text(standby.version);
-        status["plant_postgres_version"] = text(standby.plant_version);
-        status["sender_version"] = standby.sender_version.empty() ? "0.4.0 or older" : standby.sender_version;
-      }
-      status["fast_replay"] = report->standby.slow_because.empty();
-      status["slow_because"] = report->standby.slow_because;
-      const auto scrubbed = report->standby.scrubbed_at;
-      status["files"] = {
-          {"checked", report->standby.checked},
-          {"scrubbed_at", scrubbed ? Json(FormatTime(*scrubbed)) : Json()},
-          {"scrubbed_seconds_ago", scrubbed ? Json(std::max(0.0, Seconds(WallNow() - *scrubbed))) : Json()}};
-      AddProof(proof, status);
-    }
-    if (building)
-      status["building"] = {{"doing", building->doing},
-                            {"bytes", building->bytes},
-                            {"estimated_bytes", building->estimated_bytes}};
-    if (vault_) vault_->Describe(status);
-    moments_->Describe(status);
-    if (history_) history_->Describe(status);
-    status["receivers_answering"] = outlook.answering;
-    status["plant"] = ToJson(outlook.heard, now);
-    status_.Set({std::move(status), now});
+  // If the mirror has slept since its last check, it is woken for a new one.
+  std::shared_ptr<const SelfCheck> FreshCheck() {
+    const uint64_t seen = checked_.count();
+    const std::shared_ptr<const SelfCheck> last = last_check_.Get();
+    const Instant now = Now();
+    if (!last->lifecycle.at_rest || now - last->at <= Lifecycle::kTick) return last;
+    news_.Notify();
+    checked_.Wait(seen, now + Lifecycle::kTick);
+    // Its sleep does not count towards being stuck.
+    if (Now() - last->at >= kStatusLifetime - Lifecycle::kTick)
+      checked_.Wait(seen, last->lifecycle.next_tick + kStatusLifetime - Lifecycle::kTick);
+    return last_check_.Get();
   }
 
   const MirrorConfig config_;
   std::atomic<Presence::Phase> phase_by_status_ = Presence::kReturning;
+  Signal news_;                         // For Check().
+  Lull lull_;                           // As its last report says.
   std::unique_ptr<VaultKeeper> vault_;  // Outlives the databases whose WAL it stores.
   std::optional<history::Keeper> history_;
   std::unique_ptr<moments::Pool> moments_;
   RealMachine machine_;
   std::unique_ptr<Lifecycle> lifecycle_;
   std::optional<Prover> prover_;
-  Guarded<std::pair<Json, Instant>> status_;
+  Guarded<std::shared_ptr<const SelfCheck>> last_check_;
+  Signal checked_;
   Guarded<std::string> fingerprint_;
   HealthLog health_log_;
   std::pair<MirrorNotes, Roll> last_notes_;

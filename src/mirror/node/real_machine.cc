@@ -53,6 +53,7 @@ Result<std::unique_ptr<Standby>> RealMachine::StartStandby(const Path& pgdata, c
   StandbyConfig config = config_.standby;
   config.pgdata = pgdata;
   config.layout = branch.layout;
+  config.on_change = [this] { news_.Notify(); };
   if (!for_readers) config.port = 0;
   if (for_readers) {
     config.peers = &siblings_;
@@ -96,9 +97,14 @@ std::unique_ptr<Activity> RealMachine::StartPulls(FrameSink& sink) {
     services->threads.Start("pull", [this, index, &sink, lead](const std::stop_token& stop) {
       FrameStream stream(config_.receivers[index], *config_.keys.channel, *lead, index, stop);
       Pull pull(*context_, index, sink);
-      const FrameStream::Next next = [&] { return pull.Next(); };
+      const FrameStream::Next next = [&] {
+        std::optional<FetchRequest> request = pull.Next();
+        if (request && request->wait > 0s && lull_.at_rest()) request->linger = FrameStream::kLongestLinger;
+        return request;
+      };
       const FrameStream::Take take = [&](const FetchRequest& request, const auto& frames) {
         pull.Take(request, frames);
+        if (frames && !frames->empty()) news_.Notify();
         return !pull.failed();
       };
       while (!stop.stop_requested()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/lull.h"
 #include "mirror/lifecycle.h"
 #include "mirror/node/assembly.h"
 #include "mirror/node/siblings.h"
@@ -13,7 +14,9 @@ class VaultKeeper;
 // This machine's threads, sockets, clocks and PostgreSQL, for a mirror's lifecycle.
 class RealMachine final : public Machine {
  public:
-  explicit RealMachine(const MirrorConfig& config) : config_(config) {}
+  // It notifies `news` of frames and of changes in a standby. All must outlive this.
+  RealMachine(const MirrorConfig& config, const Lull& lull, Signal& news)
+      : config_(config), lull_(lull), news_(news) {}
 
   // Mistakes that would otherwise show only once a base copy had come.
   Result<> CheckPostgres() const;
@@ -51,6 +54,8 @@ class RealMachine final : public Machine {
 
  private:
   const MirrorConfig& config_;
+  const Lull& lull_;
+  Signal& news_;
   Siblings siblings_{config_.siblings, *config_.keys.channel};
   const MirrorContext* context_ = nullptr;
   VaultKeeper* vault_ = nullptr;

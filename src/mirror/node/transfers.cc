@@ -130,7 +130,7 @@ Result<> BorrowDatabase(Channel& channel) {
   TRY(channel.Send(EncodeRequest(SeedRequest{})));
   const Result<Bytes> consent = channel.Receive();
   if (consent) return {};
-  if (consent.error().message != "a request is malformed") return Fail(consent.error());
+  if (consent.error().message != kMalformedRequest) return Fail(consent.error());
   return Fail(Error{"it runs a release that cannot send its database in pieces",
                     "upgrade it, or let this mirror build from the plant's base copy", kOldSibling});
 }

@@ -15,6 +15,7 @@ class Disputes {
   void Open(const Piece& piece);
   // Replay has copied a file with pages in doubt to `path`. What was said of the original holds for the copy.
   void Inherit(const std::string& path, const Intervals& pages);
+  bool empty() const { return disputes_.empty(); }
   bool Has(const Piece& piece) const { return disputes_.contains(piece); }
   bool Doubts(const Piece& piece) const { return Has(piece) && !disputes_.at(piece).doubted().empty(); }
 

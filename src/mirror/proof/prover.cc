@@ -8,6 +8,7 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kIdle = 250ms;  // Also between hearings, each of which reads a MiB on every mirror.
+constexpr Duration kIdleAtRest = 1s;
 constexpr Duration kSiblingRest = 1s;
 constexpr Duration kAnswerInBacklog = 100ms;  // So a sibling's pass reads 10 MB/s here at most.
 constexpr Duration kAfterFailedCopy = 10s;
@@ -94,11 +95,12 @@ class Prover::Pass {
   Instant next_save_ = Now() + kBetweenSaves;
 };
 
-Prover::Prover(const MirrorConfig& config, Lifecycle& lifecycle, EarlyDigestsSlot& early)
+Prover::Prover(const MirrorConfig& config, Lifecycle& lifecycle, EarlyDigestsSlot& early, Lull& lull)
     : config_(config),
       lifecycle_(lifecycle),
       context_(lifecycle.context()),
       early_(early),
+      lull_(lull),
       own_(lifecycle),
       state_({ProofNotes::Load(RealDisk(), config.data_dir).value_or(ProofNotes{})}) {
   state_.With([](State& state) {
@@ -195,6 +197,7 @@ Result<> Prover::Hear(const Piece& piece, SiblingPanel& panel, SiblingPanel::Who
     const Standing standing{config_.siblings.empty(), state.notes.yielded_at};
     return state.disputes.Hear(piece, ours, std::move(heard), standing, Now());
   });
+  lull_.Stir();
   TRY(WithholdDoubted());
   if (is_news && !verdict.in_doubt.empty()) TRY(QuestionCopiesOf(piece));
   // A new database would skip whatever halts this one. The page stays withheld.
@@ -240,14 +243,18 @@ void Prover::CompareWithSiblings(const std::stop_token& stop) {
       pass.emplace(*this, state_.With([](const State& state) { return state.notes; }));
     return pass->Step(panel);
   };
-  while (Sleep(std::min(step().value_or(Instant::max()), Now() + kIdle) - Now(), stop)) {
+  for (Lull::Sleeper sleeper(lull_, stop);;) {
+    const Duration until_due = step().value_or(Now() + kIdle) - Now();
+    const bool disputed = state_.With([](const State& state) { return !state.disputes.empty(); });
+    if (!sleeper.Sleep(std::min(until_due, kIdle), std::min(until_due, disputed ? kIdle : kIdleAtRest)))
+      return;
   }
 }
 
 void Prover::CompareWithCopies(const std::stop_token& stop) {
   SiblingPanel panel(config_, kSiblingRest, stop);
   std::pair<Lineage, RunId> done;
-  while (Sleep(kIdle, stop)) {
+  for (Lull::Sleeper sleeper(lull_, stop); sleeper.Sleep(kIdle, kIdleAtRest);) {
     const Result<OwnPages::Database> database = FollowDatabase();
     if (database && database->awaits_comparison) {
       context_.troubles.Note("comparison", CompareBeforeOpening(*database, panel, stop));
@@ -293,7 +300,7 @@ Result<> Prover::CompareBeforeOpening(const OwnPages::Database& database, Siblin
 }
 
 void Prover::CompareStagedDatabases(const std::stop_token& stop) {
-  while (Sleep(kIdle, stop)) {
+  for (Lull::Sleeper sleeper(lull_, stop); sleeper.Sleep(kIdle, 1h);) {
     if (!lifecycle_.staged_awaits_comparison()) continue;
     const Result<> compared = CompareStaged(stop);
     if (stop.stop_requested()) return;
@@ -374,7 +381,10 @@ Result<Evidence> Prover::Answer(const DigestRequest& request) {
   if (!request.disputed && own_.ReplayHasBacklog()) Sleep(kAnswerInBacklog, {});
   Evidence evidence = TRY(own_.Read(piece));
   evidence.mirror = config_.name;
-  if (request.disputed) state_.With([&](State& state) { state.disputes.Open(piece); });
+  if (request.disputed) {
+    state_.With([&](State& state) { state.disputes.Open(piece); });
+    lull_.Stir();
+  }
   return evidence;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/lull.h"
 #include "mirror/proof/disputes.h"
 #include "mirror/proof/early_digests.h"
 #include "mirror/proof/proof_notes.h"
@@ -12,7 +13,7 @@ namespace pgdiode {
 class Prover {
  public:
   // All must outlive this.
-  Prover(const MirrorConfig& config, Lifecycle& lifecycle, EarlyDigestsSlot& early);
+  Prover(const MirrorConfig& config, Lifecycle& lifecycle, EarlyDigestsSlot& early, Lull& lull);
 
   // Each needs a thread of its own, and returns on a stop request.
   void CompareWithSiblings(const std::stop_token& stop);
@@ -73,6 +74,7 @@ class Prover {
   Lifecycle& lifecycle_;
   const MirrorContext& context_;
   EarlyDigestsSlot& early_;
+  Lull& lull_;
   const OwnPages own_;
   std::atomic<bool> damaged_ = false;
   std::atomic<bool> pass_late_ = false;

@@ -38,14 +38,13 @@ Json StatusOf(const Keys& keys, const Health& health) {
 }
 
 Json Aged(Json status, Duration age) {
-  constexpr Duration kLifetime = 750ms;  // The strict port's limit in docs/readers.md counts on it.
   // These are upper bounds, so they go on growing between snapshots.
   for (const char* path : {"/lag_seconds", "/plant/heard_seconds_ago"}) {
     const Json::json_pointer field(path);
     if (status.contains(field) && status[field].is_number())
       status[field] = status[field].get<double>() + Seconds(age);
   }
-  if (age >= kLifetime) {
+  if (age >= kStatusLifetime) {
     status.update({{"state", StateName(State::kStale)},
                    {"cause", "stuck"},
                    {"reason", "this mirror has stopped checking itself"}});

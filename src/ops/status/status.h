@@ -13,6 +13,8 @@ Result<std::unique_ptr<HttpServer>> ServeStatus(const Endpoint& listen, std::fun
 
 // The fields that every node's status begins with.
 Json StatusOf(const Keys& keys, const Health& health);
+inline constexpr Duration kStatusLifetime =
+    750ms;  // The strict port's limit in docs/readers.md counts on it.
 // A mirror's status that was made `age` ago, as it stands now. One that is too old says `stale`.
 Json Aged(Json status, Duration age);
 // The plant side, as a beacon describes it.

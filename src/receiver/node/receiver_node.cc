@@ -5,6 +5,7 @@
 #include "base/disk_watch.h"
 #include "base/task.h"
 #include "base/turnstile.h"
+#include "link/channel/catalog_stream.h"
 #include "link/channel/frame_stream.h"
 #include "link/channel/server.h"
 #include "link/clocks/this_boot.h"
@@ -217,6 +218,10 @@ class ReceiverNode final : public Node {
       if (describe->mirror.empty()) NoteDecisions();  // It may be an operator's command.
       return channel.Send(catalog.Encode());
     }
+    if (const auto* watch = std::get_if<WatchRequest>(&request)) {
+      const auto describe = [&] { return receiver_->Describe(watch->describe, Now()); };
+      return ServeWatch(*watch, channel, describe, receiver_->beacons_heard(), stop);
+    }
     if (const auto* offer = std::get_if<ImportRequest>(&request)) {
       TRY(RunImport(*offer, channel, stop));
       return channel.Send({});
@@ -233,7 +238,7 @@ class ReceiverNode final : public Node {
     const FrameStore store{
         [&](const FetchRequest& wanted) { return receiver_->Fetch(wanted, cursor); },
         [&](RunId run, uint64_t from) { return ReachFrom(receiver_->spool().Held(run), from); },
-        receiver_->frames_stored()};
+        receiver_->frames_stored(), std::bind_front(&Receiver::IsAtEnd, receiver_.get())};
     return ServeFetch(*fetch, channel, store, stop);
   }
 

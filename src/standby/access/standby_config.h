@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <stop_token>
@@ -53,6 +54,8 @@ struct StandbyConfig {
   Peers* peers = nullptr;       // If there are any. They must outlive the standby.
   // While it is set, the standby stops in its turn and stays down, for a restart of pgdiode.
   std::shared_ptr<std::atomic<bool>> retire = std::make_shared<std::atomic<bool>>();
+  // It is told when the standby opens, closes, sticks or replays, and must not wait.
+  std::function<void()> on_change = [] {};
 };
 
 }  // namespace pgdiode
