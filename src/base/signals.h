@@ -1,6 +1,7 @@
 #pragma once
 
 #include <csignal>
+#include <functional>
 
 #include "base/clock.h"
 #include "base/result.h"
@@ -25,6 +26,14 @@ inline sigset_t BlockEndingSignalsAndHangup() {
   sigaddset(&signals, SIGHUP);
   CHECK(pthread_sigmask(SIG_BLOCK, &signals, nullptr) == 0);
   return signals;
+}
+
+// A signal with which other threads can end the calling thread's WaitForSignal(). One that comes first is
+// kept. Call it on that thread, which must outlive them.
+inline std::function<void()> AddNudge(sigset_t& signals) {
+  sigaddset(&signals, SIGURG);
+  CHECK(pthread_sigmask(SIG_BLOCK, &signals, nullptr) == 0);
+  return [thread = pthread_self()] { pthread_kill(thread, SIGURG); };
 }
 
 // Returns one of the blocked `signals`, or -1 if none comes in time.

@@ -35,7 +35,7 @@ void TcpServer::AcceptClients(const std::stop_token& stop) {
   const std::stop_callback on_stop(stop, [this] { shutdown(socket_.get(), SHUT_RD); });  // It ends poll().
   while (!stop.stop_requested()) {
     pollfd watched{.fd = socket_.get(), .events = POLLIN};
-    const bool waiting = poll(&watched, 1, 1000) > 0;
+    const bool waiting = poll(&watched, 1, 10'000) > 0;  // Then it frees the threads that have ended.
     clients.remove_if([](const Client& client) { return client.done.load(); });
     if (!waiting) continue;
     auto socket = std::make_shared<Fd>(accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));

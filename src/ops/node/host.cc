@@ -13,8 +13,12 @@ constexpr const char* kUndecided = "undecided";  // An Error::code.
 }  // namespace
 
 Host::Host(std::vector<Path> paths, const std::vector<Path>& files, const Loader& load,
-           const HostOptions& options)
-    : paths_(std::move(paths)), load_(load), options_(options), alone_(files.size() == 1 && files == paths_) {
+           const HostOptions& options, std::function<void()> wake)
+    : paths_(std::move(paths)),
+      load_(load),
+      options_(options),
+      wake_(std::move(wake)),
+      alone_(files.size() == 1 && files == paths_) {
   if (!alone_) AllowManyFiles();
   for (const Path& file : files) wanted_[file] = nullptr;
   StartMissing();
@@ -150,8 +154,10 @@ void Host::StartMissing() {
   const Tenant::PassOn pass_on = [this](const std::string& command, const auto& answer) {
     const auto obey = [this, command, answer] { answer(command == kReloadCommand ? Reload() : Confirm()); };
     commands_.With([&](auto& waiting) { waiting.push_back(obey); });
+    wake_();
   };
-  for (const auto& [file, setup] : wanted_) tenants_.try_emplace(file, file, setup, load_, pass_on, alone_);
+  for (const auto& [file, setup] : wanted_)
+    tenants_.try_emplace(file, file, setup, load_, pass_on, wake_, alone_);
 }
 
 }  // namespace pgdiode

@@ -9,8 +9,9 @@ namespace pgdiode {
 // The tenants of one process. It is for the main thread.
 class Host {
  public:
+  // Other threads call `wake` when Tend() has something to do.
   Host(std::vector<Path> paths, const std::vector<Path>& files, const Loader& load,
-       const HostOptions& options);
+       const HostOptions& options, std::function<void()> wake);
   Host(const Host&) = delete;
   Host& operator=(const Host&) = delete;
   ~Host();
@@ -35,6 +36,7 @@ class Host {
   const std::vector<Path> paths_;
   const Loader& load_;
   const HostOptions& options_;
+  const std::function<void()> wake_;
   const bool alone_;  // No reload can add a second.
   Setups wanted_;
   Guarded<std::vector<std::function<void()>>> commands_;

@@ -13,6 +13,7 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kTick = 250ms;
+constexpr Duration kIdleWait = 1s;  // For the schedule of spare memory. Tenants wake the main thread.
 constexpr Duration kStorePatience = 3s;
 
 // What all the threads of this process have used.
@@ -75,11 +76,12 @@ std::jthread WatchSiteTrouble() {
 Result<> RunNodes(const std::vector<Path>& paths, const Loader& load, const HostOptions& options) {
   const std::vector<Path> files = TRY(ListConfigFiles(paths));
   TuneAllocator(NodeArenas(files.size()));
-  const sigset_t signals = BlockEndingSignalsAndHangup();
+  sigset_t signals = BlockEndingSignalsAndHangup();
+  const std::function<void()> wake = AddNudge(signals);
   const std::jthread site_watch = WatchSiteTrouble();
-  Host host(paths, files, load, options);
+  Host host(paths, files, load, options, wake);
   SpareMemorySchedule spare_memory(options.spare_memory_kept, Now(), CpuTime(), files.size());
-  for (int signal = 0; signal != SIGINT && signal != SIGTERM; signal = WaitForSignal(signals, kTick)) {
+  for (int signal = 0; signal != SIGINT && signal != SIGTERM; signal = WaitForSignal(signals, kIdleWait)) {
     if (signal == SIGHUP) std::ignore = host.Reload();
     TRY(host.Tend());
     const auto verdict = spare_memory.Look(Now(), CpuTime(), ResidentBytes());

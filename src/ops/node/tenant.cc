@@ -37,15 +37,18 @@ std::shared_ptr<NodeSetup> NodeSetup::Read(const Path& file, const Loader& load)
   }
 }
 
-Tenant::Tenant(Path file, std::shared_ptr<NodeSetup> setup, const Loader& load, PassOn pass_on, bool alone)
+Tenant::Tenant(Path file, std::shared_ptr<NodeSetup> setup, const Loader& load, PassOn pass_on,
+               std::function<void()> on_end, bool alone)
     : file_(std::move(file)),
       load_(load),
       pass_on_(std::move(pass_on)),
+      on_end_(std::move(on_end)),
       alone_(alone),
       setup_(std::move(setup)),
       thread_(StartThread("node", [this](const std::stop_token& stop) {
         Supervise(stop);
         ended_ = true;
+        on_end_();
       })) {}
 
 std::optional<Result<>> Tenant::answer() const {
@@ -68,6 +71,7 @@ void Tenant::Supervise(const std::stop_token& stop) {
     NoteStart(outcome);
     answer_.Set({question, outcome});
     if (alone_) return;
+    on_end_();
     spdlog::error("{}. Trying again in {} s", outcome.error().Text(), Seconds(retry));
     for (const Instant due = Now() + retry;
          Now() < due && asked_.count() == question && !stop.stop_requested();) {

@@ -24,7 +24,9 @@ class Tenant {
   using PassOn = std::function<void(const std::string& command, std::function<void(const Result<>&)> answer)>;
 
   // It reads `file` if `setup` is null, and after each failure. One that is `alone` does not try again.
-  Tenant(Path file, std::shared_ptr<NodeSetup> setup, const Loader& load, PassOn pass_on, bool alone);
+  // It calls `on_end` when it has failed or stopped.
+  Tenant(Path file, std::shared_ptr<NodeSetup> setup, const Loader& load, PassOn pass_on,
+         std::function<void()> on_end, bool alone);
 
   void RequestStop() { thread_.request_stop(); }
   bool is_leaving() const { return thread_.get_stop_token().stop_requested(); }
@@ -69,6 +71,7 @@ class Tenant {
   const Path file_;
   const Loader& load_;
   const PassOn pass_on_;
+  const std::function<void()> on_end_;
   const bool alone_;
   Guarded<std::shared_ptr<NodeSetup>> setup_;
   Guarded<std::optional<Result<>>> first_start_;
