@@ -66,6 +66,8 @@ class DirectoryGuard {
   WaypointBoard& waypoints() const { return publisher().shared().waypoints(); }  // The same.
   // While it runs, with how far this start has replayed at least. Returns when to call again.
   Result<Instant> Work(Lsn replayed, const std::stop_token& stop);
+  // Once Work() has followed all WAL, and that has been replayed: when it next has a page to read.
+  Instant next_check() const { return scrubber_.ready_at(); }
   void NoteBacklog(bool backlog) { scrubber_.NoteBacklog(backlog); }
   Result<> Answer(const PageAlarm& alarm, const std::stop_token& stop);
   std::vector<PageAlarm> TakeAlarms() {

@@ -60,31 +60,55 @@ Digests FileDigests::Take(const Path& directory) {
   return Take(inside, root);
 }
 
+FileDigests::Stamp FileDigests::StampOf(const Walk::Entry& entry, const RootDirectory& root, bool& regular) {
+  struct stat file {};
+  if (stat(entry.link ? root.Locate(entry.path).c_str() : entry.path.c_str(), &file) != 0) file = {};
+  regular = S_ISREG(file.st_mode);
+  return {static_cast<int64_t>(file.st_ino), file.st_size, file.st_ctim.tv_sec, file.st_ctim.tv_nsec};
+}
+
 Digests FileDigests::Take(const Path& directory, const RootDirectory& root) {
-  const Path top = root.Locate(directory);
-  Digests digests;
+  Walk walk{root.Locate(directory)};
+  bool regular = false;
+  // This takes a fifth of the time of a walk.
+  const auto unchanged = [&](const Walk::Entry& entry) {
+    return StampOf(entry, root, regular) == entry.stamp;
+  };
+  if (last_ && last_->top == walk.top && std::ranges::all_of(last_->entries, unchanged))
+    return last_->digests;
+
+  // A file system's clock may be so coarse that a second change leaves a stamp as it was.
+  const int64_t settled = (WallNow() - 2s).time_since_epoch() / 1s;
+  bool reliable = true;
+  const auto note = [&](Walk::Entry entry) {
+    entry.stamp = StampOf(entry, root, regular);
+    reliable &= entry.stamp[2] < settled;
+    return walk.entries.emplace_back(std::move(entry)).stamp;
+  };
+  note({walk.top});
   std::error_code error;
-  for (std::filesystem::recursive_directory_iterator at(top, error), end; !error && at != end;
+  for (std::filesystem::recursive_directory_iterator at(walk.top, error), end; !error && at != end;
        at.increment(error)) {
-    const std::string name = at->path().native().substr((top / "").native().size());
+    const std::string name = at->path().native().substr((walk.top / "").native().size());
     // Time zones are there twice more: as they are, and with leap seconds, which PostgreSQL refuses.
     if (name == "posix" || name == "right") at.disable_recursion_pending();
-    struct stat file {};
     std::error_code gone;
-    const Path path = at->is_symlink(gone) ? root.Locate(directory / name) : at->path();
-    if (stat(path.c_str(), &file) != 0 || !S_ISREG(file.st_mode)) continue;
-    const std::array<int64_t, 4> stamp = {static_cast<int64_t>(file.st_ino), file.st_size,
-                                          file.st_ctim.tv_sec, file.st_ctim.tv_nsec};
+    const bool link = at->is_symlink(gone);
+    const Stamp stamp = note({link ? directory / name : at->path(), link});
+    if (!regular) continue;
     Known& known = known_[name];
     if (known.stamp != stamp) {
-      const Result<std::string> content = RealDisk().ReadFile(path);
+      const Result<std::string> content =
+          RealDisk().ReadFile(link ? root.Locate(directory / name) : at->path());
+      reliable &= content.has_value();
       if (!content) continue;
       const std::optional<std::string> essence = essence_(*content);
       known = {stamp, essence ? std::optional(DigestOf(name, *essence)) : std::nullopt};
     }
-    if (known.digest) digests[name] = *known.digest;
+    if (known.digest) walk.digests[name] = *known.digest;
   }
-  return digests;
+  last_ = reliable && !error ? std::optional(walk) : std::nullopt;
+  return walk.digests;
 }
 
 std::shared_ptr<const Digests> RecentDigests(const Path& directory, Duration age) {

@@ -40,13 +40,28 @@ class FileDigests {
   Digests Take(const Path& directory);
 
  private:
+  using Stamp = std::array<int64_t, 4>;  // It changes with the file. Zeros if there is none.
   struct Known {
-    std::array<int64_t, 4> stamp{};  // It changes with the file.
+    Stamp stamp{};
     std::optional<uint32_t> digest;
   };
+  // All that a walk has come by, directories too.
+  struct Walk {
+    struct Entry {
+      std::string path;
+      bool link = false;  // Its path is then inside the root.
+      Stamp stamp{};
+    };
+    Path top;
+    std::vector<Entry> entries;
+    Digests digests;
+  };
+
+  static Stamp StampOf(const Walk::Entry& entry, const RootDirectory& root, bool& regular);
 
   Essence essence_;
   std::map<std::string, Known> known_;
+  std::optional<Walk> last_;  // If nothing can change without changing one of its stamps.
 };
 
 // As FileDigests::Take(), at most `age` ago. The historians of a process share each reading. Thread-safe.

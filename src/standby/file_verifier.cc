@@ -14,7 +14,8 @@ namespace {
 constexpr Duration kPatienceForWal = 1min;
 constexpr Duration kPatienceAtStop = 3s;
 constexpr Duration kAfterTrouble = 1s;
-constexpr size_t kMaxAlarms = 100;  // Readers can raise as many as they like.
+constexpr Duration kIdlePause = 250ms;  // For what readers have found, which gives no signal.
+constexpr size_t kMaxAlarms = 100;      // Readers can raise as many as they like.
 
 }  // namespace
 
@@ -92,8 +93,12 @@ void FileVerifier::Release() {
 
 void FileVerifier::Run(const std::stop_token& stop) {
   for (std::vector<std::string> logged; !stop.stop_requested(); LogWarnings(logged)) {
+    const uint64_t seen = tap_.news().count();
+    const bool was_idle = IsIdle(tap_.Given());
+    Instant next_check;
     const Result<Instant> next = guard_.With([&](const auto& guard) {
       Result<Instant> worked = Work(*guard, stop);
+      next_check = guard->next_check();
       // After damage, `checks_reads` must not let a reader in.
       if (worked || worked.error().code != kDamaged)
         shared_.With([&](Shared& shared) { shared.summary = guard->summary(); });
@@ -105,8 +110,20 @@ void FileVerifier::Run(const std::stop_token& stop) {
       shared.trouble = next ? std::nullopt : std::optional(next.error());
       shared.has_worked = true;
     });
-    Sleep(next ? std::max<Duration>(*next - Now(), 100us) : kAfterTrouble, stop);
+    const Instant due = next ? std::max(*next, Now() + 100us) : Now() + kAfterTrouble;
+    if (next && was_idle && IsIdle(tap_.Given()))
+      tap_.news().Wait(seen, std::min(next_check, Now() + kIdlePause), stop);
+    if (Now() < due) Sleep(due - Now(), stop);
   }
+}
+
+bool FileVerifier::IsIdle(Lsn given) const {
+  return shared_.With([&](const Shared& shared) {
+    const DirectoryGuard::Summary& summary = shared.summary;
+    return shared.consistent && shared.replayed >= given && shared.alarms.empty() && summary.checks_reads &&
+           !summary.check_deferred && !summary.awaits_tags && summary.wrong_maps.empty() &&
+           (!shared.withheld || *shared.withheld == summary.withheld);
+  });
 }
 
 Result<Instant> FileVerifier::Work(DirectoryGuard& guard, const std::stop_token& stop) {
@@ -210,6 +227,7 @@ void FileVerifier::Withhold(const WithheldPages& seen, const WithheldPages& page
   shared_.With([&](Shared& shared) {
     if (shared.withheld.value_or(shared.summary.withheld) == seen) shared.withheld = pages;
   });
+  if (pages != seen) tap_.news().Notify();
 }
 
 bool FileVerifier::WithholdCopy(Lsn record) {

@@ -70,6 +70,7 @@ class FileVerifier {
 
   void Run(const std::stop_token& stop);
   Result<Instant> Work(DirectoryGuard& guard, const std::stop_token& stop);
+  bool IsIdle(Lsn given) const;
   void CollectAlarms(DirectoryGuard& guard);
   void LogWarnings(std::vector<std::string>& logged) const;
   // Calls `use(guard)`, which returns a Result, or fails if the files are not checked.

@@ -46,6 +46,8 @@ struct StandbyBoard {
   std::atomic<uint32_t> answered;
   std::atomic<bool> failing;  // The last try to answer met a failure of the disk.
 
+  std::atomic<uint64_t> page_writes;  // Counts them, so that the mirror need not list files to find none.
+
   // No reader begins a transaction before this nanosecond of CLOCK_MONOTONIC. 0 while it is their turn.
   std::atomic<int64_t> newcomers_wait_until;
   std::atomic<uint32_t> newcomers_let_in;  // Counts the times that such a wait has ended.

@@ -141,6 +141,10 @@ int OpenInStorage(const char* path, int flags, unsigned mode) {
   return OpenVerified(path, flags, mode);
 }
 
+void CountPageWrite() {
+  if (board != nullptr) ++board->page_writes;
+}
+
 bool IsNeedless(const char* path) {
   const std::string_view name = path;
   // A relcache init file may have been made from a catalog page that has been withheld since.

@@ -6,5 +6,6 @@ namespace pgdiode {
 int OpenInStorage(const char* path, int flags, unsigned mode);
 // Whether the server is to get /dev/null instead of that file, which it can do without.
 bool IsNeedless(const char* path);
+void CountPageWrite();
 
 }  // namespace pgdiode

@@ -10,6 +10,8 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kSlice = ReplicationSession::kSlice;
+// Once the standby has replayed all that it was sent, it has nothing to say unless it hangs up.
+constexpr Duration kIdleWait = 500ms;
 
 }  // namespace
 
@@ -31,6 +33,7 @@ class WalServer::Session final : public ReplicationSession {
 
   void NoteProgress(const ClientMessage& message) override {
     replayed_ = std::max(replayed_, message.replayed);
+    reported_ = message.replayed;
     options_.on_replayed(message.replayed);
     progress_.With([&](Progress& progress) {
       progress.flushed = message.flushed;
@@ -56,7 +59,8 @@ class WalServer::Session final : public ReplicationSession {
                      start, &rebuilds_);
     while (true) {
       TRY(Attend(0ms));
-      const auto chunk = TRY(feed_.Read(filter.position(), Now() + kKeepaliveInterval, stop_));
+      const Duration wait = record_end_ != 0 && reported_ >= record_end_ ? kIdleWait : kKeepaliveInterval;
+      const auto chunk = TRY(feed_.Read(filter.position(), Now() + wait, stop_));
       if (!chunk) continue;
       CHECK(chunk->start == filter.position());
       if (chunk->timeline > timeline) return EndTimeline(chunk->timeline, chunk->start);
@@ -119,6 +123,7 @@ class WalServer::Session final : public ReplicationSession {
   Timeline timeline_ = 0;
   Lsn record_end_ = 0;
   Lsn replayed_ = 0;
+  Lsn reported_ = 0;  // As replayed.
 };
 
 Result<std::unique_ptr<WalServer>> WalServer::Start(Options options, WalFeed& feed) {

@@ -17,6 +17,7 @@ Result<std::optional<WalFeed::Chunk>> WalTap::Read(Lsn from, Instant deadline, s
     kept.bytes += copy.bytes.size();
     kept.chunks.push_back(std::move(copy));
   });
+  news_.Notify();
   return chunk;
 }
 

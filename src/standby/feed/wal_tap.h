@@ -18,6 +18,9 @@ class WalTap final : public WalFeed, public WitnessWal {
 
   WalTap(WalFeed& feed, Path pgdata);
 
+  // For the checks to wait on. It is notified whenever Given() has grown.
+  Signal& news() { return news_; }
+
   End end() override { return feed_.end(); }
   std::string History(Timeline timeline) override { return feed_.History(timeline); }
   Result<std::optional<Chunk>> Read(Lsn from, Instant deadline, std::stop_token stop) override;
@@ -40,6 +43,7 @@ class WalTap final : public WalFeed, public WitnessWal {
   WalFeed& feed_;
   const Path pgdata_;
   Guarded<Kept> kept_;
+  Signal news_;
 };
 
 }  // namespace pgdiode

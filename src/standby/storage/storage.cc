@@ -57,7 +57,7 @@ Storage::Storage(Path pgdata, const WalLayout& layout, WalFeed& feed, WalMemory 
       given_before_(EndOfStandby(pgdata_)),
       memory_(std::move(memory)),
       noted_(given_before_),
-      write_back_(pgdata_) {}
+      write_back_(pgdata_, board_.page_writes) {}
 
 Result<std::unique_ptr<Storage>> Storage::Open(const Path& pgdata, const WalLayout& layout, WalFeed& feed,
                                                const std::stop_token& stop) {

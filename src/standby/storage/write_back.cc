@@ -13,6 +13,7 @@ namespace {
 
 // Neighbouring pages that are written meanwhile go in one request.
 constexpr Duration kRest = 2s;
+constexpr Duration kLongestRest = 30s;  // For files that are written other than page by page.
 // A standby with much to write cuts its rest short if the kernel may soon flush. A quiet one never looks.
 constexpr Duration kShortestRest = 100ms;
 constexpr Duration kBusyPass = 100ms;
@@ -45,17 +46,24 @@ bool KernelMaySoonFlush(std::istream&& vmstat) {
   return pages["nr_dirty"] * kMargin > pages["nr_dirty_background_threshold"];
 }
 
-WriteBack::WriteBack(Path pgdata)
+WriteBack::WriteBack(Path pgdata, const std::atomic<uint64_t>& page_writes)
     : pgdata_(std::move(pgdata)),
+      page_writes_(page_writes),
       thread_(StartThread("standby-write", [this](const std::stop_token& stop) { Run(stop); })) {}
 
 void WriteBack::Run(const std::stop_token& stop) {
   std::optional<FileStamps> before;
   Instant rested;
   Instant busy_until;
+  uint64_t writes = 0;
   for (Duration rest{}; Sleep(std::exchange(rest, kShortestRest), stop);) {
     if (Now() < rested && !KernelMaySoonFlush(std::ifstream("/proc/vmstat"))) continue;
     const Instant began = Now();
+    const uint64_t writes_before = std::exchange(writes, page_writes_.load());
+    if (before && writes == writes_before && began >= busy_until && began < rested + kLongestRest) {
+      rest = kRest;
+      continue;
+    }
     Result<FileStamps> files = ReadStamps(pgdata_);  // The checks of the files report a failure.
     const Duration for_listing = (Now() - began) * kRestPerListing;
     rest = std::max(kRest, for_listing);

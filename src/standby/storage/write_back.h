@@ -23,7 +23,8 @@ class WriteBack {
   static constexpr uint64_t kPieceBytes =
       1 << 20;  // 8 ms at 125 MiB/s, or 43 ms of single pages at 3,000 IOPS.
 
-  explicit WriteBack(Path pgdata);
+  // `page_writes` is that of the StandbyBoard.
+  WriteBack(Path pgdata, const std::atomic<uint64_t>& page_writes);
 
   // The kernel may report a failed write only once, and to us. So the server's own fsync proves nothing until
   // the pieces that were begun before it have ended well.
@@ -35,6 +36,7 @@ class WriteBack {
   void WriteFile(const Path& path, uint64_t bytes, const std::stop_token& stop);
 
   const Path pgdata_;
+  const std::atomic<uint64_t>& page_writes_;
   std::atomic<uint64_t> begun_ = 0;
   Signal ended_;  // Counts pieces.
   Guarded<Result<>> outcome_;
