@@ -178,7 +178,7 @@ void Receiver::Take(std::span<const ByteView> datagrams, Instant at, WallTime wa
 
 bool Receiver::Awaits(ByteView datagram) const {
   const Packet claimed = ClaimedPacket(datagram);
-  return claimed.type == PacketType::kBeacon ||
+  return claimed.type == PacketType::kBeacon || claimed.type == PacketType::kExpress ||
          (claimed.type == PacketType::kFragment && !spool_->Holds(claimed.range));
 }
 

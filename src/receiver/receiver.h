@@ -47,8 +47,8 @@ class Receiver {
 
   // Everything below is thread-safe.
 
-  // Whether a datagram with a key tag claims to be a beacon, or part of a live frame that is missing. Nothing
-  // else needs Take() at once. It never waits for the disk.
+  // Whether a datagram with a key tag claims to be a beacon, an express report, or part of a missing live
+  // frame. Nothing else needs Take() at once. It never waits for the disk.
   bool Awaits(ByteView datagram) const;
 
   // Solves one fountain range or blend, and returns false if none is ready. Several threads may do so at

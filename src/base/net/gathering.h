@@ -27,6 +27,8 @@ class Gathering {
     const Traffic& recent = this_second_.bytes > last_second_.bytes ? this_second_ : last_second_;
     // What comes in batches already would only be delayed.
     if (bytes_read == 0 || recent.bytes >= kJoinedBytes * recent.arrivals) return 0s;
+    // Nor is it worth a wake-up to end a pause in which nothing more is likely to come.
+    if (recent.arrivals < kLeastArrivals) return 0s;
     return std::min(longest_, FromSeconds(kBatchBytes / static_cast<double>(recent.bytes)));
   }
 
@@ -39,6 +41,7 @@ class Gathering {
   static constexpr double kBatchBytes = 48'000;  // 0.5 ms at 800 Mbit/s.
   static constexpr size_t kJoinedBytes = 12'000;
   static constexpr Duration kLongest = 10ms;
+  static constexpr size_t kLeastArrivals = 1s / kLongest;
   static constexpr double kFastestFill = 1e9;  // In bytes a second: 4 Gbit/s, which the kernel counts double.
 
   Duration longest_;

@@ -12,7 +12,8 @@ constexpr size_t kBatchCost = 256;  // Beside its datagrams.
 // A batch is dated by its first packet. A beacon that is dated too early makes all later ones look delayed.
 constexpr Duration kLongestBatch = 10ms;
 // Packets that are not urgent gather for this long, or until opening them would hold up one that is.
-constexpr Duration kLongestDoze = 50ms;
+// A beacon usually comes sooner.
+constexpr Duration kLongestDoze = 250ms;
 constexpr size_t kMostDozingBytes = 256'000;
 
 size_t Cost(ByteView datagram) { return datagram.size() + sizeof(uint16_t); }
@@ -31,7 +32,7 @@ Intake::Intake(UdpInlet inlet, size_t capacity)
 void Intake::Drain(const std::stop_token& stop) {
   Gathering gathering(inlet_.buffer_bytes());
   while (!stop.stop_requested()) {
-    inlet_.Wait(100ms);
+    inlet_.Wait(250ms);  // It also bounds how late a doze ends, and a stop.
     size_t bytes = 0;
     size_t arrivals = 0;
     Instant last;
