@@ -1,6 +1,7 @@
 #include "base/crypto/aead.h"
 
 #include <gtest/gtest.h>
+#include <openssl/hmac.h>
 
 #include <boost/algorithm/hex.hpp>
 #include <numeric>
@@ -79,6 +80,20 @@ TEST(SecretTest, DerivesAsHkdfWithSha256) {
   const Secret derived = Secret(Bytes(Secret::kSize)).Derive("purpose", AsBytes("salt"));
   EXPECT_EQ(boost::algorithm::hex_lower(std::string(AsText(derived.bytes()))),
             "a25558e63f4c0ab7f1f0f70e00b738b110a62ffe83608643fd15fd372c73265b");
+}
+
+TEST(SecretTest, DerivesAsOpenSslDoesWithASaltOfAnyLength) {
+  const auto hmac = [](ByteView key, ByteView message) {
+    Bytes mac(Secret::kSize);
+    HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), message.data(), message.size(), mac.data(),
+         nullptr);
+    return mac;
+  };
+  const Secret key = Secret::Random();
+  for (Bytes salt{1}; salt.size() < 200; salt.push_back(static_cast<uint8_t>(salt.size()))) {
+    const Secret derived = key.Derive("purpose", salt);
+    EXPECT_EQ(AsText(derived.bytes()), AsText(hmac(hmac(salt, key.bytes()), AsBytes("purpose\x01"))));
+  }
 }
 
 TEST(SecretTest, EachPurposeAndSaltDerivesItsOwnKey) {

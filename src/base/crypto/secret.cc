@@ -2,7 +2,7 @@
 
 #include <openssl/crypto.h>
 #include <openssl/rand.h>
-#include <sodium/crypto_auth_hmacsha256.h>
+#include <openssl/sha.h>
 #include <sys/random.h>
 
 #include <chrono>
@@ -33,6 +33,30 @@ __attribute__((target("rdrnd"))) uint64_t ProcessorsNumber() {
 uint64_t ProcessorsNumber() { return 0; }
 #endif
 
+// RFC 2104. These are OpenSSL's only calls for SHA-256 that do not allocate. libsodium's do not use the
+// processor's instructions for it, and take five times as long.
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
+void Hmac(ByteView key, std::initializer_list<ByteView> parts, std::span<uint8_t, SHA256_DIGEST_LENGTH> mac) {
+  std::array<uint8_t, SHA256_CBLOCK> pad{};
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> short_key{};
+  if (key.size() > pad.size()) key = {SHA256(key.data(), key.size(), short_key.data()), short_key.size()};
+  SHA256_CTX hash;
+  const auto pass = [&](uint8_t mask, std::initializer_list<ByteView> input) {
+    pad.fill(mask);
+    for (size_t i = 0; i < key.size(); ++i) pad[i] ^= key[i];
+    SHA256_Init(&hash);
+    SHA256_Update(&hash, pad.data(), pad.size());
+    for (const ByteView part : input) SHA256_Update(&hash, part.data(), part.size());
+    SHA256_Final(mac.data(), &hash);
+  };
+  pass(0x36, parts);
+  pass(0x5c, {mac});
+  OPENSSL_cleanse(pad.data(), pad.size());
+  OPENSSL_cleanse(&hash, sizeof hash);
+}
+#pragma GCC diagnostic pop
+
 }  // namespace
 
 Secret::Secret(ByteView bytes) {
@@ -52,12 +76,8 @@ Secret::~Secret() { OPENSSL_cleanse(bytes_.data(), bytes_.size()); }
 // long for each burst of packets. Even its HMAC calls malloc(), for which the link's thread must not wait.
 Secret Secret::Derive(std::string_view purpose, ByteView salt) const {
   const auto hmac = [](ByteView key, std::initializer_list<ByteView> parts) {
-    static_assert(kSize == crypto_auth_hmacsha256_BYTES);
-    crypto_auth_hmacsha256_state state;  // Its last step wipes it.
-    crypto_auth_hmacsha256_init(&state, key.data(), key.size());
-    for (const ByteView part : parts) crypto_auth_hmacsha256_update(&state, part.data(), part.size());
     Secret mac;
-    crypto_auth_hmacsha256_final(&state, mac.bytes_.data());
+    Hmac(key, parts, mac.bytes_);
     return mac;
   };
   const Secret extracted = hmac(salt.empty() ? Secret().bytes() : salt, {bytes()});

@@ -123,18 +123,19 @@ tl::expected<Packet, Rejection> PacketOpener::Open(ByteView datagram) {
   if (!WellFormed(packet, size)) return tl::unexpected(Rejection::kMalformed);
 
   auto session = std::ranges::find_if(sessions_, [&](const Session& s) { return s.Numbers(key_tag, id); });
-  std::optional<Aead> renewed;
-  if (session == sessions_.end() || session->id != id) renewed.emplace(SessionKey(*key, id));
-  if (!(renewed ? *renewed : session->aead)
+  const bool renewed = session == sessions_.end() || session->id != id;
+  if (renewed && trial_) trial_->Rekey(SessionKey(*key, id));
+  if (renewed && !trial_) trial_.emplace(SessionKey(*key, id));
+  if (!(renewed ? *trial_ : session->aead)
            .Open(counter, datagram.first(kHeaderSize), datagram.subspan(kHeaderSize),
                  MutableBytes(payload_).first(size))) {
     return tl::unexpected(Rejection::kBadSeal);
   }
   if (session == sessions_.end()) {
-    session = sessions_.insert(sessions_.end(), {key_tag, id, std::move(*renewed)});
+    session = sessions_.insert(sessions_.end(), {key_tag, id, *std::exchange(trial_, std::nullopt)});
   } else if (renewed) {
     session->id = id;
-    session->aead = std::move(*renewed);
+    std::swap(session->aead, *trial_);
   }
   const bool latest = session == sessions_.begin();
   if (!session->window.Admit(counter, latest)) {

@@ -111,6 +111,7 @@ class PacketOpener {
   uint64_t version_ = 0;  // Of the ring, when `in_force_` was taken from it.
   std::vector<KeyRing::Key> in_force_;
   std::list<Session> sessions_;  // The most recently heard comes first.
+  std::optional<Aead> trial_;    // Has a new key until a seal holds under it.
   uint64_t missed_before_ = 0;   // In sessions that are forgotten.
   size_t replayed_beacon_bytes_ = 0;
   std::array<uint8_t, kMaxSymbolSize> payload_{};
