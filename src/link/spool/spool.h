@@ -66,8 +66,18 @@ class Spool {
 
    private:
     friend class Spool;
-    SymbolRange last_;
-    uint64_t position_ = 0;  // After `last_`.
+    // Where a frame begins.
+    struct Mark {
+      uint64_t position = 0;
+      uint32_t symbol = 0;
+    };
+    // A mirror asks again for frames that are still on their way to it.
+    static constexpr size_t kMaxMarks = 64;
+
+    void Note(const FrameHeader& header);
+
+    SegmentId segment_;
+    std::vector<Mark> marks_;  // Around the last frames that were read, in order.
     std::shared_ptr<File> file_;
   };
   // The frame that holds `position`, or nothing if that is in a hole.

@@ -354,6 +354,22 @@ TEST_F(SpoolTest, StampsOnlyGrowAndOutliveARestart) {
   EXPECT_EQ(spool->Index(id).stamps.repaired, 9s);
 }
 
+TEST_F(SpoolTest, ACursorGoesBackAFewFramesWithoutWalkingThroughItsSegment) {
+  frames = run.Segment(300, 1);
+  Spool::Cursor cursor;
+  const auto bytes_to_read = [&](size_t index) {
+    const uint64_t before = disk.bytes_read();
+    const auto frame = spool->Read(1, frames[index].header().start, cursor).value();
+    EXPECT_EQ(Copy(frame.value().bytes()), Copy(frames[index].bytes()));
+    return disk.bytes_read() - before;
+  };
+  for (const Frame& frame : frames) ASSERT_TRUE(spool->Put(frame));
+  const uint64_t one = bytes_to_read(0);
+  for (size_t index = 1; index < frames.size(); ++index) EXPECT_EQ(bytes_to_read(index), one);
+  for (const size_t index : {299, 298, 260, 261}) EXPECT_EQ(bytes_to_read(index), one);
+  EXPECT_GT(bytes_to_read(100), one);
+}
+
 TEST_F(SpoolTest, ACursorOutlivesTheFileThatItRead) {
   Put({0});
   Spool::Cursor cursor;
