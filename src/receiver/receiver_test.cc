@@ -42,6 +42,27 @@ TEST_F(ReceiverTest, OnlyBeaconsAndFragmentsOfMissingFramesAreAwaited) {
   EXPECT_TRUE(receiver->Awaits(Sealed(sealer, {PacketType::kBeacon})));
 }
 
+TEST_F(ReceiverTest, WhateverEndsALingeringFetchWakesIt) {
+  const uint64_t end = frames[0].header().end;
+  Send({&frames[0], 1});
+  EXPECT_FALSE(receiver->IsAtEnd(1, end));
+  Send(TestBeacon(1, 1, wall()));
+  EXPECT_EQ(receiver->beacons_heard().count(), 1);
+  EXPECT_TRUE(receiver->IsAtEnd(1, end));
+
+  uint64_t seen = receiver->frames_stored().count();
+  Send({&frames[2], 1});
+  EXPECT_FALSE(receiver->IsAtEnd(1, end));
+  EXPECT_GT(receiver->frames_stored().count(), seen);
+  EXPECT_TRUE(receiver->IsAtEnd(1, frames[2].header().end));
+
+  seen = receiver->frames_stored().count();
+  Pass(200ms);
+  Send(TestBeacon(2, 1, wall()));
+  EXPECT_FALSE(receiver->IsAtEnd(1, frames[2].header().end));
+  EXPECT_GT(receiver->frames_stored().count(), seen);
+}
+
 TEST_F(ReceiverTest, ItBorrowsUpToTheSendersQuotaAndGivesBackWhatTheDiskNeeds) {
   constexpr uint64_t kOwn = 200'000;
   constexpr uint64_t kSenders = 2'000'000;

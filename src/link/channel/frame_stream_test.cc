@@ -32,7 +32,7 @@ class FrameStreamTest : public testing::Test {
       return frames;
     };
     const auto reach = [&](RunId, uint64_t) { return held.Get().back().header().end; };
-    return ServeFetch(fetch, channel, {read, reach, stored}, stop);
+    return ServeFetch(fetch, channel, {read, reach, stored, at_end}, stop);
   }
 
   void Add(size_t frames, uint32_t symbols = 2) {
@@ -61,6 +61,7 @@ class FrameStreamTest : public testing::Test {
   TestRun run;
   Guarded<std::vector<Frame>> held;
   Signal stored;
+  std::function<bool(RunId, uint64_t)> at_end = [](RunId, uint64_t) { return false; };
   std::atomic<bool> old_release = false;
   std::unique_ptr<ChannelServer> server;
   Lead lead;
@@ -110,6 +111,29 @@ TEST_F(FrameStreamTest, AnOnwardLeaseLeavesOutWhatIsOnItsWay) {
   Add(2);
   EXPECT_EQ(ask(Mode::kOnward), 2);
   EXPECT_EQ(ask(Mode::kLease), 5);
+}
+
+TEST_F(FrameStreamTest, AWaitLingersOnlyWhileNothingLiesAhead) {
+  std::atomic<int> looks = 0;
+  // The second look finds that it has ended, the third stores a frame, and later ones find no change.
+  at_end = [&](RunId, uint64_t) {
+    const int look = ++looks;
+    if (look == 1) stored.Notify();
+    if (look == 3) Add(1);
+    return look != 2;
+  };
+  const auto channel = Channel::Connect(address, key, {}).value();
+  const auto ask = [&](uint64_t from, Duration linger) {
+    EXPECT_TRUE(channel->Send(
+        EncodeRequest(FetchRequest{.run = 1, .from = from, .mode = Mode::kLease, .linger = linger})));
+    return ReplyPart::Parse(channel->Receive().value()).value();
+  };
+  EXPECT_TRUE(ask(0, 1s).second.empty());
+  ASSERT_EQ(looks, 2);
+  const auto [part, frames] = ask(0, 1s);
+  ASSERT_EQ(frames.size(), 1);
+  EXPECT_TRUE(part.last);
+  EXPECT_GE(ask(frames[0].header().end, 50ms).first.timing->waited, 50ms);
 }
 
 TEST_F(FrameStreamTest, EitherEndMayBeOfRelease051) {
