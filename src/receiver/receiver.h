@@ -140,6 +140,11 @@ class Receiver {
   Troubles& troubles() { return troubles_; }
 
  private:
+  static constexpr const char* kImportingName = "importing";
+  // Of the room that it has, fountain symbols may take a half and blends a quarter.
+  static constexpr uint64_t kRoomPerScratch = 2;
+  static constexpr uint64_t kRoomPerBlends = 4;
+
   Receiver(Disk& disk, ReceiverSettings settings, std::unique_ptr<Spool> spool, Reassembler reassembler,
            Unblender unblender, const KeyRing& link_key, const Verifier& verifier, Instant now);
 
