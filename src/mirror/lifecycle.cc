@@ -476,7 +476,8 @@ void Lifecycle::PlanRest(Report& report, Instant now) {
   const std::optional<Replica::Report>& current = report.current;
   const bool calm = same_runs && report.health.state == State::kLive && !report.building && !obstacle_ &&
                     !replaceable_on_disk_ && current->cleared && !current->log.lost && !current->log.pinned &&
-                    report.outlook.plants == Plants::kOne && report.outlook.others.empty();
+                    report.outlook.plants == Plants::kOne && report.outlook.others.empty() &&
+                    !sources_.waiting();
   if (!calm) stirred_at_ = now;
   report.at_rest = calm && now - stirred_at_ >= kCalmBeforeRest;
   const Instant then = now + kTickAtRest;

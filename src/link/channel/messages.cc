@@ -23,7 +23,7 @@ enum RequestType : uint8_t {
   kPresence = 10,
   kHistory = 11,
   kExpress = 12,
-  kWatch = 14
+  kWatch = 13
 };
 
 void WriteTestimony(ByteWriter& out, const std::optional<Testimony>& testimony) {
