@@ -28,13 +28,16 @@ bool Follows(const FetchRequest& request) {
 Result<std::vector<Frame>> AwaitFrames(const FetchRequest& request, const FrameStore& store, Instant deadline,
                                        const std::stop_token& stop) {
   const Instant latest = Now() + std::min(request.linger, FrameStream::kLongestLinger);
-  for (;;) {
+  for (bool reads = true;;) {
     const uint64_t seen = store.stored.count();
-    std::vector<Frame> frames = TRY(store.read(request));
+    std::vector<Frame> frames = reads ? TRY(store.read(request)) : std::vector<Frame>();
     if (!frames.empty() || stop.stop_requested()) return frames;
-    const Instant until = latest > deadline && store.at_end(request.run, request.from) ? latest : deadline;
+    const bool lingers = latest > deadline && store.at_end(request.run, request.from);
+    const Instant until = lingers ? latest : deadline;
     if (Now() >= until) return frames;
     store.stored.Wait(seen, until, stop);
+    // What is read counts as shown, and the asker may have died since. So it must ask again.
+    reads = !lingers || Now() < deadline;
   }
 }
 

@@ -113,14 +113,14 @@ TEST_F(FrameStreamTest, AnOnwardLeaseLeavesOutWhatIsOnItsWay) {
   EXPECT_EQ(ask(Mode::kLease), 5);
 }
 
-TEST_F(FrameStreamTest, AWaitLingersOnlyWhileNothingLiesAhead) {
+TEST_F(FrameStreamTest, AWaitLingersOnlyWhileNothingLiesAheadAndThenServesNothing) {
   std::atomic<int> looks = 0;
-  // The second look finds that it has ended, the third stores a frame, and later ones find no change.
+  // The second look finds that it has ended, the third stores a frame, and the fourth finds that.
   at_end = [&](RunId, uint64_t) {
     const int look = ++looks;
     if (look == 1) stored.Notify();
     if (look == 3) Add(1);
-    return look != 2;
+    return look != 2 && look != 4;
   };
   const auto channel = Channel::Connect(address, key, {}).value();
   const auto ask = [&](uint64_t from, Duration linger) {
@@ -130,9 +130,9 @@ TEST_F(FrameStreamTest, AWaitLingersOnlyWhileNothingLiesAhead) {
   };
   EXPECT_TRUE(ask(0, 1s).second.empty());
   ASSERT_EQ(looks, 2);
-  const auto [part, frames] = ask(0, 1s);
+  EXPECT_TRUE(ask(0, 1s).second.empty());
+  const std::vector<Frame> frames = ask(0, 1s).second;
   ASSERT_EQ(frames.size(), 1);
-  EXPECT_TRUE(part.last);
   EXPECT_GE(ask(frames[0].header().end, 50ms).first.timing->waited, 50ms);
 }
 

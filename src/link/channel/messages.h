@@ -88,7 +88,7 @@ struct FetchRequest {
     kOnward,  // A lease that leaves out what the one before it has sent.
   };
   Mode mode = Mode::kPlain;
-  // The wait may last this long in all, for as long as the plant is on this run and nothing lies beyond
+  // An empty reply may be held back this long in all, while the plant is on this run and nothing lies beyond
   // `from`.
   Duration linger{};
   uint64_t sent_to = 0;  // The receiver sets it: the frames before it are on their way to the asker.

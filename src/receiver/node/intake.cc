@@ -31,8 +31,8 @@ Intake::Intake(UdpInlet inlet, size_t capacity)
 
 void Intake::Drain(const std::stop_token& stop) {
   Gathering gathering(inlet_.buffer_bytes());
-  while (!stop.stop_requested()) {
-    inlet_.Wait(250ms);  // It also bounds how late a doze ends, and a stop.
+  for (Instant next = Now(); !stop.stop_requested();) {
+    inlet_.Wait(std::chrono::ceil<std::chrono::milliseconds>(std::max<Duration>(next - Now(), 0s)));
     size_t bytes = 0;
     size_t arrivals = 0;
     Instant last;
@@ -43,9 +43,13 @@ void Intake::Drain(const std::stop_token& stop) {
       Deal(datagram, arrived);
     });
     const Instant now = Now();
+    next = now + kLongestDoze;
     for (Queue* queue : queues_) {
       queue->Flush();
-      if (queue->wake_at_ > now) continue;
+      if (queue->wake_at_ > now) {
+        next = std::min(next, queue->wake_at_);
+        continue;
+      }
       queue->wake_at_ = Instant::max();
       queue->arrived_.Notify();
     }
