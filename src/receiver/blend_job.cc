@@ -39,7 +39,7 @@ void BlendHoles::Add(const Recipe::Part& part, const Intervals& held) {
   }
 }
 
-Result<Outcome> BlendJob::Run(Spool& spool, FrameCheck& check) const {
+Result<Outcome> BlendJob::Run(Spool& spool, const KeepFrame& keep) const {
   const size_t size = name.symbol_size;
   Bytes known(name.bytes());  // The sum of what is held.
   BlendHoles holes;
@@ -65,7 +65,7 @@ Result<Outcome> BlendJob::Run(Spool& spool, FrameCheck& check) const {
       const bool whole = places == lost.places();
       for (; !whole && range.count > 0 && !FrameAt(range, bytes); bytes = bytes.subspan(size))
         range = range.Part(range.first + 1, range.end());
-      if (!TRY(StoreFrames(range, bytes, {}, spool, check)) && whole) return Outcome::kBadFrames;
+      if (!TRY(StoreFrames(range, bytes, {}, keep)) && whole) return Outcome::kBadFrames;
     }
   }
   return Outcome::kRebuilt;

@@ -15,7 +15,7 @@ struct BlendJob {
   std::shared_ptr<File> scratch;  // Repair symbols, each after its id.
   uint32_t symbols = 0;
 
-  Result<SolveJob::Outcome> Run(Spool& spool, FrameCheck& check) const;
+  Result<SolveJob::Outcome> Run(Spool& spool, const KeepFrame& keep) const;
 };
 
 // What a blend's parts lack. A *place* is a symbol's number in the blend.

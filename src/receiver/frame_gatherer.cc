@@ -6,7 +6,7 @@ ByteView FrameGatherer::Gathered::Symbol(const Bytes& symbols, size_t index) con
   return ByteView(symbols).subspan(index * range_.symbol_size, range_.symbol_size);
 }
 
-Result<SolveJob::Outcome> FrameGatherer::Gathered::Store(Spool& spool, FrameCheck& check) {
+Result<SolveJob::Outcome> FrameGatherer::Gathered::Store(const KeepFrame& keep) {
   std::vector<uint32_t> missing;
   for (uint32_t id = 0; id < range_.count; ++id) {
     if (!held_[id]) missing.push_back(id);
@@ -15,8 +15,8 @@ Result<SolveJob::Outcome> FrameGatherer::Gathered::Store(Spool& spool, FrameChec
   repair.reserve(parity_ids_.size());
   for (const uint32_t id : parity_ids_) repair.push_back({id, Symbol(parity_, repair.size())});
   const bool whole = missing.empty() || ReedSolomonDecode(source_, range_.symbol_size, missing, repair);
-  return whole && TRY(StoreFrames(range_, source_, {}, spool, check)) ? SolveJob::Outcome::kRebuilt
-                                                                      : SolveJob::Outcome::kBadFrames;
+  return whole && TRY(StoreFrames(range_, source_, {}, keep)) ? SolveJob::Outcome::kRebuilt
+                                                              : SolveJob::Outcome::kBadFrames;
 }
 
 bool FrameGatherer::Add(const Packet& fragment) {

@@ -19,7 +19,7 @@ class FrameGatherer {
     explicit Gathered(const SymbolRange& range) : range_(range), source_(range.bytes()) {}
 
     // Rebuilds the frame, and stores it if its signature holds.
-    Result<SolveJob::Outcome> Store(Spool& spool, FrameCheck& check);
+    Result<SolveJob::Outcome> Store(const KeepFrame& keep);
     size_t parity() const { return parity_ids_.size(); }
 
    private:

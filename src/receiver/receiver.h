@@ -6,6 +6,7 @@
 #include "link/spool/space_limit.h"
 #include "receiver/copy_takers.h"
 #include "receiver/express_store.h"
+#include "receiver/frame_check.h"
 #include "receiver/frame_gatherer.h"
 #include "receiver/known_mirrors.h"
 #include "receiver/link_meter.h"
@@ -153,6 +154,7 @@ class Receiver {
   void AnnounceBeacon(std::unique_lock<std::mutex>& lock);
   void TakeFragment(const Packet& packet, Instant at, Counters& counted);
   void PutOnDisk(const Packet& packet, Instant at, Counters& counted);
+  Result<Verifier::Verdict> Keep(const Frame& frame);
   void SpillFragments(Instant now);
   void TakeBlend(const Packet& packet, Instant at, Counters& counted);
   bool SolveNext(PacketType code);
@@ -160,6 +162,7 @@ class Receiver {
   void NoteOutcome(PacketType code, uint64_t missing, const Result<SolveJob::Outcome>& outcome);
   uint64_t EvictionTarget() const;
   void MakeRoom(uint64_t bytes);
+  Result<> Put(const Frame& frame);
   void Trim(uint64_t limit, Instant now);
   void NoteMirrors(Instant now);
   void Borrow();
@@ -178,6 +181,7 @@ class Receiver {
   const ReceiverSettings settings_;
   const Verifier verifier_;
   FrameCheck check_{verifier_};
+  const KeepFrame keep_ = std::bind_front(&Receiver::Keep, this);
   std::unique_ptr<Spool> spool_;
   RevokedFrames revoked_{*spool_, verifier_};
   Retention retention_;
@@ -203,6 +207,7 @@ class Receiver {
   std::atomic<uint64_t> room_;               // The quota, or less while the disk is full.
   std::atomic<bool> squeezed_ = false;       // It is less.
   uint64_t scratch_room_ = settings_.quota;  // The room by which the scratch files were last limited.
+  std::atomic<uint64_t> claimed_ = 0;        // For the frames that are being stored.
   std::optional<SegmentId> given_up_;
   std::atomic<Instant> maintained_at_;
   std::atomic<Instant> slack_until_;

@@ -95,11 +95,14 @@ void Receiver::TakeFragment(const Packet& packet, Instant at, Counters& counted)
     full = gatherer.full();
     return gatherer.TakeIfWhole(packet.range);
   });
-  if (frame) {
-    MakeRoom(packet.range.bytes());
-    NoteOutcome(PacketType::kFragment, frame->parity(), frame->Store(*spool_, check_));
-  }
+  if (frame) NoteOutcome(PacketType::kFragment, frame->parity(), frame->Store(keep_));
   if (full) SpillFragments(at);
+}
+
+Result<Verifier::Verdict> Receiver::Keep(const Frame& frame) {
+  const Verifier::Verdict verdict = check_.Judge(frame);
+  if (verdict == Verifier::Verdict::kGood) TRY(Put(frame));
+  return verdict;
 }
 
 void Receiver::SpillFragments(Instant now) {
@@ -149,7 +152,7 @@ bool Receiver::SolveBlend() {
   const auto job = unblender_.With([](Unblender& unblender) { return unblender.NextJob(); });
   if (!job) return false;
   MakeRoom(size_t{job->symbols} * job->name.symbol_size);
-  const auto outcome = job->Run(*spool_, check_);
+  const auto outcome = job->Run(*spool_, keep_);
   NoteOutcome(PacketType::kBlend, std::min(job->symbols, job->name.count), outcome);
   unblender_.With([&](Unblender& unblender) {
     unblender.Finish(*job, outcome);
@@ -175,7 +178,7 @@ bool Receiver::SolveNext(PacketType code) {
   const auto job = reassembler_.With([&](Reassembler& reassembler) { return reassembler.NextJob(code); });
   if (!job) return false;
   MakeRoom(std::min(job->repair.size() * job->range.symbol_size, job->range.bytes()));
-  const auto outcome = job->Run(*spool_, check_);
+  const auto outcome = job->Run(*spool_, keep_);
   NoteOutcome(code, std::min<size_t>(job->repair.size(), job->range.count), outcome);
   const size_t open_segments = reassembler_.With([&](Reassembler& reassembler) {
     reassembler.Finish(*job, outcome);

@@ -73,8 +73,7 @@ Result<> Receiver::Store(const std::vector<Frame>& frames, Origin origin) {
     const SymbolRange& place = frame.header().place;
     if (origin == Origin::kPeer && spool_->Holds(place)) continue;
     if (origin != Origin::kCopyImport) TRY(CheckSigned(frame));
-    MakeRoom(place.bytes());
-    if (auto stored = spool_->Put(frame); !stored) {
+    if (auto stored = Put(frame); !stored) {
       NoteDiskError(stored.error());
       return stored;
     }

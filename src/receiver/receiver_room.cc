@@ -22,6 +22,7 @@ uint64_t Receiver::EvictionTarget() const {
 }
 
 void Receiver::MakeRoom(uint64_t bytes) {
+  bytes += claimed_;
   const uint64_t more = ScratchBytes() + bytes;
   const SpaceLimit room(room_);
   if (spool_->bytes() + more <= room.ceiling()) return;
@@ -31,6 +32,16 @@ void Receiver::MakeRoom(uint64_t bytes) {
   const uint64_t wanted = spool_->bytes() + ScratchBytes() + bytes;
   if (wanted <= room.ceiling()) return;
   unblender_.With([&](Unblender& unblender) { unblender.Free(wanted - room.ceiling()); });
+}
+
+// Room that is made before a solve may be gone by its end, and several threads store frames at once.
+Result<> Receiver::Put(const Frame& frame) {
+  const uint64_t bytes = frame.header().place.bytes();
+  claimed_ += bytes;
+  MakeRoom(0);
+  Result<> stored = spool_->Put(frame);
+  claimed_ -= bytes;
+  return stored;
 }
 
 void Receiver::Borrow() {

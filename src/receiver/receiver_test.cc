@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include "tests/fakes/watched_disk.h"
 #include "tests/fixtures/receiver_fixture.h"
 
 namespace pgdiode {
@@ -251,6 +252,25 @@ TEST_F(ReceiverTest, ScratchOfAnEvictedSegmentIsFreed) {
 void SendSome(ReceiverRig& rig, const SymbolRange& range, uint32_t count) {
   const Bytes symbol(range.symbol_size, 1);
   while (count-- > 0) rig.Send({kFountain, range, rig.next_id++, symbol});
+}
+
+TEST_F(ReceiverTest, TheQuotaHoldsWhenLiveFramesTakeTheRoomThatWasMadeForASolve) {
+  WatchedDisk watched(disk);
+  settings.quota = 2 << 20;
+  receiver = Receiver::Open(watched, settings, LinkKey(), PlantVerifier(), now).value();
+  while (receiver->spool().bytes() < settings.quota * 3 / 4) Send(run.Segment(2, 10));
+  const TestBlock lost(run.Segment(40, 10));
+  const auto used = [&] { return receiver->spool().bytes() + receiver->ScratchBytes(); };
+  bool filled = false;
+  watched.before_open = [&](Disk::Mode mode) {
+    if (mode != Disk::Mode::kRead || std::exchange(filled, true)) return;
+    while (used() < settings.quota * 15 / 16) Send(run.Segment(2, 10));
+  };
+  Send(kFountain, lost, kMaxSegmentSymbols, kMaxSegmentSymbols + lost.range.count + 5);
+  ASSERT_TRUE(filled);
+  EXPECT_TRUE(receiver->spool().Holds(lost.range));
+  EXPECT_LE(used(), settings.quota);
+  receiver.reset();
 }
 
 TEST_F(ReceiverTest, AHoleThatTheQuotaHasNoRoomToRepairIsGivenUp) {

@@ -21,14 +21,13 @@ Result<bool> Decode(const SolveJob& job, const Intervals& holes, MutableBytes sy
 
 }  // namespace
 
-Result<SolveJob::Outcome> SolveJob::Run(Spool& spool, FrameCheck& check) const {
+Result<SolveJob::Outcome> SolveJob::Run(Spool& spool, const KeepFrame& keep) const {
   auto read = spool.ReadBlock(range);
   if (!read && read.error().code == Spool::kBadRange) return Outcome::kBadFrames;
   Spool::Block block = TRY(std::move(read));
   const Intervals holes = Intervals(Interval(range.first, range.end())) - block.held - loose;
   if (!holes.empty() && !TRY(Decode(*this, holes, block.symbols))) return Outcome::kNeedsMore;
-  return TRY(StoreFrames(range, block.symbols, block.held, spool, check)) ? Outcome::kRebuilt
-                                                                          : Outcome::kBadFrames;
+  return TRY(StoreFrames(range, block.symbols, block.held, keep)) ? Outcome::kRebuilt : Outcome::kBadFrames;
 }
 
 std::vector<uint32_t> MissingSymbols(const Intervals& holes, uint32_t first) {
@@ -39,16 +38,15 @@ std::vector<uint32_t> MissingSymbols(const Intervals& holes, uint32_t first) {
   return missing;
 }
 
-Result<bool> StoreFrames(const SymbolRange& range, ByteView symbols, const Intervals& held, Spool& spool,
-                         FrameCheck& check) {
+Result<bool> StoreFrames(const SymbolRange& range, ByteView symbols, const Intervals& held,
+                         const KeepFrame& keep) {
   bool all = true;
   for (uint32_t at = ReachFrom(held, range.first); at < range.end();) {
     const auto frame =
         FrameAt(range.Part(at, range.end()), symbols.subspan(size_t{at - range.first} * range.symbol_size));
-    const auto verdict = frame ? check.Judge(*frame) : Verifier::Verdict::kForged;
+    const auto verdict = frame ? TRY(keep(*frame)) : Verifier::Verdict::kForged;
     // Sound frames may follow those of a revoked key.
     if (verdict != Verifier::Verdict::kGood && verdict != Verifier::Verdict::kRevoked) return false;
-    if (verdict == Verifier::Verdict::kGood) TRY(spool.Put(*frame));
     all &= verdict == Verifier::Verdict::kGood;
     at = ReachFrom(held, frame->header().place.end());
   }

@@ -2,9 +2,11 @@
 
 #include "link/spool/spool.h"
 #include "link/wire/packet.h"
-#include "receiver/frame_check.h"
 
 namespace pgdiode {
+
+// Judges a frame's signature, and stores the frame if that is good.
+using KeepFrame = std::function<Result<Verifier::Verdict>(const Frame&)>;
 
 // Rebuilds a range from the symbols collected for it, and stores each frame whose signature holds.
 // It owns all that it needs, so any thread can run it.
@@ -25,14 +27,14 @@ struct SolveJob {
   std::vector<Repair> repair;
   std::shared_ptr<File> scratch;
 
-  Result<Outcome> Run(Spool& spool, FrameCheck& check) const;
+  Result<Outcome> Run(Spool& spool, const KeepFrame& keep) const;
 };
 
 // The numbers of the symbols in `holes`, counted from `first`.
 std::vector<uint32_t> MissingSymbols(const Intervals& holes, uint32_t first);
 
 // Stores the frames in the `symbols` of `range` that are not `held`. False if a signature fails.
-Result<bool> StoreFrames(const SymbolRange& range, ByteView symbols, const Intervals& held, Spool& spool,
-                         FrameCheck& check);
+Result<bool> StoreFrames(const SymbolRange& range, ByteView symbols, const Intervals& held,
+                         const KeepFrame& keep);
 
 }  // namespace pgdiode

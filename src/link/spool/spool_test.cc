@@ -8,6 +8,7 @@
 #include "base/thread.h"
 #include "link/spool/state_file.h"
 #include "tests/fakes/memory_disk.h"
+#include "tests/fakes/watched_disk.h"
 #include "tests/fixtures/wire_fixture.h"
 
 namespace pgdiode {
@@ -368,6 +369,18 @@ TEST_F(SpoolTest, ACursorGoesBackAFewFramesWithoutWalkingThroughItsSegment) {
   for (size_t index = 1; index < frames.size(); ++index) EXPECT_EQ(bytes_to_read(index), one);
   for (const size_t index : {299, 298, 260, 261}) EXPECT_EQ(bytes_to_read(index), one);
   EXPECT_GT(bytes_to_read(100), one);
+}
+
+TEST_F(SpoolTest, ASegmentCountsUntilItsFileIsGone) {
+  WatchedDisk watched(disk);
+  spool = Spool::Open(watched, "/spool", PlantVerifier()).value();
+  Put({0, 1});
+  const uint64_t before = spool->bytes();
+  uint64_t meanwhile = 0;
+  watched.before_remove = [&] { meanwhile = spool->bytes(); };
+  ASSERT_TRUE(spool->Drop(id));
+  EXPECT_EQ(meanwhile, before);
+  EXPECT_EQ(spool->bytes(), 0);
 }
 
 TEST_F(SpoolTest, ACursorOutlivesTheFileThatItRead) {
