@@ -36,7 +36,7 @@ These are single runs of 20 s. Each row has threads of its own, so its gain does
 | The feed waits longer once all is replayed | `standby-wal` | 1.0 (14) | 0.4 (8) |
 | A mirror's own certificate is parsed once | `certificate` | 0.7 | 0 |
 | Nodes wake the main thread | `pgdiode`, in each program | 0.5 (4) | 0.2 (1) |
-@DRAIN@
+| The socket gets no pause on a quiet link, and packets that can wait do so for the next beacon | `drain`, `open` | 3.3 (75) | 2.0 (48) |
 
 [Performance](../docs/performance.md#a-quiet-historian) has the totals. **The target is missed.** Five beacons a second are each signed once, verified twice and carried through six wake-ups, which is about 3 by itself.
 The rest is checks that promise to notice something within a second or two, and the syncs of each heartbeat. Going further means fewer beacons or later alarms.
