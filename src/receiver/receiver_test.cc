@@ -45,7 +45,7 @@ TEST_F(ReceiverTest, OnlyBeaconsAndFragmentsOfMissingFramesAreAwaited) {
 
 TEST_F(ReceiverTest, WhateverEndsALingeringFetchWakesIt) {
   const uint64_t end = frames[0].header().end;
-  Send({&frames[0], 1});
+  Send({frames.data(), 1});
   EXPECT_FALSE(receiver->IsAtEnd(1, end));
   Send(TestBeacon(1, 1, wall()));
   EXPECT_EQ(receiver->beacons_heard().count(), 1);

@@ -207,7 +207,7 @@ class MirrorNode final : public Node {
   // If the mirror has slept since its last check, it is woken for a new one.
   std::shared_ptr<const SelfCheck> FreshCheck() {
     const uint64_t seen = checked_.count();
-    const std::shared_ptr<const SelfCheck> last = last_check_.Get();
+    std::shared_ptr<const SelfCheck> last = last_check_.Get();
     const Instant now = Now();
     if (!last->lifecycle.at_rest || now - last->at <= Lifecycle::kTick) return last;
     news_.Notify();
