@@ -59,6 +59,24 @@ void KeepPagesForRepair(CopyPiece& piece, const std::vector<Lsn>& damaged, Lsn r
   piece.bytes = std::move(kept);
 }
 
+void KeepOwnVacuumedPages(CopyPiece& given, ByteView own) {
+  Bytes kept;
+  ByteReader carried(given.bytes);
+  for (uint32_t i = 0; i < kPagesPerPiece && !carried.rest().empty(); ++i) {
+    if (given.left_out[i]) continue;
+    const ByteView page = carried.Raw(std::min(kPageBytes, carried.rest().size()));
+    const uint32_t block = given.first_block() + i;
+    if (page.size() == kPageBytes && IsAllVisible(page) && (i + 1) * kPageBytes <= own.size()) {
+      const ByteView ours = own.subspan(i * kPageBytes, kPageBytes);
+      const std::optional<PageDigest> digest = DigestPage(ours, block);
+      given.left_out[i] =
+          StateOfPage(ours, block) == PageState::kSound && digest && digest == DigestPage(page, block);
+    }
+    if (!given.left_out[i]) ByteWriter(kept).Raw(page);
+  }
+  given.bytes = std::move(kept);
+}
+
 Result<> CheckRepairSource(const Branch& ours, const Branch& theirs) {
   // Only databases of one base copy are known as kin when they vote on a page.
   if (ours.layout.system_id != theirs.layout.system_id || ours.copy != theirs.copy)

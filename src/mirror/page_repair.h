@@ -33,6 +33,11 @@ struct PagesRequest {
 // sound.
 void KeepPagesForRepair(CopyPiece& piece, const std::vector<Lsn>& damaged, Lsn redo);
 
+// Leaves out the pages that `own` has sound and with the same content. Two mirrors
+// that were upgraded at different times differ in which vacuums have moved their pages' LSNs, and each must
+// keep its own.
+void KeepOwnVacuumedPages(CopyPiece& given, ByteView own);
+
 // An Error::code: ask again once more WAL has come.
 inline constexpr const char* kWalAwaited = "WAL awaited";
 // Whether pages may be taken from a sibling whose branch was `theirs` after it had read them.

@@ -6,7 +6,7 @@
 namespace pgdiode {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersion = 2;  // A head of version 1 has no Manifest::Head::map_only_after.
 constexpr int kMaxFailedReads = 5;
 
 }  // namespace
@@ -20,7 +20,7 @@ Result<Bytes> BlockFile::ReadRoot() {
     const std::optional<ByteView> record = TRY(UnwrapRecord(block, path_));
     if (!record) continue;
     ByteReader in(*record);
-    if (const uint8_t version = in.U8(); version != kVersion) {
+    if (const uint8_t version = in.U8(); version > kVersion) {
       return Fail(fmt::format("{} is a page map of version {}, and this release reads version {}",
                               path_.string(), version, kVersion),
                   "run the release that wrote it, or a later one");

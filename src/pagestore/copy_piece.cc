@@ -121,7 +121,7 @@ Result<> CopyPiece::CheckAgainst(ByteView own) const {
       Error{fmt::format("it builds on pages in MiB {} of {} that differ here", index, path), {}, kMisfit});
 }
 
-Result<> CopyPiece::Settle(ByteView own, const std::function<bool(ByteView)>& trusts_hints) {
+Result<> CopyPiece::Settle(ByteView own, const std::function<bool(ByteView)>& trusts_hints, Flags flags) {
   TRY(CheckAgainst(own));
   const uint32_t first = first_block();
   if (unsummed && FileName::Of(path).has_pages()) {
@@ -134,7 +134,8 @@ Result<> CopyPiece::Settle(ByteView own, const std::function<bool(ByteView)>& tr
     const ByteView old = PageOf(own, i);
     if (HasChecksum(old) && StateOfPage(old, first + i) != PageState::kSound)
       return Fail(Error{fmt::format("block {} of {} fails its checksum here", first + i, path), {}, kMisfit});
-    if (!HasChecksum(old) || IsAllVisible(old) != all_visible[i] || !trusts_hints(old)) retouched.set(i);
+    const bool flag_fits = IsAllVisible(old) ? all_visible[i] : !all_visible[i] || flags == Flags::kMayLack;
+    if (!HasChecksum(old) || !flag_fits || !trusts_hints(old)) retouched.set(i);
   }
   return {};
 }

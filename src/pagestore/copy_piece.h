@@ -38,10 +38,13 @@ struct CopyPiece {
   // Fails with kMisfit unless `own`, which is this piece's place in the reader's file, has the pages that are
   // left out.
   Result<> CheckAgainst(ByteView own) const;
+  // Whether a page that is left out may stay without PD_ALL_VISIBLE, which only a standby's may.
+  enum class Flags { kAsOnPlant, kMayLack };
   // The same, and then readies it for writing. Its pages get checksums if the plant keeps none. Of those left
   // out, it marks the ones that lack a checksum, have another mark of visibility than the plant's, or have
   // hints that fail `trusts_hints(page)`.
-  Result<> Settle(ByteView own, const std::function<bool(ByteView)>& trusts_hints);
+  Result<> Settle(ByteView own, const std::function<bool(ByteView)>& trusts_hints,
+                  Flags flags = Flags::kAsOnPlant);
   // Takes those in from `own`, with no hints and the plant's mark. It changes nothing else of them, so the
   // result is the same from a page that it has written already, even in part.
   void Retouch(ByteView own);

@@ -41,6 +41,11 @@ struct Page {
   bool clears_bit = false;          // Replay clears its bit in the visibility map.
   FileMemo* memo = nullptr;         // If given, it is the same one whenever the path is.
 };
+// A page's bit is set in the visibility map, and the page stays as it is. A WalTracer makes this of a Page.
+struct MapBit {
+  std::string_view path;
+  uint32_t index = 0;
+};
 // A fork is made, empty.
 struct Fork {
   std::string path;
@@ -99,7 +104,7 @@ struct FullPageWrites {
 
 }  // namespace effect
 
-using Effect = std::variant<effect::Page, effect::Fork, effect::Truncation, effect::Drop, effect::Directory,
+using Effect = std::variant<effect::Page, effect::MapBit, effect::Fork, effect::Truncation, effect::Drop, effect::Directory,
                             effect::Cells, effect::Expiry, effect::Whole, effect::Prepared, effect::Finished,
                             effect::Checkpoint, effect::Restart, effect::CommitTimes, effect::FullPageWrites>;
 

@@ -6,7 +6,7 @@
 namespace pgdiode {
 namespace {
 
-constexpr uint8_t kUnproven = 1, kNoFullPageWrites = 2, kKeepsCommitTimes = 4;  // Of a stored head.
+constexpr uint8_t kUnproven = 1, kNoFullPageWrites = 2, kKeepsCommitTimes = 4, kMapOnly = 8;  // Of a head.
 // 48 MB, for about 400 MB of a historian's WAL. The standby is sent up to 290 MB ahead of replay.
 constexpr size_t kMostUndoChanges = 3'000'000;
 
@@ -198,6 +198,14 @@ void Manifest::Do(const effect::Page& page, Lsn end) {
   }
   if (!page.whole && file->steps.contains(page.index)) return;
   file->unsettled_pages.NoteWrite(page.index, end, page.whole);
+}
+
+void Manifest::Do(const effect::MapBit& bit, Lsn end) {
+  const Expectation* file = Find(bit.path);
+  // A base copy lacks the page only if a later record cuts it off.
+  if (!IsNew(end) || file == nullptr || bit.index >= file->tags.size()) return;
+  const PageTag tag = file->tags[bit.index];
+  if (!blocks_->failed()) Edit(bit.path).tags.Set(*blocks_, bit.index, tag & ~kNotAllVisible);
 }
 
 void Manifest::Do(const effect::Fork& fork, Lsn end) {
@@ -450,8 +458,9 @@ void Manifest::EncodeHead(ByteWriter& out) const {
   out.U64(head_.system_id);
   out.U64(head_.position);
   out.U8((head_.unproven ? kUnproven : 0) | (head_.full_page_writes ? 0 : kNoFullPageWrites) |
-         (head_.commit_times_from ? kKeepsCommitTimes : 0));
+         (head_.commit_times_from ? kKeepsCommitTimes : 0) | (head_.map_only_after != 0 ? kMapOnly : 0));
   if (head_.commit_times_from) out.U64(*head_.commit_times_from);
+  if (head_.map_only_after != 0) out.U64(head_.map_only_after);
   if (!prepared_.empty()) {
     out.Text(kPreparedDirectory);
     prepared_.Encode(out);
@@ -483,6 +492,7 @@ bool Manifest::MergeHead(ByteReader& in) {
   head_.unproven = flags & kUnproven;
   head_.full_page_writes = !(flags & kNoFullPageWrites);
   if (flags & kKeepsCommitTimes) head_.commit_times_from = in.U64();
+  if (flags & kMapOnly) head_.map_only_after = in.U64();
   prepared_ = {};
   return in.ok();
 }

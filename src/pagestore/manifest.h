@@ -28,6 +28,8 @@ class Manifest {
     bool unproven = false;  // It is from before 0.4.0, so some files may have been learned from its disk.
     bool full_page_writes = true;          // By the plant's last word of it.
     std::optional<Lsn> commit_times_from;  // While the plant keeps them. 0 if it did so before the copy.
+    // Unless it is 0, a later record that only makes a page all-visible leaves the page as it is.
+    Lsn map_only_after = 0;
   };
 
   Manifest() = default;
@@ -76,6 +78,7 @@ class Manifest {
   void Unlearn(const std::string& path, uint32_t file_pages);
   // Sets Head::unproven if release 0.2.0 has stored this, which knew small files only by their CRC.
   void NoteIfUnproven();
+  void set_map_only_after(Lsn position) { head_.map_only_after = position; }
   void MarkUnproven() { head_.unproven = true; }
   std::vector<std::string> Paths() const;
   PreparedTransactions& prepared() { return prepared_; }
@@ -129,6 +132,7 @@ class Manifest {
   };
 
   void Do(const effect::Page& page, Lsn end);
+  void Do(const effect::MapBit& bit, Lsn end);
   void Do(const effect::Fork& fork, Lsn end);
   void Do(const effect::Truncation& truncation, Lsn end);
   void Do(const effect::Drop& drop, Lsn end);

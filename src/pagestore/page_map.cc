@@ -29,11 +29,25 @@ void PageMap::BeginStart(const WalTracer::Server& server, const ControlFile& con
   publisher_.reset();
   // The standby reads the file, so a block that it could not use must not pass from the cache here.
   manifest_->blocks().DropUnchanged();
+  if (manifest_->head().map_only_after == 0 && !pg::FormatOf(server.version / 10000).prune_sets_visible)
+    SwitchToMapOnly(control);
+}
+
+Lsn PageMap::ReachOf(const ControlFile& control) const {
+  return control.unstarted_copy ? 0 : std::max(control.reach, wal_.Held());
+}
+
+// A release up to 0.5.1 may have given pages the LSN of any record so far, so replay goes on doing that for
+// those records. Every later start must agree, so without a save this one switches nothing.
+void PageMap::SwitchToMapOnly(const ControlFile& control) {
+  manifest_->set_map_only_after(std::max(manifest_->position(), ReachOf(control)));
+  if (!Save()) manifest_->set_map_only_after(0);
 }
 
 Result<> PageMap::Share(const FileStamps& files, const ControlFile& control) {
   publisher_ = TRY(PageMapPublisher::Make(files, manifest_->blocks()));
-  reach_at_start_ = control.unstarted_copy ? 0 : std::max(control.reach, wal_.Held());
+  publisher_->shared().set_map_only_after(manifest_->head().map_only_after);
+  reach_at_start_ = ReachOf(control);
   return {};
 }
 

@@ -54,6 +54,10 @@ class PageMap {
   Result<> Save();
 
  private:
+  // No later record has touched the files.
+  Lsn ReachOf(const ControlFile& control) const;
+  void SwitchToMapOnly(const ControlFile& control);
+
   const Path pgdata_;
   WitnessWal& wal_;
   PageMapFile file_{RealDisk(), pgdata_};

@@ -89,7 +89,7 @@ Result<CheckedPatch> CheckedPatch::Store(const CopySource& source, const Path& p
     if (piece.path == "global/pg_control") control = piece.bytes;
     if (piece.path == "backup_label") label = AsText(piece.bytes);
     if (IsCommitLog(piece)) TRY(CheckOutcomes(piece, TRY(ReadPlaceOf(piece, pgdata))));
-    const Bytes own = TRY(SettlePiece(piece, pgdata, std::ref(outcomes)));
+    const Bytes own = TRY(SettlePiece(piece, pgdata, std::ref(outcomes), CopyPiece::Flags::kMayLack));
     TRY(append(piece.Encode()));
     // What is read again for a new checksum must be held against the sums afterwards.
     if (piece.retouched.none()) patch.known_.Note(piece, own);
@@ -127,7 +127,7 @@ Result<KnownTags> CheckedPatch::Confirm(Lsn start) {
     const Bytes own = TRY(ReadPlaceOf(piece, pgdata_));
     if (IsCommitLog(piece)) return CheckOutcomes(piece, own);
     const PieceMap retouched = piece.retouched;
-    TRY(piece.Settle(own, std::ref(outcomes)));
+    TRY(piece.Settle(own, std::ref(outcomes), CopyPiece::Flags::kMayLack));
     if (piece.retouched != retouched) ByteWriter(amended).Raw(piece.Encode());
     piece.Retouch(own);
     sums_.Note(piece, own);
@@ -155,6 +155,19 @@ Result<> ApplyPatch(const Path& file, const Path& pgdata, const std::stop_token&
     return writer.Put(piece);
   };
   return writer.Finish(TRY(ReadPieces(SourceOf(TRY(RealDisk().Open(file, Disk::Mode::kRead))), put)));
+}
+
+Result<VisiblePages> ReadVisiblePages(const Path& file) {
+  VisiblePages visible;
+  const auto note = [&](CopyPiece& piece, uint64_t /*position*/) -> Result<> {
+    if (piece.all_visible.none() || piece.index >= kPagesPerSegment / kPagesPerPiece) return {};
+    std::vector<PieceMap>& pieces = visible[piece.path];
+    pieces.resize(std::max<size_t>(pieces.size(), piece.index + 1));
+    pieces[piece.index] = piece.all_visible;
+    return {};
+  };
+  TRY(ReadPieces(SourceOf(TRY(RealDisk().Open(file, Disk::Mode::kRead))), note));
+  return visible;
 }
 
 }  // namespace pgdiode

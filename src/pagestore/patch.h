@@ -5,6 +5,7 @@
 
 #include "pagestore/copy_sums.h"
 #include "pagestore/stamps.h"
+#include "pagestore/take_in.h"
 
 namespace pgdiode {
 
@@ -38,5 +39,8 @@ class CheckedPatch {
 
 // Nobody may start the standby between the first call and its success. After a crash, call it again.
 Result<> ApplyPatch(const Path& file, const Path& pgdata, const std::stop_token& stop);
+
+// Of the pages that a stored patch leaves out, for TakeIn(). They are not written again just for their flag.
+Result<VisiblePages> ReadVisiblePages(const Path& file);
 
 }  // namespace pgdiode

@@ -41,9 +41,9 @@ Result<Bytes> ReadPlaceOf(const CopyPiece& piece, const Path& pgdata) {
 }
 
 Result<Bytes> SettlePiece(CopyPiece& piece, const Path& pgdata,
-                          const std::function<bool(ByteView)>& trusts_hints) {
+                          const std::function<bool(ByteView)>& trusts_hints, CopyPiece::Flags flags) {
   Bytes own = piece.left_out.any() ? TRY(ReadPlaceOf(piece, pgdata)) : Bytes();
-  TRY(piece.Settle(own, trusts_hints));
+  TRY(piece.Settle(own, trusts_hints, flags));
   return own;
 }
 

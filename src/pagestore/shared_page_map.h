@@ -279,6 +279,9 @@ class PageLedger {
   std::atomic<bool>& withholds_all() { return withholds_all_; }
   // The position of the stand-in checkpoint for which the mirror has prepared this start, or 0.
   uint64_t stand_in() const { return stand_in_; }
+  // As in Manifest::Head.
+  uint64_t map_only_after() const { return map_only_after_; }
+  void set_map_only_after(uint64_t lsn) { map_only_after_ = lsn; }
   WaypointBoard& waypoints() { return waypoints_; }
   // The standby has started on files that are yet to be checked. Until their tags are published, a read of a
   // table's or an index's page waits, unless this start has written that page.
@@ -468,6 +471,7 @@ class PageLedger {
   std::atomic<uint32_t> pieces_;
   std::atomic<uint64_t> alerts_;
   std::atomic<uint64_t> stand_in_;
+  std::atomic<uint64_t> map_only_after_;
   std::atomic<bool> withholds_all_;
   std::atomic<bool> awaits_tags_;
   std::atomic<uint64_t> maps_judged_to_;

@@ -56,6 +56,15 @@ Result<> CheckSum(const Slice& slice, const PieceSums& sums) {
   return FailDamaged(fmt::format("MiB {} of {} has changed on this disk", index, slice.path));
 }
 
+void LearnVisible(Manifest& manifest, std::string_view path, const std::vector<PieceMap>& pieces) {
+  PagedArray<PageTag>& known = manifest.Edit(path).tags;
+  std::vector<PageTag> tags = known.ToVector();
+  for (size_t page = 0; page < std::min(tags.size(), pieces.size() * kPagesPerPiece); ++page) {
+    if (pieces[page / kPagesPerPiece][page % kPagesPerPiece]) tags[page] &= ~kNotAllVisible;
+  }
+  known.Write(manifest.blocks(), 0, tags);
+}
+
 Result<> LearnPrepared(const Path& pgdata, PreparedTransactions& prepared) {
   const Path directory = pgdata / kPreparedDirectory;
   for (const std::string& name : TRY(RealDisk().List(directory))) {
@@ -85,7 +94,7 @@ std::vector<std::string> HiddenSegments(const std::map<std::string, uint64_t>& s
 }
 
 Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_token& stop, KnownTags known,
-                const PieceSums& sums) {
+                const PieceSums& sums, const VisiblePages& visible) {
   const ControlFile control = TRY(ReadControlFile(pgdata));
   const Provenance provenance = control.unstarted_copy ? Provenance::kPlant : Provenance::kInherited;
   Manifest manifest({.system_id = control.system_id,
@@ -141,6 +150,8 @@ Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_tok
       progress(done += slice.bytes.size(), total);
       if (!has_pages || slice.bytes.size() < Slice::kBytes) break;
     }
+    if (const auto found = visible.find(path); found != visible.end())
+      LearnVisible(manifest, path, found->second);
     if (!control.has_checksums) TRY(WriteBack(pgdata / path, /*wait=*/false));
     TRY(manifest.blocks().Trim());
   }

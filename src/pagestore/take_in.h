@@ -19,12 +19,15 @@ std::vector<std::string> HiddenSegments(const std::map<std::string, uint64_t>& s
 // Bytes so far, and in all.
 using OnBytes = std::function<void(uint64_t, uint64_t)>;
 
+// For each piece of a file, the pages that are all-visible on the plant, whatever their flags say here.
+using VisiblePages = std::map<std::string, std::vector<PieceMap>, std::less<>>;
+
 // For a plant's base copy that has just been unpacked, or the stopped standby of a release that kept no
 // manifest. It reads all that is not `known`, and if those pages have no checksums, writes them. What it
 // reads must have its sum, if `sums` has one. After a crash or a failure, call it again if there is no
 // manifest yet.
 Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_token& stop,
-                KnownTags known = {}, const PieceSums& sums = {});
+                KnownTags known = {}, const PieceSums& sums = {}, const VisiblePages& visible = {});
 
 // For a sibling's copy, with the sibling's ExportFlat() from after the copy's end. All its files
 // will be held against that before they are served.

@@ -39,8 +39,10 @@ const char* WalTracer::Trace(const WalRecord& record, const EffectReader::Sink& 
 void WalTracer::Apply(const Effect& effect) {
   const Lsn end = scanner_.record_end();
   const auto* page = std::get_if<effect::Page>(&effect);
-  if (!visible_is_unforeseen_ || page == nullptr || page->how != effect::Page::kMadeVisible)
-    return manifest_.Apply(effect, end);
+  if (page == nullptr || page->how != effect::Page::kMadeVisible) return manifest_.Apply(effect, end);
+  if (const Lsn after = manifest_.head().map_only_after; after != 0 && end > after)
+    return manifest_.Apply(effect::MapBit{page->path, page->index}, end);
+  if (!visible_is_unforeseen_) return manifest_.Apply(effect, end);
   manifest_.Apply(effect::Page{page->path, page->index, effect::Page::kUnforeseen, true}, end);
 }
 

@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "pgext/shared/shim.h"
+#include "pgext/visible_records.h"
 
 namespace pgdiode {
 namespace {
@@ -81,7 +82,7 @@ void LogPriorImages(XLogReaderState* reader) {
     const PriorImage::Place place{tablespace, database, number, static_cast<uint32>(block.forknum),
                                   block.blkno};
     auto covered = CoveredPagesAround(place).covered[block.blkno % CoveredPages::kPages];
-    if (covered) continue;
+    if (covered || (id == kTableBlockOfVisible && SetsOnlyMapBit(reader))) continue;
     covered = true;
     if (block.apply_image || (block.flags & BKPBLOCK_WILL_INIT)) continue;
     const WaypointBoard::State state = board.state;

@@ -157,8 +157,11 @@ Bytes EncodeRequest(const Request& request) {
   } else if (const auto* express = std::get_if<ExpressRequest>(&request)) {
     out.U8(kExpress);
     out.U64(express->after);
+  } else if (const auto* seed = std::get_if<SeedRequest>(&request)) {
+    out.U8(kSeed);
+    out.U8(seed->takes_unflagged_pages);
   } else {
-    out.U8(std::holds_alternative<SeedRequest>(request) ? kSeed : kUpkeep);
+    out.U8(kUpkeep);
   }
   return bytes;
 }
@@ -219,7 +222,7 @@ Result<Request> ParseRequest(ByteView bytes) {
       request = MoveOnRequest{};
       break;
     case kSeed:
-      request = SeedRequest{};
+      request = SeedRequest{!in.rest().empty() && in.U8() != 0};
       break;
     case kDigest:
       if (DigestRequest digest{in.Text(), in.U32(), in.U8() != 0}; digest.path.size() <= kMaxNameSize)

@@ -124,7 +124,10 @@ struct ImportRequest {
 };
 
 // Asks a mirror for a base copy of its own standby, less what the asker holds from earlier passes.
-struct SeedRequest {};
+struct SeedRequest {
+  // It can use pages that a vacuum has left as they were. A mirror of 0.5.1 cannot.
+  bool takes_unflagged_pages = true;
+};
 
 // Asks a mirror for the digests of the pages in a MiB of one of its files. The reply is Evidence.
 struct DigestRequest {

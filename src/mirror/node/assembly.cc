@@ -142,7 +142,9 @@ std::unique_ptr<Transfer> Assembly::Finish(const Workshop& workshop, const Path&
           const SumsFile sums = TRY(SumsFile::Open(workshop.sums()));
           TRY(TrimToListing(workshop.pgdata(), sums.found()));
           TRY(check->Prove(sums.found(), thread.Checking(), stop));
-          TRY(TakeIn(workshop.pgdata(), ignore, stop, check->TakeTags(), sums.found().pieces));
+          // Without these, bits of the maps are cleared, which is safe.
+          const VisiblePages visible = ReadVisiblePages(workshop.patch()).value_or(VisiblePages());
+          TRY(TakeIn(workshop.pgdata(), ignore, stop, check->TakeTags(), sums.found().pieces, visible));
         } else if (!WasTakenIn(workshop.pgdata())) {
           TRY(TakeIn(workshop.pgdata(), ignore, stop));
         }

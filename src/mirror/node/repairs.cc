@@ -100,8 +100,8 @@ class FileRepair {
     TRY(channel.Send(request.Encode()));
     CopyParser parser;
     parser.Add(TRY(channel.Receive()));
-    const std::optional<CopyRecord> record = TRY(parser.Next());
-    const auto* given = record ? std::get_if<CopyPiece>(&*record) : nullptr;
+    std::optional<CopyRecord> record = TRY(parser.Next());
+    auto* const given = record ? std::get_if<CopyPiece>(&*record) : nullptr;
     if (given == nullptr || given->path != path_ || given->index != request.index)
       return Fail("it sent another piece than was asked for");
     answered_ = true;
@@ -113,6 +113,8 @@ class FileRepair {
     if (wrong && given->bytes.size() == kPageBytes &&
         PageVersions(given->bytes, piece.first_block() + *wrong).front() == versions[*wrong])
       return {};
+    if (!wrong) KeepOwnVacuumedPages(*given, own.bytes);
+    if (given->bytes.empty()) return {};
     TRY(Prepare(*theirs));
     TRY(writer.Put(*given));
     pages_ += given->bytes.size() / kPageBytes;

@@ -9,7 +9,9 @@
 #include <sstream>
 
 #include "pagestore/control_file.h"
+#include "pagestore/file_name.h"
 #include "pagestore/new_pgdata.h"
+#include "pagestore/stamps.h"
 #include "past/moments/target.h"
 #include "past/restore/snapshot_files.h"
 #include "past/restore/stock_settings.h"
@@ -45,6 +47,7 @@ class PlainWriter {
     TRY(WriteSettings(inventory, for_sessions, &survey));
     std::set<std::string> superusers = TRY(Recover(postgres));
     superusers.insert(inventory.superuser);
+    TRY(RemoveVisibilityMaps());
     TRY(WriteLogins(superusers));
     for (const std::string& lack : LackingSettings(inventory)) spdlog::warn("{}", lack);
     return WriteSettings(inventory, for_sessions, nullptr);
@@ -128,6 +131,20 @@ class PlainWriter {
                     "max_worker_processes = 0\nmax_logical_replication_workers = 0\n",
                     FormatExactTime(plan_.time), FormatLsn(plan_.stop), FormatSettings(for_sessions),
                     FormatSettings(TRY(RequiredSettings(out_, plan_.layout, inventory, to_replay)))));
+  }
+
+  // A mirror sets a map's bit without the flag on the table's page, and a primary clears only the bit of a page
+  // that has the flag. The WAL brings pages of maps whole, so this must follow the recovery. No server starts
+  // before there is a pg_hba.conf.
+  Result<> RemoveVisibilityMaps() const {
+    std::set<Path> directories;
+    for (const auto& [path, stamp] : TRY(ReadStamps(out_))) {
+      if (FileName::Of(path).kind != FileName::kVisibilityMap) continue;
+      TRY(RealDisk().Remove(out_ / path));
+      directories.insert((out_ / path).parent_path());
+    }
+    for (const Path& directory : directories) TRY(RealDisk().SyncDirectory(directory));
+    return {};
   }
 
   Result<> WriteLogins(const std::set<std::string>& superusers) const {

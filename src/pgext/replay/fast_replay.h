@@ -15,4 +15,7 @@ const char* FindObstacle();
 // `before_each` is called before each of those, and before that record.
 void RedoFast(XLogReaderState* reader, RedoFunction redo, RedoFunction before_each);
 
+// As in ServerCalls.
+bool IsNeedlessPrefetch();
+
 }  // namespace pgdiode::replay

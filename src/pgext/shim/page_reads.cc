@@ -41,6 +41,7 @@ int Advise64(int fd, off_t offset, off_t size, int advice) asm("posix_fadvise64"
     __attribute__((alias("posix_fadvise")));
 
 int Advise(int fd, off_t offset, off_t size, int advice) {
+  if (advice == POSIX_FADV_WILLNEED && pgdiode::server_calls.is_needless_prefetch()) return 0;
   if (advice == POSIX_FADV_WILLNEED) pgdiode::PrefetchPageMap(fd, offset);
   int error = 0;
   const auto advise = [&](off_t from, off_t bytes) {
