@@ -30,6 +30,18 @@ TEST(PageRepairTest, OnlyPagesThatAreInvalidMissingOrStaleAreTaken) {
   EXPECT_FALSE(IsTaken(Bytes(kPageBytes, 7), kInvalidPage));
 }
 
+TEST(PageRepairTest, ASoundPageIsNotReplacedJustBecauseAVacuumHasMovedTheSiblingsLsn) {
+  Bytes own = TablePages(4, 3000, 1);
+  own[2 * kPageBytes + 8] ^= 1;
+  CopyPiece given{.path = "base/5/100", .file_bytes = 5 * kPageBytes, .bytes = TablePages(5, 4000, 1)};
+  given.bytes[kPageBytes + kRow + 24] = 2;
+  for (const size_t page : {0, 1, 2, 4}) SetAllVisible(MutableBytes(given.bytes).subspan(page * kPageBytes), true);
+  const Bytes rest(given.bytes.begin() + kPageBytes, given.bytes.end());
+  KeepOwnVacuumedPages(given, own);
+  EXPECT_EQ(given.left_out, PieceMap(1));
+  EXPECT_TRUE(given.bytes == rest);
+}
+
 TEST(PageRepairTest, AllThatTheSiblingMayHaveReplayedMustBeHeldHere) {
   const Branch ours{.copy = 9, .legs = {{1, 100}}, .tip = {{1, 700}}};
   EXPECT_TRUE(CheckRepairSource(ours, ours));

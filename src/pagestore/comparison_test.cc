@@ -215,6 +215,29 @@ TEST_F(ComparisonTest, AStartClearsEachBitThatTheManifestDoesNotVouchFor) {
   EXPECT_EQ(mended[kPageHeaderBytes], 0x03);
 }
 
+TEST_F(ComparisonTest, ABitThatIsSetAloneLeavesItsPageSettledAndAsItWas) {
+  const auto change = [&] { return Log(effect::Page{"base/1/7", 0, effect::Page::kWritten, false}); };
+  const Lsn old = change();
+  const Lsn last = change();
+  Settle();
+  Bytes map = Pages({8});
+  map[kPageHeaderBytes] = 0x01;
+  SetChecksum(map, 0);
+  const Slice slice{"base/1/7_vm", 0, kPageBytes, map};
+  EXPECT_EQ(FindDoubtfulBits(manifest_, slice).size(), 1);
+  const Lsn visible = Log(effect::MapBit{"base/1/7", 0});
+  EXPECT_EQ(FindDoubtfulBits(manifest_, slice).size(), 0);
+  EXPECT_EQ(Check("base/1/7", Pages({last})), kSound);
+  for (const Lsn lsn : {old, visible}) EXPECT_NE(Check("base/1/7", Pages({lsn})), kSound);
+  EXPECT_TRUE(UnguardedSlices(manifest_, "base/1/7").empty());
+
+  change();
+  Settle();
+  manifest_.Rewind(last);
+  manifest_.Apply(effect::MapBit{"base/1/7", 0}, visible);
+  EXPECT_EQ(FindDoubtfulBits(manifest_, slice).size(), 1) << "a record that is traced again is old news";
+}
+
 TEST_F(ComparisonTest, WithoutFullPageWritesAPageMustBeAsSomeUnsettledRecordFindsOrLeavesIt) {
   const auto change = [&] { return Log(effect::Page{"base/1/7", 0}); };
   const Lsn old = Write("base/1/7", 0);

@@ -228,10 +228,10 @@ TEST(PageMapFileTest, ADamagedOldManifestIsNotConverted) {
 
 TEST(PageMapFileTest, ALaterVersionIsNotTakenForDamage) {
   Rig rig(7);
-  ASSERT_TRUE(SaveState(rig.disk, kPath, Bytes{2}));
+  ASSERT_TRUE(SaveState(rig.disk, kPath, Bytes{3}));
   const Error error = rig.Stored().error();
   EXPECT_EQ(error.message,
-            "/pgdata/pgdiode.pagemap is a page map of version 2, and this release reads version 1");
+            "/pgdata/pgdiode.pagemap is a page map of version 3, and this release reads version 2");
   EXPECT_NE(error.code, kDamaged);
 }
 

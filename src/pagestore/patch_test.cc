@@ -57,6 +57,17 @@ TEST(CopyPieceTest, OnlyOldSoundPagesWithAMaskAreLeftOut) {
   EXPECT_EQ(PieceOf(kTable, file, 0, 0).bytes, file);
 }
 
+TEST(CopyPieceTest, APageThatMayServeAPrimaryGetsThePlantsFlag) {
+  const Bytes own = TablePages(1, kBase - 1, 1);
+  Bytes flagged = own;
+  SetAllVisible(flagged, true);
+  SetChecksum(flagged, 0);
+  CopyPiece piece = PieceOf(kTable, flagged, 0, kBase);
+  ASSERT_TRUE(piece.Settle(own, [](ByteView) { return true; }));
+  piece.Retouch(own);
+  EXPECT_TRUE(piece.bytes == flagged);
+}
+
 TEST(CopyPieceTest, RecordsAreFoundHoweverTheBytesAreCut) {
   const CopyPiece piece = PieceOf(kTable, TablePages(129, 2000, 1), 1, kBase);
   CopyParser parser;
@@ -129,8 +140,8 @@ class PatchTest : public testing::Test {
 
 TEST_F(PatchTest, ItCanBeAppliedAgainWhateverAPowerCutHasLeft) {
   std::ranges::copy(TablePages(20, kBase, 2), plant_[kTable].begin());
-  SetAllVisible(Page(plant_[kTable], 150), true);
-  SetChecksum(Page(plant_[kTable], 150), 150);
+  SetAllVisible(Page(mirror_[kTable], 150), true);
+  SetChecksum(Page(mirror_[kTable], 150), 150);
   plant_[kTable].resize(160 * kPageBytes);
   plant_["base/5/101"] = TablePages(3, kBase + 1, 3);
   plant_["base/5/102"] = {};
@@ -221,20 +232,21 @@ TEST_F(PatchTest, AHintOnAnOldPageStaysOnlyIfOurOwnOutcomesBearItOut) {
     EXPECT_EQ((Page(table, block)[kRow + 21] & cases[block].hint) != 0, cases[block].stays) << block;
 }
 
-TEST_F(PatchTest, PagesThatOnlyBecameVisibleTakeNoRoom) {
-  for (uint32_t block = 0; block < 200; ++block) {
+TEST_F(PatchTest, PagesThatOnlyBecameVisibleTakeNoRoomAndAreNotWritten) {
+  for (uint32_t block = 0; block < 130; ++block) {
     const MutableBytes page = Page(plant_[kTable], block);
     SetAllVisible(page, true);
     SetChecksum(page, block);
   }
   ASSERT_TRUE(Check() && ApplyPatch(patch_, pgdata_, {}));
   EXPECT_LT(fs::file_size(patch_), 2 * kPageBytes);
-  EXPECT_TRUE(Load() == plant_);
+  EXPECT_TRUE(Load()[kTable] == mirror_[kTable]);
+  EXPECT_EQ(ReadVisiblePages(patch_).value(), (VisiblePages{{kTable, {~PieceMap(), PieceMap(0b11)}}}));
 }
 
 TEST_F(PatchTest, APageThatRotsBeforeItIsRetouchedIsNotTakenForKnown) {
-  SetAllVisible(Page(plant_[kTable], 150), true);
-  SetChecksum(Page(plant_[kTable], 150), 150);
+  SetAllVisible(Page(mirror_[kTable], 150), true);
+  SetChecksum(Page(mirror_[kTable], 150), 150);
   Store(mirror_);
   Sleep(2100ms, {});  // So that its stamp is trusted.
   CheckedPatch patch = CheckedPatch::Store(CopyOf(plant_, kBase), pgdata_, patch_).value();

@@ -84,6 +84,16 @@ TEST_F(TakeInTest, NothingIsLearnedFromBytesThatLackTheirSum) {
   EXPECT_EQ(taken.error().message, "MiB 0 of pg_xact/0000 has changed on this disk");
 }
 
+TEST_F(TakeInTest, APageThatIsAllVisibleOnThePlantKeepsItsBitWithoutTheFlag) {
+  const std::string file = RealDisk().ReadFile(pgdata_ / table_).value();
+  Bytes pages(file.begin(), file.begin() + 2 * kPageBytes);
+  for (const size_t at : {size_t{0}, kPageBytes}) SetAllVisible(MutableBytes(pages).subspan(at), false);
+  ASSERT_TRUE(RealDisk().Open(pgdata_ / table_, Disk::Mode::kWrite).value()->Write(0, pages));
+  const OnBytes ignore = [](uint64_t, uint64_t) {};
+  ASSERT_TRUE(TakeIn(pgdata_, ignore, {}, {}, {}, {{table_, {PieceMap(0b10)}}}));
+  EXPECT_EQ(RealDisk().ReadFile(pgdata_ / (table_ + "_vm")).value()[kPageHeaderBytes] & 0b0101, 0b0100);
+}
+
 TEST_F(TakeInTest, ADamagedControlFileIsNotGivenAFreshChecksum) {
   ASSERT_TRUE(
       RealDisk().Open(pgdata_ / "global/pg_control", Disk::Mode::kWrite).value()->Write(42, AsBytes("xy")));

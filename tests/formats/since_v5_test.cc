@@ -111,7 +111,7 @@ TEST_P(SinceV5, TheQueueOfRestarts) {
 }
 
 TEST_P(SinceV5, RequestsForFramesAndPages) {
-  EXPECT_TRUE(std::holds_alternative<SeedRequest>(RequestIn("seed.request")));
+  EXPECT_EQ(std::get<SeedRequest>(RequestIn("seed.request")).takes_unflagged_pages, GetParam() > "v6");
   const auto fetch = std::get<FetchRequest>(RequestIn("forwarded.request"));
   EXPECT_EQ(std::tie(fetch.run, fetch.forwarded), std::tuple(132U, true));
   const auto offer = std::get<ImportRequest>(RequestIn("import.request"));

@@ -10,13 +10,19 @@ namespace {
 TEST(MessagesTest, RequestsParseWholeAndNotCutShort) {
   for (const Request& request : {Request(DescribeRequest{"north-1"}),
                                  Request(FetchRequest{1, 2, 3, 4ms, {{"north-1", {kNoon, 1, 2}, 3}}}),
-                                 Request(FetchRequest{1, 2, 3, 4ms}), Request(SeedRequest{}),
+                                 Request(FetchRequest{1, 2, 3, 4ms}), Request(UpkeepRequest{}),
                                  Request(DigestRequest{"base/5/16384", 128, true})}) {
     const Bytes bytes = EncodeRequest(request);
     EXPECT_EQ(EncodeRequest(ParseRequest(bytes).value()), bytes);
     for (size_t size = 1; size < bytes.size(); ++size)
       EXPECT_EQ(ParseRequest(ByteView(bytes).first(size)).error().message, "a request is malformed");
   }
+}
+
+TEST(MessagesTest, ASeedRequestOfAnOlderMirrorIsToldApart) {
+  const Bytes bytes = EncodeRequest(SeedRequest{});
+  EXPECT_TRUE(std::get<SeedRequest>(ParseRequest(bytes).value()).takes_unflagged_pages);
+  EXPECT_FALSE(std::get<SeedRequest>(ParseRequest(ByteView(bytes).first(2)).value()).takes_unflagged_pages);
 }
 
 TEST(MessagesTest, ALaterVersionIsRefusedWithTheCure) {

@@ -130,10 +130,8 @@ class MirrorNode final : public Node {
                   const std::stop_token& stop) {
     // All mirrors may be given one list of siblings, and none may take its own word for another's.
     if (channel.IsFromItself()) return Fail(Siblings::kItself);
-    if (const auto* seed = std::get_if<SeedRequest>(&request)) {
-      if (seed->takes_unflagged_pages) return SeedSibling(*lifecycle_, *prover_, channel, stop);
-      return Fail("it runs a later release, whose pages release 0.5.1 cannot use", "upgrade the mirror that asks");
-    }
+    if (const auto* seed = std::get_if<SeedRequest>(&request))
+      return SeedSibling(*seed, *lifecycle_, *prover_, channel, stop);
     if (const auto* digest = std::get_if<DigestRequest>(&request))
       return channel.Send(TRY(prover_->Answer(*digest)).Encode());
     if (const auto* fetch = std::get_if<FetchRequest>(&request); fetch && fetch->run == 0) {

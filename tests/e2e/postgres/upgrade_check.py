@@ -12,6 +12,7 @@ import shutil
 
 import pytest
 from burnt_plant import Fire
+from files_tools import DAMAGE, PAGE, builds, file_of, flip, kill, make_visible, repairs, settle
 from kits.admission import add_readers, begin_audit, has_ended, wait_for_end
 from plant_tools import PATIENCE, Reader, Writer, assert_mirrored, copy_run, rebuild, wait_for_answer
 from restore_tools import restore, wait_until_kept
@@ -115,6 +116,76 @@ def test_a_copy_that_the_old_release_stored_builds_a_mirror(upgrade, start_lab):
     rebuild(h.mirrors[0])
     assert_mirrored(h)
     assert h.mirrors[0].log().count(f"built a database from base copy {stored}") == 2
+
+
+def fill_for_vacuums(h):
+    for table in ("early", "unsettled", "mixed", "late"):
+        h.primary.sql(
+            f"CREATE TABLE {table} (n int PRIMARY KEY) WITH (autovacuum_enabled = off);"
+            f"INSERT INTO {table} SELECT generate_series(1, 9000)"
+        )
+
+
+def check_all_files(h, mirror):
+    settle(h)
+    mirror.stop()
+    for path in mirror.data_dir.glob("db-*/pgdata/base/*/*"):
+        path.touch()
+    mirror.start()
+    wait_until_well(h)
+    assert_mirrored(h)
+
+
+@pytest.mark.parametrize("end", ["stop", "kill"])
+def test_vacuums_before_between_and_after_the_upgrades_of_two_mirrors(upgrade, start_lab, end):
+    h = start_lab(fill_for_vacuums, mirrors=2, checksums=False).historian
+    first, second = h.mirrors
+    make_visible(h, "early")
+    settle(h)
+    make_visible(h, "unsettled")
+    h.sync()
+    upgrade([*h.receivers, first], end)
+    make_visible(h, "mixed")
+    h.primary.sql("DELETE FROM mixed WHERE n = 1")
+    check_all_files(h, first)
+    upgrade([second], end)
+    make_visible(h, "late")
+    check_all_files(h, second)
+    assert not any(DAMAGE in mirror.log() for mirror in h.mirrors)
+
+    # Only the second mirror's other pages of that table have the vacuum's LSN.
+    for mirror in h.mirrors:
+        kill(mirror)
+        flip(file_of(h, mirror, "mixed"), PAGE - 8)
+        mirror.start()
+        assert wait_for(lambda: repairs(mirror), "a repair", PATIENCE) == [1]
+        wait_until_well(h)
+    assert_mirrored(h)
+    assert [builds(mirror) for mirror in h.mirrors] == [1, 1]
+
+
+def test_an_upgraded_mirror_takes_an_old_siblings_copy_and_gives_it_none(upgrade, start_lab):
+    h = start_lab(fill_for_vacuums, receivers=1, mirrors=2, checksums=False).historian
+    new, old = h.mirrors
+    make_visible(h, "early")
+    settle(h)
+    make_visible(h, "unsettled")
+    h.sync()
+    upgrade([new], "stop")
+    for mirror in (new, old):
+        mirror.stop()
+        mirror.wipe()
+        h.receivers[0].stop()  # It has the plant's copy.
+        mirror.start()
+        if mirror is old:
+            wait_for(lambda: "upgrade the mirror that asks" in new.log(), "the refusal", PATIENCE)
+            upgrade([old], "stop")
+        wait_for((mirror.data_dir / "db-1/inherited").exists, "the sibling's database", PATIENCE)
+        h.receivers[0].start()
+        make_visible(h, "mixed" if mirror is new else "late")
+        wait_until_well(h)
+        check_all_files(h, mirror)
+    assert not any(DAMAGE in mirror.log() for mirror in h.mirrors)
 
 
 @pytest.mark.parametrize("revoked_under", ["the old sender", "the new sender"])
