@@ -8,15 +8,21 @@ _PAGE = 8192
 _ALL_VISIBLE, _HINTS, _FROZEN = 4, 0x0F00, 0x0300
 
 
-def _without_hints(page: bytes, checksums: bool) -> bytes:
+def _as_if_marked(ours: bytes, stock: bytes, checksums: bool) -> bytes:
+    """A mirror leaves a page as it is if a vacuum only marks it. A server with checksums moves its LSN."""
+    if not stock[10] & _ALL_VISIBLE:
+        return ours
+    is_later = struct.unpack_from("II", ours) > struct.unpack_from("II", stock)
+    return (ours if is_later and checksums else stock)[:8] + ours[8:10] + bytes([ours[10] | _ALL_VISIBLE]) + ours[11:]
+
+
+def _without_hints(page: bytes) -> bytes:
     """Leaves out the checksum. Of a table's page, also readers' hints, and the hole, which may have some."""
     masked = bytearray(page)
-    flags, lower, upper, special = struct.unpack_from("4H", page, 10)
+    lower, upper, special = struct.unpack_from("3H", page, 12)
     masked[8:10] = bytes(2)
     if special != _PAGE:
         return bytes(masked)
-    if flags & _ALL_VISIBLE and not checksums:  # Only a server with checksums then moves the LSN.
-        masked[:8] = bytes(8)
     masked[lower:upper] = bytes(upper - lower)
     for (pointer,) in struct.iter_unpack("I", page[24:lower]):
         if pointer >> 15 & 3 == 1:
@@ -40,7 +46,7 @@ def differences(
             one, other = theirs[at : at + _PAGE], ours[at : at + _PAGE]
             if one == other:
                 counts["equal pages"] += 1
-            elif _without_hints(one, checksums) == _without_hints(other, checksums):
+            elif _without_hints(one) == _without_hints(_as_if_marked(other, one, checksums)):
                 counts["pages equal but for hints"] += 1
             else:
                 found.append(f"{mirror / path} differs at page {at // _PAGE}")

@@ -12,26 +12,6 @@ from verdict import open_bug, promise
 from lab import wait_for
 
 
-@open_bug("a torn page is mended only by a CRC that is saved seconds after its vacuum", race=True)
-def test_a_page_that_is_torn_just_after_a_vacuum_costs_no_rebuild(new_lab):
-    lab = new_lab(FOR_COPIES, checksums=False)
-    h = lab.historian
-    (mirror,) = h.mirrors
-    fill(h)
-    bring_up(lab)
-    h.primary.sql("CREATE TABLE torn WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 900) n")
-    settle(h)
-    path = file_of(h, mirror, "torn")
-    make_visible(h, "torn")
-    h.primary.sql("INSERT INTO late VALUES (1)")  # A vacuum does not flush its WAL.
-    mirror.wait_for_lsn(h.primary.lsn())
-    kill(mirror)
-    flip(path, PAGE - 32 + 21)  # The half with its last row is from a write that had one hint more or less.
-    mirror.start()
-    wait_for(lambda: DAMAGE in mirror.log() or serving(mirror), "a verdict on its files", 120)
-    promise(DAMAGE not in mirror.log(), brief(mirror))
-
-
 @open_bug("the manifest does not know that replay skips such a page", race=True)
 def test_a_page_whose_lsn_is_ahead_on_the_plant_is_no_damage(new_lab):
     lab = new_lab(FOR_COPIES, checksums=False, config=SCRUB_OFTEN)
@@ -41,7 +21,7 @@ def test_a_page_whose_lsn_is_ahead_on_the_plant_is_no_damage(new_lab):
     ahead = struct.pack("=II", 0, lsn_number(h.primary.lsn()) + (80 << 20))
     overwrite_on_the_plant(h, file_on_the_plant(h, "twin"), ahead)
     bring_up(lab)
-    make_visible(h, "twin")
+    h.primary.sql("SELECT FROM twin WHERE n = 1 FOR KEY SHARE")
     for _ in range(6):
         h.primary.sql("INSERT INTO late VALUES (1); SELECT pg_switch_wal()")
     settle(h)

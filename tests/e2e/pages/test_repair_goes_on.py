@@ -129,7 +129,7 @@ def test_a_mirror_with_a_page_in_doubt_is_rebuilt_and_not_repaired(new_lab):
 
 
 def test_pages_and_a_file_that_changed_while_it_was_down_take_one_repair_each(new_lab):
-    """Without checksums on the plant, a vacuum moves the LSN of a mirror's page and logs no image of it."""
+    """Without checksums on the plant, a vacuum logs no image that would mend a page."""
     lab = new_lab(FOR_COPIES, mirrors=2, checksums=False)
     lab.historian.primary.sql(
         "CREATE TABLE fresh WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 20000) n"

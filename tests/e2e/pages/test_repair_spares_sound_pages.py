@@ -18,7 +18,7 @@ def test_a_repair_of_one_page_does_not_bring_the_siblings_rot_in_another(new_lab
     mirror, sibling = h.mirrors
     mirror.stop()
     lose_a_row(h, sibling)
-    make_visible(h, "t")  # This moves the LSN of the sibling's page 0, and logs no image of it.
+    make_visible(h, "t")  # From PostgreSQL 19 on, this moves the LSN of the sibling's page 0 with no image.
     settle_one(h, sibling)
     rot(h, mirror, "t", 50)
     mirror.start()

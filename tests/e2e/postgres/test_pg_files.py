@@ -88,7 +88,7 @@ def test_no_kind_of_change_is_taken_for_damage(start_lab, checksums):
 
 
 def test_a_page_that_a_power_cut_tore_costs_no_rebuild_but_one_that_rotted_does(start_lab):
-    """A plant without checksums logs no image of a page that it only makes all-visible."""
+    """A plant without checksums logs no image of a page that it only makes all-visible, so none is written."""
     h = start_lab(fill, checksums=False).historian
     (mirror,) = h.mirrors
 
@@ -97,19 +97,16 @@ def test_a_page_that_a_power_cut_tore_costs_no_rebuild_but_one_that_rotted_does(
             f"CREATE TABLE {table} WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 900) n"
         )
         settle(h)
+        first_page = file_of(h, mirror, table).read_bytes()[:PAGE]
         make_visible(h, table)
         h.primary.sql(f"DELETE FROM {table} WHERE n = 300")  # Its second page is then logged whole.
         h.sync()
-        mirror.stop()  # It has seen the pages sound, but has made no restartpoint.
+        mirror.stop()  # It writes all that it has changed, but makes no restartpoint.
+        assert file_of(h, mirror, table).read_bytes()[:PAGE] == first_page
         return file_of(h, mirror, table)
-
-    def lose_hint(path, page):
-        """The half of the page with its last row is from a write that had one hint more or less."""
-        flip(path, (page + 1) * PAGE - 32 + 21)
 
     path = vacuum_and_crash("torn")
     with keeping(mirror, ask(h.primary)):
-        lose_hint(path, 0)
         overwrite(path, PAGE + PAGE // 2, bytes(PAGE // 2))
     assert mirror.value("SELECT sum(n) FROM torn") == sum(range(901)) - 300
 

@@ -111,7 +111,7 @@ def test_a_gap_is_cured_in_place_through_kills(start_lab, checksums):
             "SELECT count(*) FROM places WHERE p <@ box '(0,0),(9,9)'": 99,
             "SELECT count(*) FROM unlogged_load": 100000,
             "SELECT count(*) FROM history WHERE n > 0": 330000,
-            "SELECT bool_and(all_visible AND pd_all_visible) FROM pg_visibility('fresh')": True,
+            "SELECT bool_and(all_visible) FROM pg_visibility('fresh')": True,
         }.items():
             assert session.execute(query).fetchone()[0] == expected, query
     wait_for_answer(mirror, "SELECT n FROM gauge", 100, dbname="child")

@@ -81,7 +81,9 @@ def test_a_busy_plant_and_its_mirrors_prove_each_other(start_lab, checksums, siz
             settle(h)
             token = b"\xfe\xff"
             assert [token in page[-32:] for page in pages_of("upserted")] == [True, False]
-            assert len({page[:8] for page in pages_of("cold")}) == (1 if checksums else 2), "their LSNs"
+            theirs, ours = pages_of("cold")
+            came_whole = ours[10] & 4  # A checkpoint came before the vacuum, so it has PD_ALL_VISIBLE.
+            assert (theirs[:8] != ours[:8]) == (checksums and not came_whole), "their LSNs"
             jobs.append(pool.submit(churn))
             for _ in range(size(1, 20)):
                 copy = send_a_copy(h)

@@ -275,7 +275,7 @@ def test_what_a_rebuild_brings_back_closes_one_mirror_once(start_lab, size):
 
     config = {"mirror": {"postgres.scrub_hours": 0.003}}
     h = start_lab(put_a_page_ahead, checksums=False, mirrors=size(2, 3), config=config).historian
-    make_visible(h, "twin")
+    h.primary.sql("SELECT FROM twin WHERE n = 1 FOR KEY SHARE")  # It changes that page, and no answer.
     for _ in range(6):
         h.primary.sql("INSERT INTO late VALUES (1); SELECT pg_switch_wal()")
 

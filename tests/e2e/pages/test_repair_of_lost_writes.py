@@ -4,12 +4,10 @@ import pytest
 from files_tools import ask, builds, file_of, make_visible, overwrite, repairs, settle, wait_for_right_answer
 from kits.unproven_pages import settle_one, start_for_repairs
 from small_labs import FOR_COPIES
-from verdict import open_bug, promise
-
-_BUG = open_bug("each stale page that is newer on the sibling takes one of the eight repairs")
+from verdict import promise
 
 
-@pytest.mark.parametrize("since", ["nothing", "update", pytest.param("vacuum", marks=_BUG)])
+@pytest.mark.parametrize("since", ["nothing", "update", "vacuum"])
 def test_a_sibling_mends_a_file_of_stale_pages(new_lab, since):
     h = start_for_repairs(new_lab(FOR_COPIES, mirrors=2, checksums=False))
     mirror, sibling = h.mirrors
