@@ -140,10 +140,9 @@ Result<> DirectoryGuard::PublishAtWaypoint(const std::stop_token& stop) {
   TRY(map_.PublishOnce());
   if (!publisher().has_published()) return {};
   const FileStamps listed = *std::exchange(resumption_->listed, std::nullopt);
-  const std::optional<std::string> cut = CheckLengths(manifest(), resumption_->settled, listed, *deferred_);
+  CheckLengths(manifest(), resumption_->settled, listed, *deferred_);
   if (const Result<> read = manifest().blocks().Check(); !read)
     return ReplayAgainFor({}, read.error().message);
-  if (cut) return ReplayAgainFor(*cut, *cut + " ends too soon");
   publisher().shared().awaits_tags() = false;
   return {};
 }

@@ -88,7 +88,7 @@ Result<size_t> Waypoint::RestorePages(Disk& disk, const Path& pgdata, const Effe
   return restored;
 }
 
-std::optional<std::string> CheckLengths(const Manifest& manifest, Lsn since, const FileStamps& listed,
+void CheckLengths(const Manifest& manifest, Lsn since, const FileStamps& listed,
                                         FileStamps& to_check) {
   std::erase_if(to_check, [&](const auto& file) {
     return FileName::Of(file.first).kind == FileName::kPages && manifest.UnsettledFrom(file.first) == 0U;
@@ -99,14 +99,13 @@ std::optional<std::string> CheckLengths(const Manifest& manifest, Lsn since, con
     const auto found = listed.find(path);
     const FileStamp stamp = found != listed.end() ? found->second : kAbsentFile;
     const FileName name = FileName::Of(path);
-    if (name.kind != FileName::kPages || (stamp == kAbsentFile && !manifest.IsBusy(path))) {
+    if (name.kind != FileName::kPages || (stamp == kAbsentFile && !manifest.IsBusy(path)) ||
+        (!IsUnlogged(manifest, name) && !IsLongEnough(manifest, path, file, stamp.bytes))) {
       to_check[path] = stamp;
-      continue;
+    } else {
+      to_check.erase(path);
     }
-    if (!IsUnlogged(manifest, name) && !IsLongEnough(manifest, path, file, stamp.bytes)) return path;
-    to_check.erase(path);
   }
-  return std::nullopt;
 }
 
 }  // namespace pgdiode

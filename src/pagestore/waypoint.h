@@ -28,9 +28,9 @@ struct Waypoint {
 
 // A table's or an index's pages are verified as they are read. So if the WAL after `since` has changed its
 // file, the length is all that a start must check. This does that for the files as they were `listed` before
-// the start, and takes them out of `to_check`. It adds the other files that this WAL has changed. Returns the
-// path of a file that is too short. The manifest must have been rewound to the waypoint.
-std::optional<std::string> CheckLengths(const Manifest& manifest, Lsn since, const FileStamps& listed,
+// the start, and takes them out of `to_check`. It adds those that are too short, and the other files that
+// this WAL has changed. The manifest must have been rewound to the waypoint.
+void CheckLengths(const Manifest& manifest, Lsn since, const FileStamps& listed,
                                         FileStamps& to_check);
 
 }  // namespace pgdiode

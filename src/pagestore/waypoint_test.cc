@@ -212,13 +212,13 @@ TEST(CheckLengthsTest, AFileMayLackOnlyPagesThatReplayWritesAgain) {
   apply(effect::Page{.path = kTable, .index = 1, .whole = true}, 16);
   apply(effect::Cells{"pg_xact/0000", 0, kPageBytes}, 20);
   apply(effect::Page{.path = kTable, .index = 3, .whole = true}, 24);
-  FileStamps to_check{{"base/5/99", {}}, {kTable, {}}};
+  FileStamps to_check{{"base/5/99", {}}};
   const auto check = [&](uint64_t pages) {
-    return CheckLengths(manifest, /*since=*/8, {{kTable, {1, 1, pages * kPageBytes}}}, to_check);
+    CheckLengths(manifest, /*since=*/8, {{kTable, {1, 1, pages * kPageBytes}}}, to_check);
+    return to_check;
   };
-  EXPECT_EQ(check(1), kTable);
-  EXPECT_EQ(check(2), std::nullopt);
-  EXPECT_THAT(to_check, ElementsAre(Key("base/5/99"), Key("pg_xact/0000")));
+  EXPECT_THAT(check(1), ElementsAre(Key(kTable), Key("base/5/99"), Key("pg_xact/0000")));
+  EXPECT_THAT(check(2), ElementsAre(Key("base/5/99"), Key("pg_xact/0000")));
 }
 
 }  // namespace

@@ -3,7 +3,9 @@
 import random
 import struct
 from collections import namedtuple
+from pathlib import Path
 
+import psutil
 from files_tools import pgdata
 from steps import filler, lsn_number
 
@@ -34,6 +36,23 @@ def pass_waypoint(h, mirror):
         return (waypoint := waypoint_of(mirror)) and waypoint.position > least
 
     wait_for(passed, "a waypoint", 120)
+
+
+def suspend_when_idle(process):
+    """It then holds no lock that replay could wait for, and is not half way through a waypoint."""
+    files = Path(f"/proc/{process.pid}")
+
+    def suspended():
+        call = (files / "syscall").read_text()
+        if "poll" not in (files / "wchan").read_text() or (files / "syscall").read_text() != call:
+            return False
+        process.suspend()
+        wait_for(lambda: process.status() == psutil.STATUS_STOPPED, "the process to stop")
+        if (files / "syscall").read_text() == call:
+            return True
+        process.resume()
+
+    wait_for(suspended, "the process to be idle")
 
 
 def cut_power(disk, mirror, seed=1):

@@ -3,7 +3,9 @@
 import contextlib
 import os
 import random
+import signal
 import struct
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -15,12 +17,13 @@ from files_tools import (
     file_of,
     flip,
     kill,
+    make_visible,
     overwrite,
     pgdata,
     repairs,
     settle,
 )
-from kits.waypoints import OFTEN, RESUMED, cut_power, pass_waypoint, start_and_resume, waypoint_of
+from kits.waypoints import OFTEN, RESUMED, cut_power, pass_waypoint, start_and_resume, suspend_when_idle, waypoint_of
 from plant_tools import PATIENCE, assert_mirrored, wait_for_answer
 from steps import filler, lsn_number
 
@@ -83,7 +86,7 @@ def test_open_transactions_and_their_locks_outlast_power_cuts(start):
 
 
 def test_a_hot_page_is_not_written_and_no_reader_gets_it_as_the_disk_has_it(start):
-    """The checkpointer is held up until a page, and a page of its map, have changed again after the draft."""
+    """The checkpointer is held up until a page has changed again after the draft."""
     h = start()
     primary, mirror = h.primary, h.mirrors[0]
     primary.sql("CREATE TABLE t AS SELECT 0 n")
@@ -95,7 +98,7 @@ def test_a_hot_page_is_not_written_and_no_reader_gets_it_as_the_disk_has_it(star
     with primary.connect() as unfinished:
         for _ in range(20):  # A draft from before the insert would have the page written.
             before = waypoint_of(mirror)
-            checkpointer.suspend()
+            suspend_when_idle(checkpointer)
             primary.sql("INSERT INTO t VALUES (1)")
             inserted = lsn_number(primary.lsn())
             filler(h, 3)
@@ -114,6 +117,49 @@ def test_a_hot_page_is_not_written_and_no_reader_gets_it_as_the_disk_has_it(star
         assert start_and_resume(mirror)
         assert mirror.sql("SELECT count(*) FROM t") == primary.sql("SELECT count(*) FROM t")
     assert FROM_CHECKPOINT not in mirror.log()
+
+
+def test_a_waypoint_waits_for_hot_maps_and_pg_control_and_outlasts_a_save_of_the_page_map(start):
+    h = start(checksums=False)
+    primary, mirror = h.primary, h.mirrors[0]
+    primary.sql("CREATE TABLE t AS SELECT 0 n; CREATE TABLE cold AS SELECT 0 n")
+    make_visible(h, "t")
+    settle(h)
+    pass_waypoint(h, mirror)
+    checkpointer, the_map = mirror.process_titled("checkpointer"), Path(f"{file_of(h, mirror, 't')}_vm")
+    with primary.connect() as unfinished:
+        suspend_when_idle(checkpointer)
+        before = waypoint_of(mirror)
+        primary.sql("INSERT INTO t VALUES (1)")
+        filler(h, 3)
+        drafted = lsn_number(primary.lsn())
+        make_visible(h, "t")
+        # This commit advances minRecoveryPoint, so that writing pg_xact has no more cause to.
+        primary.sql("CREATE TABLE dropped (); DROP TABLE dropped")
+        unfinished.execute("BEGIN; INSERT INTO cold VALUES (1)")
+        changed = lsn_number(unfinished.execute("SELECT pg_switch_wal()::text").fetchone()[0])
+        mirror.wait_for_lsn(f"0/{changed:X}")
+        checkpointer.resume()
+        wait_for(lambda: waypoint_of(mirror) != before, "the next waypoint", PATIENCE)
+        logged_to = waypoint_of(mirror).logged_to
+        assert position_in_control_file(h, mirror, "Minimum recovery ending") >= logged_to
+        assert struct.unpack_from("II", the_map.read_bytes())[1] > drafted
+
+    # The page map is saved at the plant's checkpoint, while the journal lacks the image for this change.
+    pass_waypoint(h, mirror)
+    page_map = pgdata(mirror) / "pgdiode.pagemap"
+    suspend_when_idle(checkpointer)
+    primary.sql("INSERT INTO cold VALUES (2)")
+    for _ in range(2):
+        h.sync()
+        root = page_map.read_bytes()[:PAGE]
+        primary.sql("CHECKPOINT")
+        wait_for(lambda: page_map.read_bytes()[:PAGE] != root, "a save of the page map", PATIENCE)
+    mirror.send_signal(signal.SIGSTOP)
+    checkpointer.kill()
+    kill(mirror)
+    assert start_and_resume(mirror)
+    assert_mirrored(h)
 
 
 def test_a_stop_syncs_no_page_and_a_power_cut_loses_nothing_by_that(start):
