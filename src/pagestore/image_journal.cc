@@ -68,12 +68,14 @@ Result<> ImageJournalWriter::Drain(bool sync) {
   using State = WaypointBoard::State;
   // In this order, so that nothing of a later epoch is dropped.
   const uint64_t head = board_.head;
+  const uint32_t late_head = board_.late_head;
   const Lsn journal = board_.journal;
   const State state = board_.state;
   Result<> written = state.phase == State::kLogging ? Write(sync) : Result<>();
   if (!written) board_.Break(board_.state);
   if (!written || state.phase != State::kLogging) {
     board_.tail = std::max<uint64_t>(board_.tail, head);
+    if (static_cast<int32_t>(late_head - board_.late_tail) > 0) board_.late_tail = late_head;
     file_.reset();
   }
   const Lsn needed_from = state.phase == State::kOff ? journal + 1 : board_.needed_from.load();
@@ -84,6 +86,7 @@ Result<> ImageJournalWriter::Drain(bool sync) {
 
 Result<> ImageJournalWriter::Write(bool sync) {
   // In this order. All images of the records before a journal are in the ring once it is named.
+  const uint32_t late_head = board_.late_head;
   const Lsn logged = board_.logged_to;
   const Lsn journal = board_.journal;
   const uint64_t head = board_.head;
@@ -92,7 +95,7 @@ Result<> ImageJournalWriter::Write(bool sync) {
   // Even if it gets no image, since it leads from the earlier journals to the next.
   if (journal_ == 0 && board_.continued_at != 0) TRY(SwitchTo(board_.continued_at));
   for (uint64_t tail = board_.tail; tail < head; board_.tail = tail) {
-    if (!sync && head - tail < WaypointBoard::kBatchImages) break;
+    if (!sync && late_head == board_.late_tail && head - tail < WaypointBoard::kBatchImages) break;
     const size_t slot = board_.SlotOf(tail);
     const std::span waiting =
         std::span(board_.ring)
@@ -105,6 +108,14 @@ Result<> ImageJournalWriter::Write(bool sync) {
     TRY(SwitchTo(waiting.front().journal));
     TRY(Append({waiting.begin(), end}));
     tail += end - waiting.begin();
+  }
+  for (uint32_t tail = board_.late_tail; tail != late_head; board_.late_tail = tail) {
+    const size_t slot = tail % board_.late_ring.size();
+    const auto count =
+        std::min<size_t>({late_head - tail, WaypointBoard::kBatchImages, board_.late_ring.size() - slot});
+    TRY(SwitchTo(journal));
+    TRY(Append(std::span(board_.late_ring).subspan(slot, count)));
+    tail += count;
   }
   if (!sync) return {};
   TRY(SwitchTo(journal));
@@ -173,10 +184,11 @@ Result<> ImageJournals::ForEachImage(Lsn until, const std::function<Result<>(Pri
       if (!head || ZSTD_isError(size))
         return Fail(JournalPath(pgdata_, journal.begin).string() + " cannot be read");
       for (PriorImage& image : std::span(images).first(size / sizeof(PriorImage))) {
-        // A later journal has pages as of its own beginning.
-        if (image.record <= until && page_layout::LsnOf(image.page.data()) <= waypoint_ &&
-            seen.insert(image.place).second)
-          TRY(use(image));
+        // A later journal has pages as of its own beginning, and late images serve only their own waypoint.
+        const bool fits = image.is_late()
+                              ? image.journal == waypoint_
+                              : image.record <= until && page_layout::LsnOf(image.page.data()) <= waypoint_;
+        if (fits && seen.insert(image.place).second) TRY(use(image));
       }
     }
   }

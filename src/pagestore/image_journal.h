@@ -51,7 +51,7 @@ class ImageJournals {
   // They hold the images of all records from the waypoint up to here.
   Lsn logged_to() const { return logged_to_; }
 
-  // Calls `use` with each page's image as of the waypoint, if a record up to `until` has changed that page.
+  // Calls `use` with each page's image for the waypoint, if a record up to `until` has changed that page.
   Result<> ForEachImage(Lsn until, const std::function<Result<>(PriorImage&)>& use) const;
   // For a start that will append a journal from `position` on. After a crash, the others may be only in the
   // page cache.

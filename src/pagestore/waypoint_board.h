@@ -19,7 +19,7 @@ inline constexpr const char* kWaypointDraftPath = "pg_wal/pgdiode.waypoint.new";
 // The start of that file, in the machine's byte order. The rest is the extension's own.
 struct WaypointHeader {
   // Raise it with any change to the file or the journals. A start ignores a file of another version.
-  static constexpr uint32_t kVersion = 2;
+  static constexpr uint32_t kVersion = 3;
 
   uint32_t crc;  // CRC-32C of all the file's later bytes.
   uint32_t version;
@@ -29,18 +29,20 @@ struct WaypointHeader {
   uint64_t logged_to;    // Pages that have changed by here may not be in the files, even as of the waypoint.
 };
 
-// A page as it was before its first change after a waypoint.
+// A page as it was before its first change after a waypoint, or if it is late, before that waypoint counted.
 struct PriorImage {
   struct Place {
     uint32_t tablespace, database, number, fork, block;
     auto operator<=>(const Place&) const = default;  // NOLINT(modernize-use-nullptr)
   };
 
-  uint64_t journal;  // The position at which its journal begins.
-  uint64_t record;   // The end of the record that changes the page.
+  uint64_t journal;  // The position at which its journal begins. If it is late, that of its waypoint.
+  uint64_t record;   // The end of the record that changes the page. If it is late, 0.
   Place place;
   uint32_t padding;
   std::array<char, kPageBytes> page;
+
+  bool is_late() const { return record == 0; }
 };
 
 // It begins as zeros, and takes memory only where it is used. Replay puts images into the ring, and the
@@ -109,6 +111,16 @@ struct WaypointBoard {
     return true;
   }
 
+  // The checkpointer's own ring, for late images. It must wait for room.
+  std::atomic<uint32_t> late_tail, late_head;
+  void PushLate(const PriorImage::Place& place, uint64_t waypoint, const char* page) {
+    PriorImage& image = late_ring[late_head % late_ring.size()];
+    image.journal = waypoint, image.record = 0, image.place = place;
+    memcpy(image.page.data(), page, kPageBytes);
+    ++late_head;
+  }
+
+  std::array<PriorImage, size_t{2} * kBatchImages> late_ring;
   std::array<PriorImage, kMostImages> ring;
 };
 

@@ -95,6 +95,29 @@ TEST_F(WaypointTest, OnlyAnImageAsOfTheWaypointIsRestored) {
   EXPECT_EQ(CountFiles(), 2);
 }
 
+TEST_F(WaypointTest, ALateImageServesOnlyItsOwnWaypoint) {
+  const auto late = [&](uint32_t block, uint32_t lsn, Lsn waypoint) {
+    board().PushLate({1663, 5, 100, 0, block}, waypoint, AsText(PageAt(lsn)).data());
+  };
+  Draft(100);
+  Change(0, 90, 110);
+  late(1, 105, 100);
+  Commit(100);
+  Change(2, 90, 150);
+  Draft(200);
+  late(3, 210, 200);
+  ASSERT_TRUE(writer_->Drain(/*sync=*/false));
+  late(4, 220, 200);  // That draft is given up, and this reaches the next one's journal.
+  Draft(300);
+  Change(4, 290, 310);
+  ASSERT_TRUE(writer_->Drain(/*sync=*/true));
+  EXPECT_THAT(Images(), ElementsAre(Pair(0, 90), Pair(1, 105), Pair(2, 90)));
+  late(3, 305, 300);
+  Commit(300);
+  EXPECT_THAT(Images(), ElementsAre(Pair(3, 305), Pair(4, 290)));
+  EXPECT_EQ(board().late_tail, board().late_head);
+}
+
 TEST_F(WaypointTest, ADraftBeforeAStartsFirstImageLeavesNoGap) {
   Draft(100);
   Change(0, 90, 110);

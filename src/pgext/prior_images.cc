@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bitset>
 
+#include "pgext/late_images.h"
 #include "pgext/shared/shim.h"
 #include "pgext/visible_records.h"
 
@@ -23,6 +24,7 @@ struct {
   WaypointBoard* board = nullptr;  // Null while no images are kept.
   XLogRecPtr waypoint = 0;
   XLogRecPtr after = 0;
+  uint64 owes_from = 0;
   uint32 round = 0;
   CoveredPages* covered = nullptr;
   uint64 called_at_image = 0;
@@ -38,6 +40,15 @@ CoveredPages& CoveredPagesAround(PriorImage::Place place) {
   return pages;
 }
 
+// The waypoint on the disk must not need the page's image, since that one cannot wait.
+bool MayOweImage(const DecodedBkpBlock& block, XLogRecPtr lsn) {
+  const WaypointBoard& board = *images.board;
+  // It stays so for this draft, or the ring would never be empty and would come to take all of its memory.
+  if (board.head - board.tail >= images.owes_from) images.owes_from = 0;
+  return images.owes_from == 0 && block.forknum == MAIN_FORKNUM &&
+         (lsn > board.needed_from || board.needed_from == images.waypoint);
+}
+
 // False if the ring is full.
 bool LogImage(const DecodedBkpBlock& block, const PriorImage::Place& place, XLogRecPtr record) {
   // As the redo functions read them.
@@ -50,7 +61,8 @@ bool LogImage(const DecodedBkpBlock& block, const PriorImage::Place& place, XLog
 #endif
   if (buffer == InvalidBuffer) return true;
   LockBuffer(buffer, BUFFER_LOCK_SHARE);
-  const bool kept = page_layout::LsnOf(PageOf(buffer)) > images.waypoint ||
+  const XLogRecPtr lsn = page_layout::LsnOf(PageOf(buffer));
+  const bool kept = lsn > images.waypoint || (MayOweImage(block, lsn) && OweImage(buffer)) ||
                     images.board->Push(place, record, PageOf(buffer));
   UnlockReleaseBuffer(buffer);
   return kept;
@@ -58,15 +70,15 @@ bool LogImage(const DecodedBkpBlock& block, const PriorImage::Place& place, XLog
 
 }  // namespace
 
-void LogImagesSince(WaypointBoard& board, XLogRecPtr waypoint, XLogRecPtr logged_to) {
+void LogImagesSince(WaypointBoard& board, XLogRecPtr waypoint, XLogRecPtr logged_to, uint64 owes_from) {
   if (images.covered == nullptr) {
     images.covered = static_cast<CoveredPages*>(
         MemoryContextAllocZero(TopMemoryContext, CoveredPages::kPlaces * sizeof(CoveredPages)));
-    // Just after a waypoint, replay touches all of its hot pages faster than they can be packed.
     board.capacity =
         std::clamp<uint32>(NBuffers / 4, WaypointBoard::kMostImages / 8, WaypointBoard::kMostImages);
   }
   images.board = &board, images.waypoint = waypoint, images.after = logged_to;
+  images.owes_from = std::min<uint64>(owes_from, board.capacity / 2);
   ++images.round;
   board.journal = logged_to;
 }

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "pgext/checked_files.h"
+#include "pgext/late_images.h"
 #include "pgext/prior_images.h"
 #include "pgext/shared/shim.h"
 
@@ -23,6 +24,10 @@ using Epoch = WaypointBoard::State;
 constexpr uint64 kDistancePerMicrosecond = 64;
 // About 25 ms of replay's time.
 constexpr uint32 kMostXidsForWaypoint = 500'000;
+// With 256 MB between waypoints, replay owes images once 16 MB of them wait.
+constexpr uint64 kDistancePerWaitingImage = 128 << 10;
+// After an owed page has left its buffer, so many drafts owe images only to keep the ring from filling.
+constexpr int kEagerDrafts = 16;
 constexpr size_t kMostBridgedPages = 8;
 constexpr TimestampTz kBetweenBridgeSyncs = 20'000;
 
@@ -32,6 +37,7 @@ struct WaypointDraft {
   std::atomic<bool> pending;
   std::atomic<pid_t> checkpointer;
   std::atomic<bool> stopping;
+  int eager_drafts;  // That remain, with this one.
   TimestampTz due_at;
   Epoch epoch;
   size_t size;
@@ -77,7 +83,9 @@ void Draft(WaypointBoard& board, XLogReaderState* reader, Epoch epoch, Timestamp
   if (fits) memcpy(waypoint_draft->bytes.data(), bytes.data, waypoint_draft->size = bytes.len);
   pfree(bytes.data);
   if (!fits) return;
-  LogImagesSince(board, file.header.position, file.header.position);
+  AllowLateImages();
+  LogImagesSince(board, file.header.position, file.header.position,
+                 waypoint_draft->eager_drafts > 0 ? UINT64_MAX : board.distance / kDistancePerWaitingImage);
   if (epoch.phase == Epoch::kOff) {
     board.needed_from = file.header.position;
     board.state = epoch = {epoch.epoch + 1, Epoch::kLogging};
@@ -91,12 +99,11 @@ struct DirtyBuffer {
   BufferTag tag;
   Buffer buffer;
 
-  auto place() const {
-    const auto [tablespace, database, number] = FileOf(tag);
-    return PriorImage::Place{tablespace, database, number, static_cast<uint32>(tag.forkNum), tag.blockNum};
-  }
+  auto place() const { return PlaceOf(tag); }
   XLogRecPtr lsn() const { return page_layout::LsnOf(PageOf(buffer)); }
 };
+
+bool DraftIsOver() { return WaypointsOfMirror()->state.load() != waypoint_draft->epoch || waypoint_draft->stopping; }
 
 // In the files' order. One that gets another page meanwhile has been written or dropped.
 std::span<DirtyBuffer> ListDirtyBuffers() {
@@ -139,7 +146,7 @@ bool WriteColdPages(WaypointBoard& board, XLogRecPtr waypoint) {
   TimestampTz synced_at = GetCurrentTimestamp();
   bool wrote = false;
   for (size_t at = 0; at < dirty.size(); ++at) {
-    if (board.state.load() != waypoint_draft->epoch || waypoint_draft->stopping) return false;
+    if (DraftIsOver()) return false;
     if (at % 1000 == 0) AbsorbSyncRequests();
     const DirtyBuffer& page = dirty[at];
     const bool bridges = std::exchange(wrote, false) && LeadsToColdPage(dirty.subspan(at - 1), waypoint);
@@ -171,8 +178,14 @@ bool Commit(WaypointBoard& board) {
   return true;
 }
 
+// Returns whether the epoch can go on.
 bool Complete(WaypointBoard& board) {
-  if (!WriteColdPages(board, waypoint_draft->file.header.position)) return false;
+  const XLogRecPtr position = waypoint_draft->file.header.position;
+  const LateImages late = LogLateImages(board, position, DraftIsOver);
+  // The last waypoint stays, but not for long, since its journals would grow without end.
+  if (late == LateImages::kPageGone) return std::exchange(waypoint_draft->eager_drafts, kEagerDrafts) == 0;
+  waypoint_draft->eager_drafts = std::max(waypoint_draft->eager_drafts - 1, 0);
+  if (late == LateImages::kInterrupted || !WriteColdPages(board, position)) return false;
   WriteReplayedLogs();
   // A page that was left out is right only once replay has passed the record that changed it.
   waypoint_draft->file.header.logged_to = SyncUpToNow(board);

@@ -30,11 +30,13 @@ void ImageKeeper::Run(const std::stop_token& stop) {
   for (bool last = false; !last;) {
     const uint32_t calls = board_.calls;
     const uint32_t asked = board_.asked;
+    const uint32_t late_tail = board_.late_tail;
     last = stop.stop_requested();
     if (const Result<> drained = writer_.Drain(/*sync=*/last || asked != board_.answered); !drained) {
       spdlog::warn("for now, a crash would have the standby replay from the plant's checkpoint: {}",
                    drained.error().Text());
     }
+    if (board_.late_tail != late_tail) AnnounceChange(board_.late_tail);
     if (board_.answered.exchange(asked) != asked) AnnounceChange(board_.answered);
     if (!last) AwaitChange(board_.calls, calls, 999);
   }

@@ -301,6 +301,55 @@ def test_replay_goes_on_while_the_images_cannot_be_saved(start):
     assert_mirrored(h)
 
 
+@pytest.mark.three_versions
+def test_more_hot_pages_than_the_ring_holds_get_a_waypoint_unless_they_leave_their_buffers(start):
+    h = start(buffers_mb=128)
+    primary, mirror = h.primary, h.mirrors[0]
+    mirror.stop()
+    disk = BadDisk(mirror, pgdata(mirror).resolve() / "pg_wal")
+    start_and_resume(mirror)
+
+    def has_no_draft():
+        primary.sql("SELECT pg_logical_emit_message(true, 'x', repeat('x', 50000))")
+        h.sync()
+        return waypoint_of(mirror).position > lsn_number(primary.lsn()) - 500_000
+
+    @contextlib.contextmanager
+    def draft_after_making(table, pages):
+        pass_waypoint(h, mirror)
+        wait_for(has_no_draft, "a waypoint of the last moment", PATIENCE)
+        checkpointer, before = mirror.process_titled("checkpointer"), waypoint_of(mirror)
+        suspend_when_idle(checkpointer)
+        rows = f"SELECT 0 n, repeat('x', 900) FROM generate_series(1, {pages})"
+        primary.sql(f"CREATE TABLE {table} WITH (fillfactor = 10) AS {rows}")
+        filler(h, 3)
+        h.sync()
+        yield before
+        checkpointer.resume()
+
+    with primary.connect() as unfinished:  # With no commit, no later draft is made.
+        with draft_after_making("t", 5000) as before, disk.suffering("stall", then=lambda: filler(h, 10)):
+            unfinished.execute("BEGIN; UPDATE t SET n = 1")
+            changed = lsn_number(unfinished.execute("SELECT pg_switch_wal()::text").fetchone()[0])
+            mirror.wait_for_lsn(f"0/{changed:X}")
+        wait_for(lambda: waypoint_of(mirror) != before, "the next waypoint", PATIENCE)
+        table = file_of(h, mirror, "t")
+        kill(mirror)
+        overwrite(table, 0, bytes(5000 * PAGE))
+        assert start_and_resume(mirror)
+        unfinished.execute("COMMIT")
+    wait_for_answer(mirror, "SELECT sum(n) FROM t", 5000)
+
+    with draft_after_making("gone", 200) as before:
+        primary.sql("UPDATE gone SET n = 1")
+        primary.sql("DROP TABLE gone")
+        dropped = lsn_number(primary.lsn())
+        h.sync()
+    wait_for(lambda: filler(h, 1) or waypoint_of(mirror) != before, "the next waypoint", PATIENCE)
+    assert waypoint_of(mirror).position > dropped
+    assert FROM_CHECKPOINT not in mirror.log() and builds(mirror) == 1
+
+
 def test_a_mirror_that_has_resumed_gives_and_takes_pages_and_copies(start):
     h = start(mirrors=2, checksums=False)
     primary, (resumed, other) = h.primary, h.mirrors
