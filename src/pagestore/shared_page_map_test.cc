@@ -143,6 +143,17 @@ TEST_F(SharedPageMapTest, AtAStandInAPageMustBeAsItWasThere) {
   for (const uint32_t lsn : {500, 1100, 1200, 1300}) EXPECT_EQ(Passes(table_, 0, PageAt(lsn)), lsn == 1200);
 }
 
+TEST_F(SharedPageMapTest, AfterAWaypointAPageThatTheWalGivesWholeMayStillBeAsItWas) {
+  manifest_.set_stand_in(1100, /*tags_as_of=*/1300);
+  manifest_.Rewind(1000);
+  manifest_.Apply(effect::Page{.path = kTable, .index = 0, .whole = true}, 1200);
+  manifest_.Apply(effect::Page{.path = kTable, .index = 1}, 1200);
+  manifest_.Advance(1300);
+  ASSERT_TRUE(publisher_->Publish(manifest_));
+  EXPECT_TRUE(Passes(table_, 0, PageAt(500)));
+  EXPECT_FALSE(Passes(table_, 1, PageAt(500))) << "its image was not restored";
+}
+
 TEST_F(SharedPageMapTest, TheManifestVouchesOnlyForWhatItIsCertainOf) {
   Expectation& file = manifest_.Edit(kTable);
   file.tags.Set(manifest_.blocks(), 0, kZeroTag);
