@@ -86,19 +86,31 @@ def _written_bytes(mirror: Mirror) -> int:
     )
 
 
+def _costs(mirror: Mirror) -> list[float]:
+    """The time; MB of pages; and the write requests and MB of its disk, or zeros if that is no device."""
+    device = mirror.data_dir.stat().st_dev
+    counts = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    fields = counts.read_text().split() if counts.exists() else ["0"] * 7
+    return [time.monotonic(), _written_bytes(mirror) / 1e6, int(fields[4]), int(fields[6]) * 512 / 1e6]
+
+
 def _measure(
     mirror: Mirror, event: str, program: Path | None, args: argparse.Namespace, checkpoint: float
 ) -> None:
     """Prints a line. The plant has just begun a checkpoint, at the Unix time `checkpoint`."""
-    before = _written_bytes(mirror)
-    time.sleep(checkpoint + args.seconds - time.time())
-    written = _written_bytes(mirror) - before
+    time.sleep(max(0, checkpoint + args.seconds / 2 - time.time()))  # Until the buffers are full.
+    before = _costs(mirror)
+    time.sleep(max(1, checkpoint + args.seconds - time.time()))
+    seconds, pages, requests, written = (now - then for now, then in zip(_costs(mirror), before))
+    memory = mirror.processes()[0].memory_info().rss
     distance = float(mirror.value("SELECT pg_last_wal_replay_lsn() - redo_lsn FROM pg_control_checkpoint()"))
     figures = _time_restart(mirror, event, args.update)
     label = "other build" if program else "this build"
     print(
         f"{event:10}{label:12}{figures}; {distance / 1e6:.0f} MB past the restartpoint; "
-        f"{written / 1e6:.0f} MB of pages written before; load average {os.getloadavg()[0]:.0f}",
+        f"before that {pages / seconds:.0f} MB/s of pages, {requests / seconds:.0f} requests/s and "
+        f"{written / seconds:.0f} MB/s on its disk, and {memory / 1e6:.0f} MB of memory; "
+        f"load average {os.getloadavg()[0]:.0f}",
         flush=True,
     )
 
@@ -126,6 +138,7 @@ def _on_one_machine(args: argparse.Namespace, run: int, event: str) -> list[str]
         seed=run,
         pg_bin=args.pg_bin,
         spool_mb=max(1024, round(args.seconds * args.wal_mb_s / 3)),
+        config={"mirror": {"postgres.waypoint_mb": 0}} if args.no_waypoints else {},
         places={f"h1-mirror-{n + 1}": args.mirrors_on for n in range(len(programs)) if args.mirrors_on},
         primary_settings={"checkpoint_timeout": "1h", "max_wal_size": "100GB"},
     )
@@ -204,6 +217,7 @@ def main() -> int:
     parser.add_argument(
         "--retain-seconds", type=int, default=30, help="of readings, which bounds the database"
     )
+    parser.add_argument("--no-waypoints", action="store_true", help="to see what they cost")
     parser.add_argument("--mirrors-on", metavar="DIR", help="a directory on another disk")
     parser.add_argument("--pg-bin", default=Options.pg_bin)
     args = parser.parse_args()
