@@ -35,7 +35,8 @@ TEST(PageRepairTest, ASoundPageIsNotReplacedJustBecauseAVacuumHasMovedTheSibling
   own[2 * kPageBytes + 8] ^= 1;
   CopyPiece given{.path = "base/5/100", .file_bytes = 5 * kPageBytes, .bytes = TablePages(5, 4000, 1)};
   given.bytes[kPageBytes + kRow + 24] = 2;
-  for (const size_t page : {0, 1, 2, 4}) SetAllVisible(MutableBytes(given.bytes).subspan(page * kPageBytes), true);
+  for (const size_t page : {0, 1, 2, 4})
+    SetAllVisible(MutableBytes(given.bytes).subspan(page * kPageBytes), true);
   const Bytes rest(given.bytes.begin() + kPageBytes, given.bytes.end());
   KeepOwnVacuumedPages(given, own);
   EXPECT_EQ(given.left_out, PieceMap(1));

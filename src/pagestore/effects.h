@@ -104,9 +104,10 @@ struct FullPageWrites {
 
 }  // namespace effect
 
-using Effect = std::variant<effect::Page, effect::MapBit, effect::Fork, effect::Truncation, effect::Drop, effect::Directory,
-                            effect::Cells, effect::Expiry, effect::Whole, effect::Prepared, effect::Finished,
-                            effect::Checkpoint, effect::Restart, effect::CommitTimes, effect::FullPageWrites>;
+using Effect = std::variant<effect::Page, effect::MapBit, effect::Fork, effect::Truncation, effect::Drop,
+                            effect::Directory, effect::Cells, effect::Expiry, effect::Whole, effect::Prepared,
+                            effect::Finished, effect::Checkpoint, effect::Restart, effect::CommitTimes,
+                            effect::FullPageWrites>;
 
 // Its effects are for one Manifest only.
 class EffectReader {

@@ -12,7 +12,7 @@ Result<Bytes> ReadPlaceOf(const CopyPiece& piece, const Path& pgdata);
 // CopyPiece::Settle() against that, which it returns if any page was left out.
 Result<Bytes> SettlePiece(CopyPiece& piece, const Path& pgdata,
                           const std::function<bool(ByteView)>& trusts_hints,
- CopyPiece::Flags flags = CopyPiece::Flags::kAsOnPlant);
+                          CopyPiece::Flags flags = CopyPiece::Flags::kAsOnPlant);
 
 // Writes the pieces of a copy into a data directory, over whatever is there. Any of it can be done again
 // after a crash. The kernel starts on each piece at once, so that Sync() has little to wait for.

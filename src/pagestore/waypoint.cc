@@ -88,8 +88,7 @@ Result<size_t> Waypoint::RestorePages(Disk& disk, const Path& pgdata, const Effe
   return restored;
 }
 
-void CheckLengths(const Manifest& manifest, Lsn since, const FileStamps& listed,
-                                        FileStamps& to_check) {
+void CheckLengths(const Manifest& manifest, Lsn since, const FileStamps& listed, FileStamps& to_check) {
   std::erase_if(to_check, [&](const auto& file) {
     return FileName::Of(file.first).kind == FileName::kPages && manifest.UnsettledFrom(file.first) == 0U;
   });

@@ -30,7 +30,6 @@ struct Waypoint {
 // file, the length is all that a start must check. This does that for the files as they were `listed` before
 // the start, and takes them out of `to_check`. It adds those that are too short, and the other files that
 // this WAL has changed. The manifest must have been rewound to the waypoint.
-void CheckLengths(const Manifest& manifest, Lsn since, const FileStamps& listed,
-                                        FileStamps& to_check);
+void CheckLengths(const Manifest& manifest, Lsn since, const FileStamps& listed, FileStamps& to_check);
 
 }  // namespace pgdiode

@@ -7,8 +7,8 @@
 namespace pgdiode {
 namespace {
 
-// The postmaster maps it as it loads the extension, so all of the server's processes share it. Only the places
-// in use take memory.
+// The postmaster maps it as it loads the extension, so all of the server's processes share it. Only the
+// places in use take memory.
 struct OwedImages {
   static constexpr uint32 kOpen = 1U << 31;
   struct Page {

@@ -1,6 +1,7 @@
-// Just after a draft, replay changes all of its hot pages faster than their images can be packed. It then only
-// notes their buffers, and the checkpointer takes those images at the mirror's pace, before the waypoint counts.
-// Such an image is newer than the waypoint, so a start's replay skips the records that it already has.
+// Just after a draft, replay changes all of its hot pages faster than their images can be packed. It then
+// only notes their buffers, and the checkpointer takes those images at the mirror's pace, before the waypoint
+// counts. Such an image is newer than the waypoint, so a start's replay skips the records that it already
+// has.
 #pragma once
 
 #include "pagestore/waypoint_board.h"

@@ -10,7 +10,8 @@ namespace {
 // An image is applied, since it needs no read and later records rely on it. The mirror's WalTracer has the
 // same rule.
 bool SetsOnlyMapBit(const XLogRecord& header, const DecodedBkpBlock* blocks, XLogRecPtr end) {
-  if (header.xl_rmid != RM_HEAP2_ID || (header.xl_info & XLOG_HEAP_OPMASK) != XLOG_HEAP2_VISIBLE) return false;
+  if (header.xl_rmid != RM_HEAP2_ID || (header.xl_info & XLOG_HEAP_OPMASK) != XLOG_HEAP2_VISIBLE)
+    return false;
   const PageLedger* const ledger = LedgerOfMirror();
   return !blocks[kTableBlockOfVisible].apply_image && ledger != nullptr && ledger->map_only_after() != 0 &&
          end > ledger->map_only_after();

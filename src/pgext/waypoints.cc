@@ -103,7 +103,9 @@ struct DirtyBuffer {
   XLogRecPtr lsn() const { return page_layout::LsnOf(PageOf(buffer)); }
 };
 
-bool DraftIsOver() { return WaypointsOfMirror()->state.load() != waypoint_draft->epoch || waypoint_draft->stopping; }
+bool DraftIsOver() {
+  return WaypointsOfMirror()->state.load() != waypoint_draft->epoch || waypoint_draft->stopping;
+}
 
 // In the files' order. One that gets another page meanwhile has been written or dropped.
 std::span<DirtyBuffer> ListDirtyBuffers() {

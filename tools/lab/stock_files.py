@@ -13,7 +13,12 @@ def _as_if_marked(ours: bytes, stock: bytes, checksums: bool) -> bytes:
     if not stock[10] & _ALL_VISIBLE:
         return ours
     is_later = struct.unpack_from("II", ours) > struct.unpack_from("II", stock)
-    return (ours if is_later and checksums else stock)[:8] + ours[8:10] + bytes([ours[10] | _ALL_VISIBLE]) + ours[11:]
+    return (
+        (ours if is_later and checksums else stock)[:8]
+        + ours[8:10]
+        + bytes([ours[10] | _ALL_VISIBLE])
+        + ours[11:]
+    )
 
 
 def _without_hints(page: bytes) -> bytes:

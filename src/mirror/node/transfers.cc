@@ -155,9 +155,11 @@ std::unique_ptr<Transfer> StartCopyingSibling(const MirrorConfig& config, const 
                                                           std::ref(early)));
 }
 
-Result<> SeedSibling(const SeedRequest& seed, Lifecycle& lifecycle, Prover& prover, Channel& channel, const std::stop_token& stop) {
+Result<> SeedSibling(const SeedRequest& seed, Lifecycle& lifecycle, Prover& prover, Channel& channel,
+                     const std::stop_token& stop) {
   if (!seed.takes_unflagged_pages) {
-    const Error refusal{"a mirror of release 0.5.1 cannot use the pages of a later one", "upgrade the mirror that asks"};
+    const Error refusal{"a mirror of release 0.5.1 cannot use the pages of a later one",
+                        "upgrade the mirror that asks"};
     // That one asks every few seconds, and does not log the answer.
     if (static std::atomic<bool> logged; !logged.exchange(true)) spdlog::warn("{}", refusal.Text());
     return Fail(refusal);

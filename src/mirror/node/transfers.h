@@ -18,6 +18,7 @@ std::unique_ptr<Transfer> StartCopyingSibling(const MirrorConfig& config, const 
 Result<> BorrowDatabase(Channel& channel);
 
 // Answers a SeedRequest. A whole copy ends only once `prover` has vouched for its pages.
-Result<> SeedSibling(const SeedRequest& seed, Lifecycle& lifecycle, Prover& prover, Channel& channel, const std::stop_token& stop);
+Result<> SeedSibling(const SeedRequest& seed, Lifecycle& lifecycle, Prover& prover, Channel& channel,
+                     const std::stop_token& stop);
 
 }  // namespace pgdiode

@@ -133,9 +133,9 @@ class PlainWriter {
                     FormatSettings(TRY(RequiredSettings(out_, plan_.layout, inventory, to_replay)))));
   }
 
-  // A mirror sets a map's bit without the flag on the table's page, and a primary clears only the bit of a page
-  // that has the flag. The WAL brings pages of maps whole, so this must follow the recovery. No server starts
-  // before there is a pg_hba.conf.
+  // A mirror sets a map's bit without the flag on the table's page, and a primary clears only the bit of a
+  // page that has the flag. The WAL brings pages of maps whole, so this must follow the recovery. No server
+  // starts before there is a pg_hba.conf.
   Result<> RemoveVisibilityMaps() const {
     std::set<Path> directories;
     for (const auto& [path, stamp] : TRY(ReadStamps(out_))) {

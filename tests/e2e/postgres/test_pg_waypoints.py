@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import re
 import signal
 import struct
 from pathlib import Path
@@ -23,7 +24,15 @@ from files_tools import (
     repairs,
     settle,
 )
-from kits.waypoints import OFTEN, RESUMED, cut_power, pass_waypoint, start_and_resume, suspend_when_idle, waypoint_of
+from kits.waypoints import (
+    OFTEN,
+    RESUMED,
+    cut_power,
+    pass_waypoint,
+    start_and_resume,
+    suspend_when_idle,
+    waypoint_of,
+)
 from plant_tools import PATIENCE, assert_mirrored, wait_for_answer
 from steps import filler, lsn_number
 
@@ -337,6 +346,7 @@ def test_more_hot_pages_than_the_ring_holds_get_a_waypoint_unless_they_leave_the
         kill(mirror)
         overwrite(table, 0, bytes(5000 * PAGE))
         assert start_and_resume(mirror)
+        assert int(re.findall(r"put (\d+) pages back", mirror.log())[-1]) >= 5000
         unfinished.execute("COMMIT")
     wait_for_answer(mirror, "SELECT sum(n) FROM t", 5000)
 
