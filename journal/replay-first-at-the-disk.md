@@ -94,6 +94,8 @@ In runs 4335 and 4337, the new mirrors answered 228 to 575 trends, and 0.4.0 ans
 
 ## Hiding the last 8 s of a vacuum: not built
 
+A later design did: [only the map's half](only-the-maps-half.md).
+
 | Design | Why not |
 |---|---|
 | Read further ahead | The plant wrote the vacuum's 17 MB of WAL in 2 s, and the disk is already at its limit from the first record. It gains nothing |
@@ -111,3 +113,19 @@ Autovacuum's cost limit keeps it near 40 MB/s, which replay now follows. Only an
 - That replay's progress shows a busy disk to be alive. After a restart both stood still for 5 s, twice, so the device's count of completed writes now counts too. That last change was not run on these machines.
 - **The miss in run 4337** is a flood: the kernel queued 80 to 170 MB at once, below its threshold, probably as a scan's reclaim met dirty pages. They were there because a vacuum had swept scattered index pages out of
   the buffers faster than 3,000 IOPS can write them. A ring of buffers for replay's vacuum records should prevent that. It was not tried.
+
+## Readers that need no disk
+
+Readers whose pages the kernel has cached are not slowed, and they hurt replay in another way. Eight trends and a report on 1.3 GB of old data made 2,000 queries a second, so they took about 700,000 buffers a second.
+The clock sweep then passed 512 MB of buffers nearly as often as replay came back to a hot leaf, and evicted it. Replay's wait event was sampled every 4 ms, and the mirror had an uncapped loop device of its own.
+The runs were of 22 s at 50 MB/s, in turn, at a load average of 58 to 81.
+
+| A page that replay comes back to | Pages read again, MB/s | Pages written, MB/s | Write requests a second | Waits for the buffer table | p99, ms |
+|---|---|---|---|---|---|
+| Counts as one use, up to 3 | 33, 26, 43 | 90, 83, 101 | 4,892, 4,850, 5,373 | 22%, 19%, 23% | 684, 410, 663 |
+| **Gets the highest count at once** | 8, 9 | 54, 50 | 1,844, 3,315 | 6%, 6% | 416, 137 |
+| So does a leaf that has just been read | 7, 7 | 52, 48 | 3,474, 3,385 | 9%, 5% | 333, 241 |
+
+The third row gained nothing, and was not kept. With no readers the device had about 1,500 requests a second, so such readers can still take it past 3,000. To keep readers from evicting dirty pages at all would need another clock sweep, for which PostgreSQL has no hook.
+
+A vacuum of 1 GB on a plant with checksums, whose images pass through the buffers, made replay read nothing again in one run. So the ring for a vacuum's pages was not built.

@@ -51,7 +51,7 @@ It ran in the extension alone, with no mirror, page map or readers, on PostgreSQ
 | PostgreSQL's sync of all files after a crash | Before replay | Before the first waypoint or restartpoint. It would have waited for the restored pages |
 | A checkpoint before the waypoint whose restartpoint the crash has interrupted | Wait for the plant's next one, which seemed to cost only WAL | The start replays that record. Without it a patch was refused, and at a gap no next checkpoint comes. Using no waypoint until the restartpoint ends would have slowed each crash in the half minute after a checkpoint, so PostgreSQL 14 still waits |
 
-The price of never waiting is that a load with far more hot pages than the ring holds, such as a million leaves, gets no waypoint. A ring that spills unpacked pages to the disk would be the next thing to try.
+The price of never waiting was that a load with far more hot pages than the ring holds got no waypoint. [Late images](late-images.md) cured that.
 
 ## A stop
 
@@ -97,6 +97,34 @@ Each rule was then left out in turn:
 | Advancing `minRecoveryPoint` | **Nothing.** Writing `pg_xact` advances it too, nearly always. So the plan refuses a waypoint that `minRecoveryPoint` does not cover, and a unit test has that case |
 | Always writing visibility maps; holding back the undo log | **Nothing.** By the argument, they cost a false alarm or a slow start, and no answer |
 | Acting on a wrong length | **Nothing**, since the whole file was then checked. A unit test has the lengths |
+
+The last four were closed later. `test_pg_waypoints.py` now drops a table before the waypoint, which advances `minRecoveryPoint` early and so leaves `pg_xact` no cause to. It also vacuums after the draft, and has the page map saved while an image is unsynced.
+Each of those three rules, left out, fails it. The fourth was deleted, since a short file is checked whole anyway.
+
+A benchmark then found what 600 cuts had not. The tags are as of the journal's end, but the mirror's own sessions come in at `minRecoveryPoint`. One read a catalog's page that a record in between gives whole, and was refused.
+No answer was wrong, but the mirror replayed from the plant's checkpoint and was closed for 44 s. Such a page now has no tag in that start.
+
+## What they cost
+
+One mirror had a loop device of its own with ext4, whose counters give the requests. It was not capped. The load was 50 MB/s with readings kept, on a lossless link, at a load average of 100 to 126.
+Each row is one run of 27 to 32 s, once the buffers were full and with no checkpoint, scaled to 50 MB of WAL.
+
+| Buffers | Waypoints | Write requests | MB on the disk | MB of pages | The mirror's memory, MB | p99, ms |
+|---|---|---|---|---|---|---|
+| 512 MB | Off | 2,662 | 59.0 | 44.9 | 82 | 127 |
+| | On | 1,516 | 65.1 | 45.2 | 221 | 151 |
+| 1 GB | Off, and the plant made only 32 MB/s | 2,013 | 58.2 | 42.8 | 74 | 100 |
+| | On | 1,438 | 66.4 | 46.1 | 252 | 133 |
+| | On, with late images | 1,430 | 69.9 | 49.2 | 116 | 304 |
+
+An earlier comparison had shown 1.8 times the page writes and 40% more requests. It covered a mirror's first 45 s, of which one without waypoints spends half in filling its buffers with 1 GB that it writes later.
+
+## What stays
+
+| Part | Why |
+|---|---|
+| The check beside replay | A start at a waypoint uses the same code. What is left is one kind of start, for a mirror with no waypoint. In the fallback above, tracing 2.8 GB first took 10.6 s before 27 s of replay |
+| `WriteBack` | With cached readers, the background writer and not the waypoint wrote all pages. Without it a capped disk once had a p99 of 3 to 7 s, and no capped disk was at hand to show that waypoints end that |
 
 ## Wrong guesses
 

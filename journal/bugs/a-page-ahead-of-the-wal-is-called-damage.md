@@ -2,7 +2,7 @@
 
 **Found by** model reasoning about false alarms (K29), and kept as the real mistake that `test_pg_sound_copies.py` needs. `test_needless_alarms.py` shows it on a lone mirror.
 
-**How it shows.** A plant without checksums has a page whose LSN is ahead of its WAL, as after `pg_resetwal`. It is vacuumed. One mirror halts with `damage` and rebuilds, and then all warn of `pgdiode's mistake`.
+**How it shows.** A plant without checksums has a page whose LSN is ahead of its WAL, as after `pg_resetwal`. A row of it is locked. One mirror halts with `damage` and rebuilds, and then all warn of `pgdiode's mistake`.
 
 **Cause.** The record has no image, and replay skips it since the page looks newer. The manifest keeps only a hash of each LSN, so it cannot foresee that, and expects the record's.
 

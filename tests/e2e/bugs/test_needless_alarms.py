@@ -2,11 +2,11 @@
 
 import struct
 
-from files_tools import DAMAGE, PAGE, file_of, fill, flip, kill, make_visible, settle
+from files_tools import DAMAGE, fill, settle
 from kits.damage import SCRUB_OFTEN
 from kits.plant_files import file_on_the_plant, overwrite_on_the_plant
 from small_labs import FOR_COPIES, bring_up
-from steps import brief, lsn_number, serving
+from steps import brief, lsn_number
 from verdict import open_bug, promise
 
 from lab import wait_for

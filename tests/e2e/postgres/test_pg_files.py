@@ -88,7 +88,7 @@ def test_no_kind_of_change_is_taken_for_damage(start_lab, checksums):
 
 
 def test_a_page_that_a_power_cut_tore_costs_no_rebuild_but_one_that_rotted_does(start_lab):
-    """A plant without checksums logs no image of a page that it only makes all-visible, so none is written."""
+    """A plant without checksums logs no image of a page that it only marks, so a mirror writes none."""
     h = start_lab(fill, checksums=False).historian
     (mirror,) = h.mirrors
 
