@@ -28,14 +28,16 @@ Only a page that has changed since the last waypoint may wait, since that waypoi
 
 ## Results
 
-PostgreSQL 15.20 and an uncapped disk, at a load average of 110 to 150. Each figure is one run.
+PostgreSQL 15.20 and an uncapped disk, at a load average of 100 to 150. Each figure is one run.
 
 | Load | | Before | With late images |
 |---|---|---|---|
 | 20,000 tags at 50 MB/s, and 1 GB of buffers | The mirror's memory, MB | 252 | 116 |
 | | Of which shared | 173 | 29 |
-| Random inserts into 127,000 leaves, at the 26 MB/s that the plant could make | Waypoints in 45 s | @OLDW | 4 |
-| | Closed after all processes were killed and the page cache emptied, s | @OLDC | 9.2 |
+| Random inserts into 127,000 leaves, at the 26 MB/s that the plant could make | Waypoints in 45 s | None | 4 |
+| | Closed after all processes were killed and the page cache emptied, s | 18.5, at 36 MB/s | 9.2 |
+| | p99 on a lossless link, ms | 51, at a load average of 100 | 249, at 150 |
+| | The mirror's memory, MB | 353 | 138 |
 
 That start took 2.1 s to put 126,418 pages back. A million leaves were not run, for want of memory. By these figures they would take 16 s to put back, and waypoints would be about 2 GB of WAL apart.
 On a disk of 3,000 IOPS, the restored pages would then take minutes to write unless they lie side by side.

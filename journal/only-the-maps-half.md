@@ -39,4 +39,4 @@ The page map's record of marked pages, and the mending of their tears, stay for 
 
 ## Wrong guesses
 
-- That only plants without checksums would gain. With checksums, a page that was written since the checkpoint has no image either, and that is the usual case for a historian's newest partition.
+- That a mirror of 0.5.1 would log its sibling's refusal. It takes a sibling that sends nothing for one that is down, so the upgraded mirror logs it.
