@@ -15,7 +15,9 @@ const char* FindObstacle();
 // `before_each` is called before each of those, and before that record.
 void RedoFast(XLogReaderState* reader, RedoFunction redo, RedoFunction before_each);
 
+#if PG_VERSION_NUM >= 150000
 // The record whose pages recovery_prefetch is asking for, if it is. Null in any other process than replay's.
 const DecodedXLogRecord* NewestDecodedRecord();
+#endif
 
 }  // namespace pgdiode::replay
