@@ -116,6 +116,10 @@ Each row is one run of 27 to 32 s, once the buffers were full and with no checkp
 | 1 GB | Off, and the plant made only 32 MB/s | 2,013 | 58.2 | 42.8 | 74 | 100 |
 | | On | 1,438 | 66.4 | 46.1 | 252 | 133 |
 | | On, with late images | 1,430 | 69.9 | 49.2 | 116 | 304 |
+| | The same, later, at a load average of 42 and 62 | 1,688, 1,545 | 69.7, 68.3 | 48.1, 47.1 | 149, 94 | 738, 55 |
+| | Off, between those two | 1,648 | 48.8 | 42.8 | 77 | 182 |
+
+The mirror's own writes, which are mostly its spool, grow by 6 MB with the images. In the run with 738 ms, replay was waiting for WAL three quarters of the time and hardly ever for a lock, so the delay arose before it, probably in the spool's sync.
 
 An earlier comparison had shown 1.8 times the page writes and 40% more requests. It covered a mirror's first 45 s, of which one without waypoints spends half in filling its buffers with 1 GB that it writes later.
 
