@@ -69,7 +69,8 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [Quotas that are too small](quotas-that-are-too-small.md). *Partly superseded:* [a receiver borrows room](a-receiver-borrows-room.md), and [the slot keeps what a flood evicts](the-slot-keeps-unrepaired-wal.md).
 - [WAL since a promotion, for a sender that has lost its disk](backfill.md). *Partly superseded:* a new sender now [sends all the WAL that the plant has](slots-on-standbys.md), and not only that since a promotion.
 - [Slots on standbys](slots-on-standbys.md)
-- [The slot keeps WAL that has had no repair](the-slot-keeps-unrepaired-wal.md)
+- [A slot keeps WAL that has had no repair](the-slot-keeps-unrepaired-wal.md)
+- [A quiet receiver and mirror](a-quiet-receiver-and-mirror.md)
 - [A receiver borrows room](a-receiver-borrows-room.md)
 
 ## Lag
@@ -142,6 +143,8 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [One queue of restarts](one-queue-of-restarts.md)
 - [Stand-in checkpoints](stand-in-checkpoints.md). *Partly superseded:* after a crash, replay now resumes at [a waypoint](waypoints.md).
 - [Waypoints](waypoints.md)
+- [Late images](late-images.md)
+- [Only the map's half](only-the-maps-half.md)
 - [One policy of admission, and one choice among runs](one-policy-of-admission.md)
 - [Bounding a reader's memory](a-readers-memory.md)
 
@@ -155,6 +158,9 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [One moment for a statement, while the plant moves rows](one-moment-for-a-statement.md)
 - [What a plant may lack](what-a-plant-may-lack.md)
 - [Routed sessions](routed-sessions.md)
+- [Families of tables](families-of-tables.md)
+- [Changes beside a hub's readers](changes-beside-a-hubs-readers.md)
+- [Keys on a hub](keys-on-a-hub.md)
 
 ## Rights and keys
 
@@ -177,6 +183,8 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [A vault of every history](a-vault-of-every-history.md)
 - [Years of readings, in Parquet](history-in-parquet.md)
 - [History by days](history-by-days.md)
+- [History in SQL](history-in-sql.md)
+- [The past through a hub](the-past-through-a-hub.md)
 
 ## Running a site
 
