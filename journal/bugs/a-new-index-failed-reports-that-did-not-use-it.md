@@ -6,6 +6,9 @@
 
 **Fix.** If a commit builds only new indexes, a query fails only if the executor has one of them open. The planner's lock says nothing, since it takes one on every index.
 
+**A wrong guess** was that a plan needs an index only if it scans it. The planner also removes a join, or stops at its first match, because an index is unique. After the plant had mended duplicates by `UPDATE` and built such an index,
+an older report counted 1 row where the plant's counted 2. The plant marks that index with `indcheckxmin` only if one of its own readers is as old. So for an older snapshot, the mirror's planner now takes a new index not to be unique.
+
 **Not built.** Hiding the index from the planner would answer those queries too, but stored plans would still need this check.
 
 **Left.** A transaction that was open on the plant when the standby started is judged without its first records, so its commit fails older reports. Reading those records again would lengthen every such start, to save one retry.

@@ -187,6 +187,17 @@ void CheckRunQuery() {
   });
 }
 
+void DistrustNewUniqueIndexes(PlannerInfo& planner, const RelOptInfo& table) {
+  for (int number = 0; number < list_length(table.indexlist); ++number) {
+    IndexOptInfo* const index = list_nth_node(IndexOptInfo, table.indexlist, number);
+    if (index->unique &&
+        MissesRebuild([&](const Entry& entry) { return entry.relation == index->indexoid; })) {
+      index->unique = false;
+      planner.glob->transientPlan = true;  // A later transaction may have the better plan.
+    }
+  }
+}
+
 void CheckFunctionCall(Oid function) {
   constexpr std::array<Oid, 6> kReadLargeObjects = {F_LO_OPEN,    F_LOREAD,     F_LO_LSEEK,
                                                     F_LO_LSEEK64, F_LO_GET_OID, F_LO_GET_OID_INT8_INT4};

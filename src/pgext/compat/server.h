@@ -50,6 +50,7 @@ extern "C" {
 #include <executor/instrument.h>
 #include <libpq/libpq-be.h>
 #include <miscadmin.h>
+#include <optimizer/plancat.h>
 #include <parser/analyze.h>
 #include <pgstat.h>
 #include <postmaster/bgwriter.h>

@@ -55,6 +55,18 @@ TEST_F(RebuildGuardTest, ALiveMirrorEndsOnlyTheSnapshotsFromBeforeTheBuild) {
   EXPECT_EQ(Answer(no_snapshot, "SELECT count(*) FROM u WHERE n > 0"), "60");
 }
 
+TEST_F(RebuildGuardTest, AnOlderSnapshotKeepsTheDuplicatesThatANewUniqueIndexRulesOut) {
+  plant_.Sql("UPDATE u SET n = 1 WHERE n = 2");
+  Ship();
+  ASSERT_TRUE(Opens());
+  Connection older = Report();
+  plant_.Sql("UPDATE u SET n = 2 WHERE ctid = (SELECT max(ctid) FROM u WHERE n = 1)");
+  plant_.Sql("CREATE UNIQUE INDEX ON u (n)");
+  ASSERT_TRUE(Replays(Ship()));
+  ASSERT_TRUE(older.Query("SET enable_indexscan = off; SET enable_bitmapscan = off"));
+  EXPECT_EQ(Answer(older, "SELECT count(*) FROM generate_series(1, 1) n LEFT JOIN u USING (n)"), "2");
+}
+
 TEST_F(RebuildGuardTest, AnOlderTransactionFailsOnlyIfItOpensWhatWasRebuilt) {
   plant_.Sql(R"(CREATE TABLE days (n int) PARTITION BY LIST (n); CREATE VIEW all_days AS TABLE days;
       CREATE TABLE day1 PARTITION OF days FOR VALUES IN (1); CREATE TABLE day2 PARTITION OF days FOR VALUES IN (2);
