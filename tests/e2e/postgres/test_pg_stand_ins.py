@@ -116,11 +116,11 @@ def test_a_mirror_resumes_just_before_a_run_of_index_inserts(lab):
     if position > rows[-1]:
         pytest.skip("replay paused within no row")
     mirror.stop()
-    if "CONTEXT:  WAL redo at" in mirror.log().rpartition("recovery has paused")[2]:
-        missed("replay paused inside a record, as it looked ahead into the next segment")
     start(mirror)
-    assert len(stand_ins(mirror)) == 1
     assert_mirrored(h)
+    if "CONTEXT:  WAL redo at" in mirror.log().rpartition("recovery has paused")[2].partition("stopping")[0]:
+        missed("replay paused inside a record, as it looked ahead into the next segment")
+    assert len(stand_ins(mirror)) == 1
 
 
 def test_a_page_that_is_torn_or_old_is_written_again_from_the_plants_checkpoint(lab):
