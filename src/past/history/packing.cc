@@ -92,6 +92,7 @@ Result<uint64_t> PackStep(Connection& session, const Series& series, Shelf& shel
                 "check that name, its schema and history.database");
   }
   TRY(shelf.Begin(series));
+  if (table) TRY(table->NoteFilledColumns(shelf.list()));
   const StepPlan plan(series, shelf.list(), moment, breaks_off);
   Step step = plan.step();
   step.table = table ? std::optional(table->identity()) : std::nullopt;

@@ -311,6 +311,20 @@ Result<bool> PlantTable::HasRows(Micros from, Micros to) {
              fmt::format("SELECT EXISTS (SELECT FROM {} WHERE {})", source_, Between(from, to)))) == "t";
 }
 
+Result<> PlantTable::NoteFilledColumns(const List& list) {
+  const Micros cut = list.step().value_or(Step()).closed_until;
+  for (TableColumn& column : identity_.columns) {
+    const auto is_it = [&](const List::KnownColumn& known) {
+      return known.table == identity_.oid && known.column.attnum == column.attnum;
+    };
+    if (cut == 0 || column.older != Older::kNull || std::ranges::any_of(list.columns(), is_it)) continue;
+    const std::string filled = fmt::format("SELECT EXISTS (SELECT FROM {} WHERE {} AND num_nonnulls({}) > 0)",
+                                           source_, Between(cut - list.day(), cut), Identifier(column.name));
+    if (TRY(session_->QueryValue(filled)) == "t") column.older = Older::kUnknown;
+  }
+  return {};
+}
+
 Result<> PlantTable::CheckTimeUnit(Micros now) {
   // Units differ by a thousand times, so a wrong one puts every row far beyond these bounds.
   constexpr Micros kFar = 30;

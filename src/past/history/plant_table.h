@@ -27,6 +27,8 @@ class PlantTable {
   // The rows of those ranges, whose ends begin days.
   Result<Census> Count(const std::vector<std::pair<Micros, Micros>>& ranges);
   Result<bool> HasRows(Micros from, Micros to);
+  // A column that `list` lacks is not null in older days if the plant has filled it in the last closed one.
+  Result<> NoteFilledColumns(const List& list);
   // Fails if its times are whole numbers, and only another unit makes sense of them.
   Result<> CheckTimeUnit(Micros now);
 

@@ -62,6 +62,18 @@ void RunAsOwner(Oid table, Snapshot snapshot, const auto& work) {
   SetUserIdAndSecContext(user, security);
 }
 
+// For FROM.
+const char* LiveRowsSql(const Table& table) {
+  return psprintf("%s %s",
+                  quote_qualified_identifier(get_namespace_name(get_rel_namespace(table.relid)),
+                                             get_rel_name(table.relid)),
+                  kLiveName);
+}
+
+const char* ColumnSql(const Table& table, AttrNumber number) {
+  return quote_identifier(get_attname(table.relid, number, false));
+}
+
 // The plant's rows that meet the bounds, from each of those times up to the next.
 std::span<Tally> CountLive(const Table& table, std::span<const int64> edges, std::span<const Bound> bounds,
                            Snapshot snapshot) {
@@ -77,19 +89,15 @@ std::span<Tally> CountLive(const Table& table, std::span<const int64> edges, std
   values[2] = PointerGetDatum(construct_array(times.data(), static_cast<int>(times.size()), type.type_id,
                                               type.typlen, type.typbyval, type.typalign));
   const auto column = [&](AttrNumber number, Oid base) {
-    return psprintf("%s::%s", quote_identifier(get_attname(table.relid, number, false)),
-                    format_type_be_qualified(base));
+    return psprintf("%s::%s", ColumnSql(table, number), format_type_be_qualified(base));
   };
   const char* const time = column(table.time, table.time_type);
   StringInfo sql = makeStringInfo();
   appendStringInfo(
       sql,
-      "SELECT pg_catalog.width_bucket(%1$s, $3), pg_catalog.count(*), pg_catalog.min(%1$s) FROM %2$s %3$s "
+      "SELECT pg_catalog.width_bucket(%1$s, $3), pg_catalog.count(*), pg_catalog.min(%1$s) FROM %2$s "
       "WHERE %1$s OPERATOR(pg_catalog.>=) $1 AND %1$s OPERATOR(pg_catalog.<) $2",
-      time,
-      quote_qualified_identifier(get_namespace_name(get_rel_namespace(table.relid)),
-                                 get_rel_name(table.relid)),
-      kLiveName);
+      time, LiveRowsSql(table));
   for (size_t i = kFixed; const Bound& bound : bounds) {
     types[i] = bound.any ? get_array_type(bound.value_type) : bound.value_type;
     values[i] = bound.value.value;
@@ -123,6 +131,24 @@ bool WouldBeDisputed(const Table& table, const Entry& draft, Snapshot snapshot, 
 }
 
 }  // namespace
+
+bool IsFilledBeforeCut(const Table& table, AttrNumber column) {
+  const Const* const from = table.ConstantAt(table.index().cut - table.index().day);
+  std::array types{from->consttype, from->consttype};
+  std::array values{from->constvalue, table.ConstantAt(table.index().cut)->constvalue};
+  const char* const sql = psprintf(
+      "SELECT FROM %1$s WHERE %2$s OPERATOR(pg_catalog.>=) $1 AND %2$s OPERATOR(pg_catalog.<) $2 "
+      "AND pg_catalog.num_nonnulls(%3$s) OPERATOR(pg_catalog.>) 0",
+      LiveRowsSql(table), ColumnSql(table, table.time), ColumnSql(table, column));
+  bool filled = false;
+  RunAsOwner(table.relid, GetActiveSnapshot(), [&] {
+    if (SPI_execute_with_args(sql, 2, types.data(), values.data(), nullptr, /*read_only=*/true, 1) !=
+        SPI_OK_SELECT)
+      elog(ERROR, "could not read the rows before the cut");
+    filled = SPI_processed > 0;
+  });
+  return filled;
+}
 
 void RefuseHoles(const Table& table, std::span<const Bound> bounds) {
   const HistoryIndex& index = table.index();

@@ -71,6 +71,12 @@ const parquet::Field* OpenFile::FieldOf(AttrNumber column) const {
   return nullptr;
 }
 
+bool OpenFile::HasNameOf(AttrNumber column) const {
+  const char* const name = get_attname(table_->relid, column, false);
+  const std::string_view in_utf8 = pg_server_to_any(name, static_cast<int>(strlen(name)), PG_UTF8);
+  return std::ranges::count(footer_.fields, in_utf8, &parquet::Field::name) > 0;
+}
+
 std::span<const uint32> OpenFile::NextGroup() {
   while (next_group_ < footer_.groups) {
     CHECK_FOR_INTERRUPTS();

@@ -14,6 +14,8 @@ class OpenFile {
 
   // The field that has the values of a column of today's table. Null if the file is from before that column.
   const parquet::Field* FieldOf(AttrNumber column) const;
+  // Whether any of its fields has the name that this column has today.
+  bool HasNameOf(AttrNumber column) const;
 
   // Goes to the next row group that has chosen rows, and returns those. None at the file's end.
   std::span<const uint32> NextGroup();

@@ -185,8 +185,9 @@ class Rewriter {
 
  private:
   bool NeedsHistory(const RangeTblEntry& entry) const {
-    return on_ && entry.rtekind == RTE_RELATION && strcmp(entry.eref->aliasname, kLiveName) != 0 &&
-           tables_.IsKept(entry.relid);
+    // From version 16 on, a view's only entry is its subquery.
+    const bool has_relid = entry.rtekind == RTE_RELATION || entry.rtekind == RTE_SUBQUERY;
+    return on_ && has_relid && strcmp(entry.eref->aliasname, kLiveName) != 0 && tables_.IsKept(entry.relid);
   }
 
   void VisitEntry(const Query& query, RangeTblEntry& entry, int index, const Surroundings& around) {

@@ -95,7 +95,7 @@ class FileScan {
     for (Output& output : rows_.empty() ? outputs_.first(0) : outputs_) {
       if (first_of_file) output.field = file_.FieldOf(output.column);
       MemoryContextSwitchTo(node_.ss.ps.state->es_query_cxt);
-      if (first_of_file) output.converter.Prepare(*table_, output.column, output.field, casts_);
+      if (first_of_file) output.converter.Prepare(*table_, output.column, file_, casts_);
       output.values = output.field == nullptr ? nullptr : &file_.ValuesOf(*output.field);
       MemoryContextSwitchTo(pass_memory_);
     }

@@ -252,12 +252,18 @@ Tables Tables::Find() {
 }
 
 bool Tables::IsKept(Oid relation) const {
-  if (relation < FirstNormalObjectId || get_rel_relkind(relation) == RELKIND_VIEW) return false;
+  if (relation < FirstNormalObjectId) return false;
+  const bool is_named = std::ranges::count(series_, relation, &Series::named) > 0;
+  if (get_rel_relkind(relation) == RELKIND_VIEW) {
+    if (!is_named) return false;
+    Refuse(psprintf("%s is now a view, and its history is that of a table", get_rel_name(relation)),
+           "The operator must name the table that has its rows in history.tables.");
+  }
   if (series_.empty()) {
     Refuse("this mirror keeps no history of this database",
            "Ask a mirror that has history.tables, or SET pgdiode.history = off.");
   }
-  if (std::ranges::count(series_, relation, &Series::named) > 0) return true;
+  if (is_named) return true;
   const char* const name = get_rel_name(relation);
   const char* const schema = get_namespace_name(get_rel_namespace(relation));
   if (strstr(history.expected, NameInJson(schema, name)) != nullptr) {

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "pgext/history/completeness.h"
+
 extern "C" {
 #include <catalog/pg_inherits.h>
 #include <parser/parse_coerce.h>
@@ -17,7 +19,7 @@ using parquet::Type;
 
 const FormData_pg_attribute& AttributeOf(HeapTuple row) { return *As<FormData_pg_attribute>(GETSTRUCT(row)); }
 
-// Whether a column that the keeper has yet to see is certainly null in the rows that were there before it.
+// Whether the catalog gives a column that the keeper has yet to see no value in the rows from before it.
 bool WasAddedAsNull(Oid table, AttrNumber number) {
   const FormData_pg_attribute& column = AttributeOf(SearchSysCacheCopyAttNum(table, number));
   if (column.atthasdef || column.attnotnull || get_typdefault(column.atttypid) != nullptr) return false;
@@ -51,12 +53,13 @@ bool IsPlainText(Oid type) { return type == TEXTOID || type == VARCHAROID; }
 
 }  // namespace
 
-void Converter::Prepare(const Table& table, AttrNumber column, const parquet::Field* field,
-                        ExprContext* context) {
+void Converter::Prepare(const Table& table, AttrNumber column, const OpenFile& file, ExprContext* context) {
   table_ = &table;
   column_ = column;
   context_ = context;
-  if (field != nullptr) return PrepareFor(*field);
+  if (const parquet::Field* const field = file.FieldOf(column)) return PrepareFor(*field);
+  // The plant may or may not have copied the values of the column that had this name.
+  if (file.HasNameOf(column)) Fail("was another column");
   if (!std::exchange(has_older_, true)) older_ = FindOlderValue();
 }
 
@@ -104,7 +107,8 @@ NullableDatum Converter::FindOlderValue() {
   const HistoryIndex::Column* const known = table_->Follow(column_);
   if (known != nullptr ? known->older == Older::kNull
                        : WasAddedAsNull(table_->relid, column_) &&
-                             (table_->relid == table_->index().table || HasAllEarlierColumns(*table_)))
+                             (table_->relid == table_->index().table || HasAllEarlierColumns(*table_)) &&
+                             !IsFilledBeforeCut(*table_, column_))
     return {0, true};
   if (known == nullptr || known->older != Older::kValue) Fail("is not known");
   PrepareFor({.type = Type::kText, .type_oid = known->type, .typmod = known->typmod});

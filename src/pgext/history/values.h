@@ -1,18 +1,17 @@
 // Turns what a file has for a column into values of that column as it is today.
 #pragma once
 
-#include "lake/parquet/decoder.h"
-#include "pgext/history/tables.h"
+#include "pgext/history/open_file.h"
 
 namespace pgdiode::kept {
 
 class Converter {
  public:
-  // Call for each file, in memory that lasts for the scan. `field` is null if the file is older than the
-  // column. It fails if the plant would have had other values for those rows than the file can tell.
-  void Prepare(const Table& table, AttrNumber column, const parquet::Field* field, ExprContext* context);
+  // Call for each file, in memory that lasts for the scan. It fails if the plant would have had other values
+  // for those rows than the file can tell.
+  void Prepare(const Table& table, AttrNumber column, const OpenFile& file, ExprContext* context);
 
-  // `values` is null if `field` was. The result may be in the current memory context.
+  // `values` is null if the file is older than the column. The result may be in the current memory context.
   NullableDatum At(const parquet::Column* values, uint32 row) {
     if (values == nullptr) return older_;
     if (values->present[row] == 0) return {0, true};

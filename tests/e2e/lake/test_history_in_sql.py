@@ -60,6 +60,7 @@ def test_it_equals_the_twin_through_retention_and_changes_of_columns(create_lab,
     site.compare()
     assert site.outcomes["refused"] == 0
     check_pruning(site)
+    check_columns_that_were_filled(site)
     check_what_is_closed(site)
 
 
@@ -73,6 +74,23 @@ def check_pruning(site):
     assert read(f"SELECT * FROM readings WHERE {one_day}") == (1, 1)
     assert read("SELECT * FROM readings WHERE tag = 77")[1] == 0
     assert read("SELECT * FROM events WHERE path = ANY ('{a, b}')")[1] == 0
+
+
+def check_columns_that_were_filled(site):
+    """The catalog shows no sign of either, before the keeper has seen them or after."""
+    site.h.primary.sql("ALTER TABLE kinds ADD copied int, ADD wider int8; UPDATE kinds SET copied = small")
+    site.refuses("SELECT copied FROM kinds", "column copied of kinds is not known")
+    site.days.store(site.mirror)
+    history(site.mirror, "pack", "--now")
+    site.h.primary.sql("UPDATE kinds SET copied = NULL")
+    site.refuses("SELECT copied FROM kinds", "column copied of kinds is not known")
+    with site.session() as session:
+        assert session.execute("SELECT count(wider) FROM kinds").fetchone() == (0,)
+    site.h.primary.sql(
+        """UPDATE kinds SET wider = small; ALTER TABLE kinds DROP small, DROP copied;
+           ALTER TABLE kinds RENAME wider TO small"""
+    )
+    site.refuses("SELECT small FROM kinds", "column small of kinds was another column")
 
 
 def check_what_is_closed(site):
@@ -114,6 +132,11 @@ def check_what_is_closed(site):
     site.h.primary.sql("ALTER TABLE kinds INHERIT parent; ALTER TABLE events RENAME TO log")
     site.refuses("SELECT FROM parent", "through its parent")
     site.refuses("SELECT FROM log", "under its former name")
+    site.h.primary.sql(
+        """CREATE TABLE moved AS TABLE log; DROP TABLE log;
+           CREATE VIEW events AS TABLE moved; GRANT SELECT ON events TO reader"""
+    )
+    site.refuses("SELECT FROM events", "events is now a view")
 
 
 def test_days_in_doubt_fail_the_queries_that_touch_them_until_they_are_settled(create_lab, cleanup):
