@@ -36,6 +36,13 @@ std::optional<Groups> Extract(std::string& text, const std::string& pattern) {
   return groups;
 }
 
+// A time that is copied from a browser or a document has blanks that do not break, and a true minus.
+std::string InAscii(std::string text) {
+  for (const auto& [typeset, plain] : {std::pair{"\u00a0", " "}, {"\u202f", " "}, {"\u2212", "-"}})
+    boost::replace_all(text, typeset, plain);
+  return text;
+}
+
 int64_t Number(const std::string& digits) { return digits.empty() ? 0 : std::stoll(digits); }
 // Commits bear whole microseconds, so further digits decide nothing.
 Duration Fraction(const std::string& digits) { return Number((digits + "000000").substr(0, 6)) * 1us; }
@@ -60,8 +67,8 @@ std::optional<chrono::year_month_day> ExtractDate(std::string& text) {
 
 // Since midnight.
 Result<std::optional<Duration>> ExtractTimeOfDay(std::string& text) {
-  auto time = Extract(text, R"((?: at)?[ T_](\d\d?):(\d\d)(?::(\d\d)(?:[.,](\d+))?)?(?: *([ap])m\b)?)");
-  if (!time) time = Extract(text, R"((?: at)? (\d\d?)()()() *([ap])m\b)");
+  auto time = Extract(text, R"((?: at)?[ T_](\d\d?):(\d\d)(?::(\d\d)(?:[.,](\d+))?)?(?: *([ap])\.?m\b\.?)?)");
+  if (!time) time = Extract(text, R"((?: at)? (\d\d?)()()() *([ap])\.?m\b\.?)");
   if (!time) return std::nullopt;
   int64_t hour = Number(time->at(0));
   const std::string half = boost::to_lower_copy(time->at(4));
@@ -182,7 +189,7 @@ Result<WallTime> ParseTime(std::string text, const PlantNow& plant_now) {
 
 Result<std::variant<WallTime, Lsn>> ParseRestoreTarget(std::string_view text, const PlantNow& plant_now) {
   if (text.size() > kMaxLength) return Fail("that is too long for a time or a WAL position", kExamples);
-  const std::string trimmed = boost::trim_copy_if(std::string(text), AnyOf(" \t\r\n'\""));
+  const std::string trimmed = boost::trim_copy_if(InAscii(std::string(text)), AnyOf(" \t\r\n'\""));
   if (const Result<Lsn> position = ParseLsn(trimmed)) return *position;
   const Result<WallTime> time = WithHint(ParseTime(trimmed, plant_now), kExamples);
   if (time) return *time;
