@@ -102,8 +102,10 @@ Result<> PastRights::Write(const TodaysRights& today, Connection& session, const
           today.unchanged_tables.at(database).contains(rows.table) ? CatalogObject::kPlain
                                                                    : CatalogObject::kItsRows;
     }
-    PrivilegePlan plan = PlanPrivileges(then.objects, then.dependents, today.databases.at(database),
-                                        today.roles, allowed, renamed);
+    CatalogObjects mirrors = today.databases.at(database);
+    if (today.predate_moment) KeepOnlyRightsOf(then.objects, mirrors);
+    PrivilegePlan plan =
+        PlanPrivileges(then.objects, then.dependents, mirrors, today.roles, allowed, renamed);
     TRY(WritePrivileges(inside, plan));
     std::set<std::string>& named = named_[database];
     std::erase_if(plan.closed, [&](const std::string& name) { return !named.insert(name).second; });

@@ -59,7 +59,7 @@ Result<> PastServer::Start(Options options) {
   PastInstance past{FormatExactTime(plan_.time), plan_.time, options.ticket, [this] { return LayOutFiles(); },
                     std::bind_front(&PastServer::NoteLimit, this)};
   if (config.port != 0) {
-    rights_.emplace(options.mirror_data_dir);
+    rights_.emplace(options.mirror_data_dir, plan_.time);
     past.rights = [this, allowed = options.allowed] {
       return std::make_unique<PastRights>(*rights_, allowed);
     };

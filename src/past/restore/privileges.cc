@@ -108,6 +108,18 @@ std::set<std::string> AllowedNames(const CatalogObjects& then, const std::string
   return names;
 }
 
+void KeepOnlyRightsOf(const CatalogObjects& then, CatalogObjects& earlier) {
+  for (const auto& [id, object] : then) {
+    const auto same = earlier.find(id);
+    if (same == earlier.end()) continue;
+    if (same->second.privileges.owner == object.privileges.owner) {
+      same->second.privileges = Common(object.privileges, {{&same->second}});
+    } else {
+      earlier.erase(same);
+    }
+  }
+}
+
 PrivilegePlan PlanPrivileges(const CatalogObjects& then, const Dependents& dependents,
                              const CatalogObjects& today, const RoleDefinitions& roles,
                              const std::set<std::string>& allowed,

@@ -107,6 +107,10 @@ struct PrivilegePlan {
 // schema is of `public`, and only one with a parenthesis matches functions.
 std::set<std::string> AllowedNames(const CatalogObjects& then, const std::string& pattern);
 
+// Takes from `earlier`, a mirror's catalogs from before the restored moment, each right that was lost by
+// then. An object that had got another owner is left out.
+void KeepOnlyRightsOf(const CatalogObjects& then, CatalogObjects& earlier);
+
 // The privileges that today's give to the objects of the past, by the rules of docs/past.md. `allowed` names
 // the relations and functions that the operator has opened. `renamed` gives the name that an old role's OID
 // has today, if that is another. No I/O.

@@ -46,6 +46,16 @@ TEST_F(PrivilegesTest, TheSameTableHasTodaysGrantsAndOwner) {
   EXPECT_EQ(Plan().privileges[kTable].owner, "heir");
 }
 
+TEST_F(PrivilegesTest, AMirrorThatLagsGivesNoRightThatWasLostByTheMoment) {
+  today_[kTable] = Object("s.t", "bc");
+  KeepOnlyRightsOf(then_, today_);
+  EXPECT_EQ(ReadersOf(kTable), "b");
+  today_[kTable].privileges.owner = "c";
+  KeepOnlyRightsOf(then_, today_);
+  EXPECT_EQ(ReadersOf(kTable), "");
+  EXPECT_EQ(Plan().privileges[kTable].owner, "owner");
+}
+
 TEST_F(PrivilegesTest, ANameOrAnOidAloneGivesNobodyANewRight) {
   today_ = {{kOther, Object("s.t", "bc")}};
   EXPECT_EQ(ReadersOf(kTable), "b");

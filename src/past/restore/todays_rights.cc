@@ -1,6 +1,9 @@
 #include "past/restore/todays_rights.h"
 
+#include <sstream>
+
 #include "mirror/succession.h"
+#include "past/moments/target.h"
 #include "pgext/shared/bulletin_page.h"
 #include "standby/process/running_standby.h"
 
@@ -20,6 +23,22 @@ constexpr const char* kLogins = R"(
   WHERE auth_method = 'scram-sha-256' AND NOT EXISTS (
     SELECT FROM rules r WHERE r.auth_method = 'reject' AND r.line_number < a.line_number
       AND r.user_name && ARRAY[role, 'all'] AND r.database && ARRAY[db, 'all']))";
+
+// Leaves out what the plant has dropped ahead of replay. `closed` is as in pgext/closed_objects.h.
+void ForgetDropped(const std::string& closed, Oid database, CatalogObjects& objects) {
+  std::istringstream numbers(closed);
+  for (Oid in = 0, kind = 0, first = 0, last = 0, role = 0, column = 0;
+       numbers >> in >> kind >> first >> last >> role >> column;) {
+    if (in != database) continue;
+    const auto letter = static_cast<ObjectId::Kind>(kind);
+    if (column == 0) {
+      objects.erase(objects.lower_bound({letter, first}), objects.upper_bound({letter, last}));
+    } else if (const auto table = objects.find({letter, first}); table != objects.end()) {
+      std::erase_if(table->second.privileges.grants,
+                    [&](const Grant& grant) { return std::cmp_equal(grant.column, column); });
+    }
+  }
+}
 
 // All but `databases`.
 Result<TodaysRights> ReadLoginsAndRoles(Connection& session) {
@@ -51,7 +70,8 @@ Result<TodaysRights> ReadLoginsAndRoles(Connection& session) {
 
 }  // namespace
 
-RightsPoller::RightsPoller(Path mirror_data_dir) : data_dir_(std::move(mirror_data_dir)) {
+RightsPoller::RightsPoller(Path mirror_data_dir, WallTime moment)
+    : data_dir_(std::move(mirror_data_dir)), moment_(moment) {
   thread_.Every("past-rights", kPollInterval, [this] { Poll(); });
 }
 
@@ -84,9 +104,15 @@ Result<> RightsPoller::Ask() {
   if (!known || rights.logins != known->logins || rights.roles != known->roles || began >= objects_due_) {
     for (const auto& [role, database] : rights.logins) rights.databases[database];
     const auto watched = watched_.Get();
+    // These two come first, since replay may catch up at any time.
+    const std::string closed = TRY(mirror_->session.QueryValue("SHOW pgdiode.closed_objects"));
+    rights.predate_moment =
+        TRY(mirror_->session.QueryValue(
+            fmt::format("SELECT pg_last_xact_replay_timestamp() < '{}'", FormatExactTime(moment_)))) == "t";
     for (auto& [database, objects] : rights.databases) {
       Connection session = TRY(mirror_->connect(database));
       objects = TRY(ReadObjects(session));
+      ForgetDropped(closed, rights.database_oids[database], objects);
       if (watched.contains(database))
         rights.unchanged_tables[database] = FindUnchanged(session, watched.at(database));
     }

@@ -12,10 +12,11 @@ namespace pgdiode {
 struct TodaysRights {
   RightsOverride::Logins logins;  // Less those whose revocation the mirror has yet to replay.
   RoleDefinitions roles;          // Only those in `logins` have their password.
-  std::map<std::string, CatalogObjects> databases;  // Those in `logins`.
+  std::map<std::string, CatalogObjects> databases;  // Those in `logins`, less what the plant has dropped.
   std::map<std::string, Oid> database_oids;         // Of all.
   std::map<std::string, Oid> role_oids;
   std::map<std::string, std::set<Oid>> unchanged_tables;  // For each database that is watched.
+  bool predate_moment = false;  // The mirror has replayed no commit of the restored moment or later.
 
   bool operator==(const TodaysRights&) const = default;
 };
@@ -26,7 +27,7 @@ class RightsPoller {
   // A mirror's restart takes less, so it ends no session in the past.
   static constexpr Duration kAnswerLasts = 10s;
 
-  explicit RightsPoller(Path mirror_data_dir);
+  RightsPoller(Path mirror_data_dir, WallTime moment);
 
   // The same object for as long as nothing changes, and null while the first answer is awaited. Fails if the
   // mirror has not lately said what they are.
@@ -51,6 +52,7 @@ class RightsPoller {
   Result<Mirror> FindMirror() const;
 
   const Path data_dir_;
+  const WallTime moment_;
   const Instant first_answer_due_ = Now() + 3s;  // One try may fail by chance.
   Guarded<Answer> answer_;
   Guarded<std::map<std::string, std::vector<RowsDigest>>> watched_;
