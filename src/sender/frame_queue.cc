@@ -2,40 +2,38 @@
 
 namespace pgdiode {
 
-void FrameQueue::Push(const FrameSpot& frame, Symbols& symbols, size_t wire_bytes, Instant now) {
-  const SymbolRange& place = frame.place;
+void FrameQueue::Push(const FrameSpot& frame, size_t wire_bytes, Instant now) {
   waiting_.push_back({frame, wire_bytes, now});
-  waiting_wire_bytes_ += wire_bytes;
-  progress_.queued += place.bytes();
-  if (ToLoad() == place) Load(place, std::move(symbols));
+  progress_.queued += frame.place.bytes();
 }
 
 std::optional<SymbolRange> FrameQueue::ToLoad() const {
-  const size_t limit = shared_.total() < limits_.all ? limits_.most : limits_.own;
-  if (all_loaded() || memory_ >= limit) return std::nullopt;
+  if (all_loaded() || !HasMemory()) return std::nullopt;
   return waiting_[loaded_].place;
 }
 
-void FrameQueue::Load(const SymbolRange& place, Symbols symbols) {
-  if (all_loaded() || waiting_[loaded_].place != place) return;  // It was dropped meanwhile.
-  shared_.Set(memory_ += symbols.size());
-  waiting_[loaded_++].symbols = std::move(symbols);
+bool FrameQueue::Load(WaveBlock& block) {
+  if (all_loaded() || waiting_[loaded_].place != block.range) return false;
+  shared_.Set(memory_ += block.range.bytes());
+  block.wire_bytes = waiting_[loaded_].wire_bytes;
+  waiting_[loaded_++].block = &block;
+  return true;
 }
 
 void FrameQueue::Uncount(const Outgoing& frame) {
-  waiting_wire_bytes_ -= frame.wire_bytes;
   progress_.queued -= frame.place.bytes();
-  shared_.Set(memory_ -= frame.symbols.size());
-  if (!frame.symbols.empty()) --loaded_;
+  if (!frame.block) return;
+  shared_.Set(memory_ -= frame.place.bytes());
+  --loaded_;
 }
 
-std::pair<FrameSpot, Symbols> FrameQueue::Take() {
-  Uncount(waiting_.front());
-  Outgoing& frame = flying_.emplace_back(std::move(waiting_.front()));
+FrameQueue::Outgoing FrameQueue::Take() {
+  const Outgoing frame = waiting_.front();
   waiting_.pop_front();
-  flying_bytes_ += frame.place.bytes();
+  Uncount(frame);
+  flying_.emplace_back(frame).block = nullptr;
   progress_.taken += frame.place.bytes();
-  return {FrameSpot(frame), std::exchange(frame.symbols, {})};
+  return frame;
 }
 
 void FrameQueue::Finish(const SymbolRange& place) {
@@ -43,18 +41,20 @@ void FrameQueue::Finish(const SymbolRange& place) {
   for (; !flying_.empty() && flying_.front().done; flying_.pop_front()) {
     progress_.run = flying_.front().place.segment.run;
     progress_.sent = flying_.front().end;
-    flying_bytes_ -= flying_.front().place.bytes();
   }
 }
 
-std::vector<FrameSpot> FrameQueue::Drop(RunId run) {
-  std::vector<FrameSpot> dropped;
-  std::erase_if(waiting_, [&](const Outgoing& frame) {
-    if (frame.place.segment.run != run) return false;
-    Uncount(frame);
-    dropped.push_back(frame);
-    return true;
-  });
+// From the back, since the link's thread starts them from the front. So none starts after one that is
+// dropped.
+std::vector<FrameQueue::Outgoing> FrameQueue::Drop(RunId run) {
+  for (auto frame = waiting_.rbegin(); frame != waiting_.rend(); ++frame) {
+    frame->done = frame->place.segment.run == run &&
+                  (!frame->block || frame->block->Become(WaveBlock::Start::kWithdrawn));
+  }
+  std::vector<Outgoing> dropped;
+  std::ranges::copy_if(waiting_, std::back_inserter(dropped), &Outgoing::done);
+  std::erase_if(waiting_, [](const Outgoing& frame) { return frame.done; });
+  for (const Outgoing& frame : dropped) Uncount(frame);
   return dropped;
 }
 

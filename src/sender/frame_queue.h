@@ -1,10 +1,10 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "base/subtotal.h"
-#include "link/wire/frame.h"
-#include "sender/symbols.h"
+#include "sender/wave_block.h"
 
 namespace pgdiode {
 
@@ -15,8 +15,8 @@ struct FrameSpot {
   uint64_t end = 0;
 };
 
-// Frames on their way from the spool to the link, in order. The first few that wait are kept in memory, so
-// that the link never waits for a disk. The rest take disk and not memory, until Load() brings them in.
+// Frames on their way from the spool to the link, in order. The first few that wait are lent to the link's
+// thread, so that it never waits for a disk. The rest take disk and not memory, until Load() brings them in.
 class FrameQueue {
  public:
   struct Memory {
@@ -27,31 +27,36 @@ class FrameQueue {
   explicit FrameQueue(const Memory& limits) : limits_(limits) {}
   void Join(Subtotal::Total loaded) { shared_.Join(std::move(loaded)); }
 
-  // It keeps the frame's `symbols` if there is room for them.
-  void Push(const FrameSpot& frame, Symbols& symbols, size_t wire_bytes, Instant now);
+  struct Outgoing : FrameSpot {
+    size_t wire_bytes = 0;
+    Instant pushed;
+    WaveBlock* block = nullptr;  // Once it is loaded, and until it starts.
+    bool done = false;
+  };
+
+  void Push(const FrameSpot& frame, size_t wire_bytes, Instant now);
+  // Whether a frame that was pushed now would be the next to load.
+  bool HasRoom() const { return all_loaded() && HasMemory(); }
   // The next frame to read from the spool, if there is one and there is room for it.
   std::optional<SymbolRange> ToLoad() const;
-  void Load(const SymbolRange& place, Symbols symbols);
-  size_t loaded_bytes() const { return memory_; }
+  // Returns false if that frame is not the next to load, as when it was dropped meanwhile.
+  bool Load(WaveBlock& block);
   bool all_loaded() const { return loaded_ == waiting_.size(); }
 
   bool Ready() const { return loaded_ > 0; }
-  const FrameSpot* First() const { return waiting_.empty() ? nullptr : &waiting_.front(); }
-  // The first frame's place and, if Ready(), its symbols. To be followed by Finish().
-  std::pair<FrameSpot, Symbols> Take();
+  const Outgoing* First() const { return waiting_.empty() ? nullptr : &waiting_.front(); }
+  // The first frame has started. To be followed by Finish().
+  Outgoing Take();
   // Its last wave has left.
   void Finish(const SymbolRange& place);
-  // Removes the frames of `run` that wait, and returns their places.
-  std::vector<FrameSpot> Drop(RunId run);
+  // Withdraws the frames of `run` that have not started, and returns them in their order.
+  std::vector<Outgoing> Drop(RunId run);
 
   bool Waits(const SegmentId& id) const;
   // For how long the first frame has.
   Duration waited(Instant now) const {
     return waiting_.empty() ? 0s : now - std::min(now, waiting_.front().pushed);
   }
-  uint64_t waiting_wire_bytes() const { return waiting_wire_bytes_; }
-  // Spool bytes that have been taken, from the oldest frame that is not finished.
-  uint64_t flying_bytes() const { return flying_bytes_; }
 
   struct Progress {
     RunId run = 0;
@@ -62,23 +67,15 @@ class FrameQueue {
   const Progress& progress() const { return progress_; }
 
  private:
-  struct Outgoing : FrameSpot {
-    size_t wire_bytes = 0;
-    Instant pushed;
-    Symbols symbols;
-    bool done = false;
-  };
-
+  bool HasMemory() const { return memory_ < (shared_.total() < limits_.all ? limits_.most : limits_.own); }
   void Uncount(const Outgoing& frame);
 
   const Memory limits_;
-  PooledDeque<Outgoing> waiting_;
-  PooledDeque<Outgoing> flying_;
-  size_t loaded_ = 0;  // How many at the front of `waiting_` have their symbols.
+  std::deque<Outgoing> waiting_;
+  std::deque<Outgoing> flying_;
+  size_t loaded_ = 0;  // How many at the front of `waiting_` have their blocks.
   size_t memory_ = 0;
   Subtotal shared_;  // `memory_`, with that of the others.
-  uint64_t waiting_wire_bytes_ = 0;
-  uint64_t flying_bytes_ = 0;
   Progress progress_;
 };
 

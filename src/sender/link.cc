@@ -19,24 +19,54 @@ constexpr Duration kPromptSend = 3ms;  // The planner's narrowest margin allows 
 
 }  // namespace
 
+// While it lasts, the crew that it began with is not freed, and no member is detached.
+class Link::Pass {
+ public:
+  explicit Pass(Link& link) : link_(link) {
+    ++link_.passes_;
+    if (link_.crew_changed_ && link_.crew_changed_.exchange(false)) link_.share_out_at_ = {};
+    link_.crew_ = link_.published_;
+  }
+  Pass(const Pass&) = delete;
+  Pass& operator=(const Pass&) = delete;
+  ~Pass() { ++link_.passes_; }
+
+ private:
+  Link& link_;
+};
+
+void Link::Change(const std::function<void(Crew&)>& change) {
+  const std::lock_guard lock(changing_);
+  auto crew = std::make_unique<Crew>(Crew{newest_->members});
+  change(*crew);
+  crew->claimants.reserve(crew->members.size());
+  crew->by_want.reserve(crew->members.size());
+  newest_.swap(crew);
+  published_ = newest_.get();
+  crew_changed_ = true;
+  for (const uint64_t pass = passes_; pass % 2 == 1 && passes_ == pass;) std::this_thread::sleep_for(100us);
+  work_->Ring();
+}
+
 void Link::Attach(Transmitter& transmitter) {
-  const std::lock_guard lock(mutex_);
-  transmitter.Join(work_, memory_, waiting_log_);
-  members_.push_back({&transmitter});
-  share_out_at_ = {};
-  work_->Notify();
+  transmitter.Join(work_, waiting_log_);
+  Change([&](Crew& crew) {
+    crew.members.push_back(std::make_shared<Member>(Member{&transmitter.dispatcher_}));
+  });
 }
 
 void Link::Detach(Transmitter& transmitter) {
-  const std::lock_guard lock(mutex_);
-  std::erase_if(members_, [&](const Member& member) { return member.transmitter == &transmitter; });
+  Change([&](Crew& crew) {
+    std::erase_if(crew.members,
+                  [&](const auto& member) { return member->dispatcher == &transmitter.dispatcher_; });
+  });
 }
 
 // They take only what no third wave, repair of a log or base copy would use.
 uint32_t Link::RoomForEarlyWaves() const {
   double spare = Planner::kSustainableLoad * bytes_per_second_;
   double wave = 0;
-  for (const Member& member : members_) {
+  for (const Member& member : members()) {
     if (member.wants.more) return 0;
     spare -= member.wants.ample;
     wave += member.wants.early;
@@ -49,25 +79,25 @@ uint32_t Link::RoomForEarlyWaves() const {
 // Each member keeps an equal share, as far as it has a use for that. What this leaves goes to the usual rates
 // that are higher.
 void Link::Weigh() {
-  const double equal = bytes_per_second_ / static_cast<double>(members_.size());
+  const double equal = bytes_per_second_ / static_cast<double>(members().size());
   const auto excess = [&](const Member& member) {
     return std::max(0.0, kOverUsual * member.wants.usual - equal);
   };
   double left = bytes_per_second_;
   double all_excess = 0;
-  for (const Member& member : members_) {
+  for (const Member& member : members()) {
     left -= std::min(equal, std::max(member.wants.quick, member.wants.ample));
     all_excess += excess(member);
   }
   const double granted = all_excess > 0 ? std::clamp(left / all_excess, 0.0, 1.0) : 0;
-  for (Member& member : members_) member.weight = 1 + granted * excess(member) / equal;
+  for (Member& member : members()) member.weight = 1 + granted * excess(member) / equal;
 }
 
 // What it would get if it asked for everything: the others keep what they want, up to as much for their
 // weights as it gets itself.
 double Link::Attainable(const Member& member, double capacity, double weights) const {
   double unsated = weights;
-  for (const Member* other : by_want_) {
+  for (const Member* other : crew_->by_want) {
     if (other == &member) continue;
     if (other->wants.quick / other->weight > capacity / unsated) break;
     capacity -= other->wants.quick;
@@ -77,37 +107,38 @@ double Link::Attainable(const Member& member, double capacity, double weights) c
 }
 
 void Link::ShareOut(Instant now) {
-  by_want_.clear();
-  for (Member& member : members_) {
-    member.wants = member.transmitter->wants(now);
-    by_want_.push_back(&member);
+  crew_->by_want.clear();
+  for (Member& member : members()) {
+    member.wants = member.dispatcher->wants(now);
+    crew_->by_want.push_back(&member);
   }
   Weigh();
-  std::ranges::sort(by_want_, {}, [](const Member* member) { return member->wants.quick / member->weight; });
+  std::ranges::sort(crew_->by_want, {},
+                    [](const Member* member) { return member->wants.quick / member->weight; });
   double weights = 0;
-  for (const Member& member : members_) weights += member.weight;
+  for (const Member& member : members()) weights += member.weight;
   const double capacity = bytes_per_second_ - std::min(missed_, bytes_per_second_ / 2);
-  const auto everybody = static_cast<double>(members_.size());
+  const auto everybody = static_cast<double>(members().size());
   const auto storms =
-      std::ranges::count_if(members_, [](const Member& member) { return member.wants.storm; });
+      std::ranges::count_if(members(), [](const Member& member) { return member.wants.storm; });
   early_waves_ = RoomForEarlyWaves();
   const double guaranteed = bytes_per_second_ / everybody * std::min(1.0, kMostWithFullGuarantee / everybody);
-  for (const Member& member : members_) {
-    member.transmitter->SetShare({.attainable = Attainable(member, capacity, weights),
-                                  .equal = bytes_per_second_ / everybody,
-                                  .guaranteed = everybody > 1 ? guaranteed : 0,
-                                  .beside_storm = storms > (member.wants.storm ? 1 : 0),
-                                  .early_waves = early_waves_});
+  for (const Member& member : members()) {
+    member.dispatcher->SetShare({.attainable = Attainable(member, capacity, weights),
+                                 .equal = bytes_per_second_ / everybody,
+                                 .guaranteed = everybody > 1 ? guaranteed : 0,
+                                 .beside_storm = storms > (member.wants.storm ? 1 : 0),
+                                 .early_waves = early_waves_});
   }
 }
 
-// Most historians have no news at any one moment, and are passed over without taking their locks.
+// Most historians have no news at any one moment, and are passed over.
 void Link::FindClaimants(Instant now) {
-  claimants_.clear();
-  for (Member& member : members_) {
-    if (now >= std::min(member.need.holds_until, share_out_at_) || member.transmitter->changed_)
-      member.need = member.transmitter->Ask(now, member.need.claim == Claim::kNone ? asked_at_ : Instant());
-    if (member.need.claim != Claim::kNone) claimants_.push_back(&member);
+  crew_->claimants.clear();
+  for (Member& member : members()) {
+    if (now >= std::min(member.need.holds_until, share_out_at_) || member.dispatcher->changed())
+      member.need = member.dispatcher->Ask(now, member.need.claim == Claim::kNone ? asked_at_ : Instant());
+    if (member.need.claim != Claim::kNone) crew_->claimants.push_back(&member);
   }
   asked_at_ = now;
 }
@@ -117,7 +148,7 @@ Link::Member* Link::Next() {
   const auto rank = [](const Member& member) {
     return std::pair(member.need.claim, member.served[static_cast<size_t>(member.need.claim)]);
   };
-  for (Member* claimant : claimants_) {
+  for (Member* claimant : crew_->claimants) {
     Member& member = *claimant;
     if (member.need.claim == Claim::kNone) continue;
     const auto claim = static_cast<size_t>(member.need.claim);
@@ -129,7 +160,7 @@ Link::Member* Link::Next() {
 
 // Whether live frames or a copy would suffer if a little of the link went unused.
 bool Link::Needed() const {
-  return early_waves_ == 0 || std::ranges::any_of(members_, [](const Member& member) {
+  return early_waves_ == 0 || std::ranges::any_of(members(), [](const Member& member) {
            return member.need.claim == Claim::kLive;
          });
 }
@@ -142,19 +173,19 @@ void Link::NoteMissed(double bytes, bool was_full, Instant now) {
 }
 
 Instant Link::Poll(Instant now, Datagrams& out) {
-  const std::lock_guard lock(mutex_);
+  const Pass pass(*this);
   if (now - kLongestMiss > poll_due_) {
-    for (const Member& member : members_) member.transmitter->NoteStall(now - poll_due_, std::nullopt);
+    for (const Member& member : members()) member.dispatcher->NoteStall(now - poll_due_, std::nullopt);
   }
   return poll_due_ = Serve(now, out);
 }
 
 void Link::NoteSent(Instant now) {
-  const std::lock_guard lock(mutex_);
+  const Pass pass(*this);
   if (now - asked_at_ <= kPromptSend) return;
-  for (const Member& member : members_) {
-    member.transmitter->NoteStall(now - asked_at_,
-                                  member.served_at == asked_at_ ? std::optional(asked_at_) : std::nullopt);
+  for (const Member& member : members()) {
+    member.dispatcher->NoteStall(now - asked_at_,
+                                 member.served_at == asked_at_ ? std::optional(asked_at_) : std::nullopt);
   }
   poll_due_ = std::max(poll_due_, now);
 }
@@ -175,17 +206,17 @@ Instant Link::Serve(Instant now, Datagrams& out) {
     Member* member = Next();
     if (!member) {
       Instant due = Instant::max();
-      for (const Member& idle : members_) due = std::min(due, idle.need.due);
+      for (const Member& idle : members()) due = std::min(due, idle.need.due);
       full_ = false;
       return due;
     }
     const auto claim = static_cast<size_t>(member->need.claim);
     served_[claim] = member->served[claim];
     const double weight = member->need.claim == Claim::kLive ? member->weight : 1;
-    const size_t sent = member->transmitter->Send(member->need.claim, turn, pacer, fresh_, now, out);
+    const size_t sent = member->dispatcher->Send(member->need.claim, turn, pacer, fresh_, now, out);
     member->served[claim] += static_cast<uint64_t>(static_cast<double>(sent) / weight);
     member->served_at = now;
-    member->need = member->transmitter->Ask(now);
+    member->need = member->dispatcher->Ask(now);
   }
   return pacer.NextReady(Needed());
 }

@@ -17,13 +17,13 @@ constexpr Duration kFrameEvery = 50ms;
 
 // A historian whose frames' source symbols would take `load` of the link.
 struct Site {
-  Site(uint8_t number, double load, size_t historians)
+  Site(uint8_t number, double load, size_t historians, std::shared_ptr<SymbolPool> pool)
       : symbols(static_cast<uint32_t>(load * kBudget.bytes_per_second * Seconds(kFrameEvery) / kWireSymbol)),
         transmitter({.bytes_per_second = kBudget.bytes_per_second,
                      .max_payload = kBudget.max_payload,
                      .historians = historians},
                     1 << 30, *spool, TestKey(number), {number}, kStart, kStart,
-                    WaveSpill(spill_disk, "/waves")),
+                    WaveSpill(spill_disk, "/waves"), std::move(pool)),
         opener(TestKey(number)) {}
 
   void Write(Instant now) {
@@ -64,7 +64,7 @@ struct Site {
 class LinkTest : public ::testing::Test {
  protected:
   Site& Add(double load, size_t historians = 1) {
-    Site& site = sites.emplace_back(sites.size() + 1, load, historians);
+    Site& site = sites.emplace_back(sites.size() + 1, load, historians, pool);
     link.Attach(site.transmitter);
     return site;
   }
@@ -90,6 +90,13 @@ class LinkTest : public ::testing::Test {
     }
   }
 
+  // Other historians hold at least this much. Returns how much.
+  size_t HoldMemory(size_t bytes) {
+    of_others.ReleaseFrom(0);
+    of_others = Symbols(*pool, kMaxSymbolSize, 0, (bytes + kMaxSymbolSize - 1) / kMaxSymbolSize);
+    return pool->lent_bytes();
+  }
+
   double ShareOfLink(uint64_t bytes) const {
     return static_cast<double>(bytes) / (kBudget.bytes_per_second * Seconds(now - kStart));
   }
@@ -97,9 +104,10 @@ class LinkTest : public ::testing::Test {
   Instant now = kStart;
   Duration next_send_takes{};
   bool short_of_cpu = false;
+  const std::shared_ptr<SymbolPool> pool = std::make_shared<SymbolPool>();
+  Symbols of_others;
   std::list<Site> sites;
-  const Subtotal::Total memory = Subtotal::NewTotal();
-  Link link{kBudget, FreshNumber, memory};
+  Link link{kBudget};
 };
 
 TEST_F(LinkTest, AWaveThatLeavesLateIsStillABurstAwayFromTheNext) {
@@ -156,14 +164,14 @@ TEST_F(LinkTest, AStormAtOneSiteLeavesAnotherItsShareForRepair) {
 TEST_F(LinkTest, AStormsWavesStopAtTheMemoryBudgetAndAQuietSitesDoNot) {
   Site& storm = Add(1.2);
   const Site& quiet = Add(0.01);
-  *memory += MemoryBudget::kBytes;  // Other historians hold it all.
+  HoldMemory(MemoryBudget::kBytes);
   Run(3s);
   EXPECT_LT(ShareOfLink(storm.transmitter.counters().live_bytes), 0.25);
   const uint64_t repair_from_reserve = storm.transmitter.counters().repair_bytes;
   EXPECT_EQ(quiet.left.size(), quiet.written.size());
   EXPECT_LE(quiet.Slowest(1), 10ms);
 
-  *memory -= MemoryBudget::kBytes;
+  HoldMemory(0);
   storm.symbols = 0;
   Run(10s);
   EXPECT_EQ(storm.left.size(), storm.written.size());
@@ -172,13 +180,13 @@ TEST_F(LinkTest, AStormsWavesStopAtTheMemoryBudgetAndAQuietSitesDoNot) {
 
 TEST_F(LinkTest, AQuietSiteIsRepairedAsUsualWhileOthersHoldAllTheMemory) {
   const auto repair_bytes = [&](size_t held_by_others) {
-    *memory = held_by_others;
+    held_by_others = HoldMemory(held_by_others);
     Site& site = Add(0.01, 30);
     Run(8s);
     const uint64_t bytes = site.transmitter.counters().repair_bytes;
     link.Detach(site.transmitter);
     sites.clear();
-    EXPECT_EQ(*memory, held_by_others);
+    EXPECT_EQ(pool->lent_bytes(), held_by_others);
     return bytes;
   };
   const uint64_t usual = repair_bytes(0);
@@ -187,18 +195,17 @@ TEST_F(LinkTest, AQuietSiteIsRepairedAsUsualWhileOthersHoldAllTheMemory) {
 
 TEST(MemoryBudgetTest, WhenItIsFullALogsRepairAndABaseCopyKeepOnlyASmallPart) {
   using enum MemoryBudget::Use;
-  MemoryBudget budget(200);
-  budget.Set(MemoryBudget::kBytes);
+  const MemoryBudget budget(200);
   for (const auto use : {kLogRepair, kCopy}) {
-    EXPECT_TRUE(budget.Allows(use, 50'000));
-    EXPECT_FALSE(budget.Allows(use, 100'000));
+    EXPECT_TRUE(budget.Allows(use, 50'000, MemoryBudget::kBytes));
+    EXPECT_FALSE(budget.Allows(use, 100'000, MemoryBudget::kBytes));
   }
-  for (const auto use : {kSpareWave, kCopyRepair}) EXPECT_FALSE(budget.Allows(use, 0));
+  for (const auto use : {kSpareWave, kCopyRepair}) EXPECT_FALSE(budget.Allows(use, 0, MemoryBudget::kBytes));
 }
 
 TEST_F(LinkTest, RepairThatIsSpilledSendsTheSameSymbolsFromLessMemory) {
   const auto run = [&](size_t held_by_others, const MemoryDisk::Faults& faults = {}) {
-    *memory = held_by_others;
+    held_by_others = HoldMemory(held_by_others);
     Site& site = Add(0.5, 2);
     site.spill_disk.SetFaults(faults);
     Run(kFrameEvery);
@@ -207,7 +214,7 @@ TEST_F(LinkTest, RepairThatIsSpilledSendsTheSameSymbolsFromLessMemory) {
     size_t most = 0;
     for (int i = 0; i < 1200; ++i) {
       Run(1ms);
-      most = std::max(most, *memory - held_by_others);
+      most = std::max(most, pool->lent_bytes() - held_by_others);
     }
     auto outcome = std::pair(std::move(site.repair), most);
     link.Detach(site.transmitter);
@@ -224,7 +231,7 @@ TEST_F(LinkTest, RepairThatIsSpilledSendsTheSameSymbolsFromLessMemory) {
 }
 
 TEST_F(LinkTest, AVisitWhoseSpilledWavesCannotBeReadIsMadeAgain) {
-  *memory = MemoryBudget::kBytes / 2;
+  HoldMemory(MemoryBudget::kBytes / 2);
   Site& site = Add(0.5, 2);
   site.spill_disk.SetFaults({.read = 1});
   Run(kFrameEvery);

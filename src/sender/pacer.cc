@@ -40,7 +40,8 @@ bool Pacer::Ready(Instant now) {
 void Pacer::Sent(size_t wire_bytes, Instant now) {
   const auto bytes = static_cast<double>(wire_bytes);
   tokens_ -= bytes;
-  if (window_.empty() || window_.back().at != now) window_.push_back({now, 0});
+  if (window_.empty() || (window_.back().at != now && !window_.full())) window_.push_back({now, 0});
+  window_.back().at = now;  // With no room, the last batch counts for a little longer.
   window_.back().bytes += bytes;
   window_bytes_ += bytes;
 }

@@ -1,9 +1,9 @@
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <cstddef>
 #include <utility>
 
-#include "base/block_pool.h"
 #include "base/clock.h"
 
 namespace pgdiode {
@@ -35,7 +35,7 @@ class Pacer {
   double tokens_ = 1;
   double missed_ = 0;
   Instant now_;
-  PooledDeque<Batch> window_;
+  boost::circular_buffer<Batch> window_{4096};
   double window_bytes_ = 0;
 };
 

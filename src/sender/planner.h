@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "codec/coding/reed_solomon.h"
 #include "link/spool/run_writer.h"
 #include "link/wire/packet.h"
 
@@ -29,6 +30,10 @@ struct Waves {
   Duration haste{};
 
   uint32_t symbols() const { return count * size; }
+  // Of a frame. Each whole wave suffices alone, so all can be the same symbols.
+  uint32_t DistinctSymbols() const {
+    return whole ? size : std::min<uint32_t>(symbols(), kMaxReedSolomonSymbols);
+  }
 };
 
 // Copies of a whole wave that go between the first and the second. They add no protection. But a frame that
@@ -53,6 +58,8 @@ class Planner {
   // The most log that may be in flight, from the oldest frame with a wave still to go. A receiver must hold
   // all of it before it can pass any on, and may have no more than the sender's quota.
   uint64_t window() const { return window_; }
+  // How many symbols to send so that `needed` of them outlive random loss.
+  uint32_t Enough(uint32_t needed) const;
   // What it costs on the wire to carry a frame through random loss, with no thought for bursts.
   size_t WireBytes(const Frame& frame) const;
   size_t WireBytes(uint32_t symbols, size_t symbol_bytes) const;
@@ -92,7 +99,6 @@ class Planner {
     double bytes = 0;
   };
 
-  uint32_t Enough(uint32_t needed) const;
   uint32_t Enough(uint32_t needed, double failure_chance) const;
   Waves CheapestOf(uint32_t needed, uint32_t max_waves) const;
   double Cost(uint32_t waves) const;

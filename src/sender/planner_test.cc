@@ -5,7 +5,6 @@
 
 #include <cmath>
 
-#include "sender/wave_queue.h"
 #include "tests/fixtures/wire_fixture.h"
 
 namespace pgdiode {
@@ -146,28 +145,6 @@ TEST(PlannerTest, PacketsFitEveryPayloadThatCanBeConfigured) {
     EXPECT_LE(size + kPacketOverhead, payload);
     EXPECT_TRUE((SymbolRange{{1, 0}, 0, 1, size}.Valid()));
   }
-}
-
-TEST(WaveQueueTest, ABlockLeavesAfterEachWaveAndGoesOnWhereItStopped) {
-  WaveQueue queue;
-  queue.Add({.range = {{1, 0}, 0, 1, 1}, .waves = {2, 2}, .symbols = Symbols(4)}, kStart);
-  EXPECT_FALSE(queue.Advance());
-  auto block = queue.Advance();
-  ASSERT_TRUE(block);
-  EXPECT_EQ(queue.bytes(), 0);
-  queue.Add(std::move(*block), kStart + 1s);
-  EXPECT_EQ(queue.due(), kStart + 1s);
-  EXPECT_EQ(queue.Peek().id, 2);
-}
-
-TEST(WaveQueueTest, WavesThatOutnumberTheSymbolsGoRoundAgain) {
-  WaveQueue queue;
-  queue.Add({.range = {{1, 0}, 0, 1, 1}, .waves = {2, 2}, .symbols = Symbols(Bytes{7, 8, 9}), .sent = 2},
-            kStart);
-  EXPECT_EQ(queue.Peek().payload[0], 9);
-  queue.Advance();
-  EXPECT_EQ(queue.Peek().id, 0);
-  EXPECT_EQ(queue.Peek().payload[0], 7);
 }
 
 }  // namespace

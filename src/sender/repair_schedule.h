@@ -1,8 +1,9 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 
-#include "base/block_pool.h"
 #include "base/clock.h"
 #include "link/wire/place.h"
 
@@ -55,7 +56,7 @@ class RepairSchedule {
     Instant Due() const;
     double Urgency(Instant now) const;
   };
-  using Units = PooledMap<Key, Unit>;
+  using Units = std::map<Key, Unit>;
 
   void Unlist(Units::iterator unit);
   void List(Units::iterator unit) { by_due_[unit->second.Level()].emplace(unit->second.Due(), unit->first); }
@@ -64,7 +65,7 @@ class RepairSchedule {
 
   Units units_;
   // Those not being visited. Within a level the first one due is the most urgent, so a choice looks at few.
-  PooledMap<int, PooledSet<std::pair<Instant, Key>>> by_due_;
+  std::map<int, std::set<std::pair<Instant, Key>>> by_due_;
 };
 
 }  // namespace pgdiode

@@ -48,9 +48,10 @@ Instant Repairer::Visits::due() const {
 }
 
 Repairer::Repairer(Lane lane, Spool& spool, uint64_t spool_quota, const LinkBudget& budget,
-                   const Planner& planner, uint64_t seed, Instant clock_origin, Instant now)
+                   const Planner& planner, SymbolPool& pool, uint64_t seed, Instant clock_origin, Instant now)
     : spool_(spool),
       planner_(planner),
+      pool_(pool),
       clock_origin_(clock_origin),
       random_(seed),
       visits_(lane == Lane::kLog
@@ -123,7 +124,7 @@ Instant Repairer::VisitDue() const {
   return muted_ ? Instant::max() : std::min(visits_.due(), spare_visits_.due());
 }
 
-std::optional<WaveBlock> Repairer::Encode(Instant now, bool copy_waits, bool starved) {
+std::unique_ptr<WaveBlock> Repairer::Encode(Instant now, bool copy_waits, bool starved) {
   std::unique_lock lock(mutex_);
   const bool muted = muted_;
   if (muted) muted_at_ = now;
@@ -134,21 +135,21 @@ std::optional<WaveBlock> Repairer::Encode(Instant now, bool copy_waits, bool sta
   // what is in no blend has only its visits, so those take turns with them.
   if (spare_due && blends_ahead_ > 0 && !Expedited()) {
     auto visit = Visit(now, true);
-    blends_ahead_ = visit ? blends_ahead_ - static_cast<int64_t>(visit->bytes()) : 0;
+    blends_ahead_ = visit ? blends_ahead_ - static_cast<int64_t>(visit->symbols.bytes()) : 0;
     return visit;
   }
   auto blend = !blender_ || Expedited() ? std::nullopt : blender_->Next(now, copy_waits);
   const bool thrifty = starved || (copy_waits && Short(now));
-  if (!blend) return Expedited() || (VisitDue() <= now && !thrifty) ? Visit(now) : std::nullopt;
+  if (!blend) return Expedited() || (VisitDue() <= now && !thrifty) ? Visit(now) : nullptr;
   for (const auto& [id, at] : blend->passed) NoteBlended(id, at);
   const uint32_t symbol_size = planner_.limits().symbol_size;
   const auto size = static_cast<uint32_t>(blend->symbols.size() / symbol_size);
   const SymbolRange name{{std::max<RunId>(random_(), 1), 0}, 0, size, symbol_size};
-  WaveBlock block = Fountain(PacketType::kBlend, name, std::move(blend->symbols));
-  block.spare_before = now + kGapsOfThreeBursts * block.waves.gap;
-  block.recipe = Symbols(blend->recipe.Encode());
-  if (spare_due) blends_ahead_ += static_cast<int64_t>(block.bytes());
-  block.recipes_left = block.recipe_copies = planner_.Cheapest(1).size;
+  auto block = Fountain(PacketType::kBlend, name, std::move(blend->symbols));
+  block->spare_before = now + kGapsOfThreeBursts * block->main.waves.gap;
+  block->payload = blend->recipe.Encode();
+  if (spare_due) blends_ahead_ += static_cast<int64_t>(block->symbols.bytes());
+  block->recipes_left = block->recipe_copies = planner_.Cheapest(1).size;
   return block;
 }
 
@@ -160,42 +161,45 @@ void Repairer::NoteBlended(const SegmentId& id, Instant at) {
     spool_.Stamp(id, {{}, repaired});
 }
 
-std::optional<WaveBlock> Repairer::Visit(Instant now, bool spare_first) {
+std::unique_ptr<WaveBlock> Repairer::Visit(Instant now, bool spare_first) {
   std::unique_lock lock(mutex_);
   Visits& visits = spare_first || spare_visits_.due() < visits_.due() ? spare_visits_ : visits_;
   const bool expedited = visits.due() == RepairSchedule::kExpedited;
   const auto range = visits.schedule.Begin(now);
   lock.unlock();
-  if (!range) return std::nullopt;
+  if (!range) return nullptr;
   auto read = spool_.ReadBlock(*range);
   lock.lock();
   // A range that cannot be read twice running has had its turn, lest it hold up the others, and eviction.
-  if (!read && std::exchange(unreadable_, *range) == *range) return visits.schedule.End(*range), std::nullopt;
+  if (!read && std::exchange(unreadable_, *range) == *range) return visits.schedule.End(*range), nullptr;
   lock.unlock();
   if (!read || read->held.size() != range->count) {
     Resume(range->segment, spool_.Index(range->segment), now);
-    return std::nullopt;
+    return nullptr;
   }
   unreadable_ = {};
-  WaveBlock block = Fountain(PacketType::kFountain, *range, std::move(read->symbols));
+  auto block = Fountain(PacketType::kFountain, *range, std::move(read->symbols));
   lock.lock();
   if (!expedited) {
-    visits.paid_at =
-        std::max(visits.paid_at, now) + FromSeconds(static_cast<double>(block.bytes()) / visits.allowance);
+    visits.paid_at = std::max(visits.paid_at, now) +
+                     FromSeconds(static_cast<double>(block->symbols.bytes()) / visits.allowance);
   }
   return block;
 }
 
 // Enough fresh symbols to rebuild `symbols` from nothing.
-WaveBlock Repairer::Fountain(PacketType type, const SymbolRange& range, Bytes symbols) {
+std::unique_ptr<WaveBlock> Repairer::Fountain(PacketType type, const SymbolRange& range, Bytes symbols) {
   Waves waves = planner_.Cheapest(range.count + kFountainMargin);
   if (type == PacketType::kBlend) waves = BlendWaves(waves);
   // Random ids are fresh ones, with nothing to remember across a restart: of 16 million, few will meet.
   const uint32_t first_id = range.count + random_() % (kMaxRaptorQId - range.count - waves.symbols());
   const RaptorQEncoder encoder(symbols, range.symbol_size);
   symbols = Bytes();
-  WaveBlock block{type, range, waves, first_id};
-  block.MakeWaves([&](uint32_t id, MutableBytes wave) { encoder.Encode(id, wave); });
+  auto block = std::make_unique<WaveBlock>(type, range);
+  block->first_id = first_id;
+  block->symbols = Symbols(pool_, range.symbol_size, 0, waves.symbols());
+  encoder.Encode(first_id, block->symbols.Each(0, waves.symbols()));
+  block->Plan(waves);
   return block;
 }
 

@@ -7,7 +7,6 @@
 #include "sender/frame_queue.h"
 #include "sender/repair_schedule.h"
 #include "sender/spare_run.h"
-#include "sender/wave_queue.h"
 
 namespace pgdiode {
 
@@ -34,7 +33,7 @@ class Repairer {
   // The spool clock read zero at `clock_origin`. What the spool holds is repaired as it was before. `planner`
   // is asked only what never changes.
   Repairer(Lane lane, Spool& spool, uint64_t spool_quota, const LinkBudget& budget, const Planner& planner,
-           uint64_t seed, Instant clock_origin, Instant now);
+           SymbolPool& pool, uint64_t seed, Instant clock_origin, Instant now);
 
   // A frame whose first wave is leaving, or never will.
   void Add(const FrameSpot& frame, Instant now);
@@ -52,7 +51,7 @@ class Repairer {
   // Begins a blend or a visit, if one is due. That takes up to 40 ms and may wait for the disk, with no lock
   // held. If the link is short while a copy waits for it, the log makes do with the least. While it is
   // `starved` by other historians, it makes do with blends.
-  std::optional<WaveBlock> Encode(Instant now, bool copy_waits, bool starved);
+  std::unique_ptr<WaveBlock> Encode(Instant now, bool copy_waits, bool starved);
   // All of its waves have left.
   void Finish(const WaveBlock& block);
   // Some of its waves never will. A visit is then due again.
@@ -84,11 +83,12 @@ class Repairer {
   void NoteBlended(const SegmentId& id, Instant at);
   Instant Resume(const SegmentId& id, const SegmentIndex& index, Instant now);
   Instant VisitDue() const;
-  std::optional<WaveBlock> Visit(Instant now, bool spare_first = false);
-  WaveBlock Fountain(PacketType type, const SymbolRange& range, Bytes symbols);
+  std::unique_ptr<WaveBlock> Visit(Instant now, bool spare_first = false);
+  std::unique_ptr<WaveBlock> Fountain(PacketType type, const SymbolRange& range, Bytes symbols);
 
   Spool& spool_;
   const Planner& planner_;
+  SymbolPool& pool_;
   const Instant clock_origin_;
   std::optional<Blender> blender_;
   std::mt19937_64 random_;

@@ -104,7 +104,7 @@ Sender::Sender(Disk& disk, SenderSettings settings, std::unique_ptr<Spool> spool
       oversize_(std::move(oversize)),
       board_(Board{.ledger = ledger, .patch_from_bytes = settings_.patch_from_bytes}),
       transmitter_(settings_.budget, settings_.quota, *spool_, link_key, DrawSession(random), clock_origin_,
-                   now, WaveSpill(disk_, settings_.data_dir / kWavesName)),
+                   now, WaveSpill(disk_, settings_.data_dir / kWavesName), settings_.pool),
       yard_{board_,
             *spool_,
             transmitter_,

@@ -18,6 +18,7 @@ struct SenderSettings {
   uint64_t quota = 0;  // Of the spool, in bytes.
   CopySchedule copy_schedule;
   uint64_t patch_from_bytes = 1'000'000'000;  // After a gap, a smaller database is sent whole.
+  std::shared_ptr<SymbolPool> pool;           // That of the process, if it has other historians.
 };
 
 // The logic of `pgdiode send`, with no sockets, clocks or threads of its own. Its caller runs these side by

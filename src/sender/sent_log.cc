@@ -24,7 +24,7 @@ void SentLog::Add(Piece piece) {
 
 void SentLog::Coarsen() {
   const Instant now = pieces_.back().last;
-  PooledDeque<Piece> coarse;
+  std::deque<Piece> coarse;
   for (const Piece& piece : pieces_) {
     if (Piece* before = coarse.empty() ? nullptr : &coarse.back();
         before && before->run == piece.run && before->stop == piece.start &&

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "base/block_pool.h"
+#include <deque>
+
 #include "base/clock.h"
 #include "link/wire/place.h"
 
@@ -43,7 +44,7 @@ class SentLog {
   void Coarsen();
 
   uint64_t reach_;
-  PooledDeque<Piece> pieces_;
+  std::deque<Piece> pieces_;
   uint64_t bytes_ = 0;
   size_t coarsen_at_ = 0;
 };

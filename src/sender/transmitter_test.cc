@@ -157,9 +157,11 @@ TEST(TransmitterTest, MemoryThatIsResumedTwiceRepeatsNoKeyAndNonce) {
 
 // A historian that starts with `frames` in its spool.
 struct Keeper {
-  Keeper(const LinkBudget& budget, const std::vector<Frame>& frames) {
+  Keeper(const LinkBudget& budget, const std::vector<Frame>& frames,
+         const std::shared_ptr<SymbolPool>& pool) {
     for (const Frame& frame : frames) EXPECT_TRUE(spool->Put(frame));
-    transmitter.emplace(budget, 1 << 30, *spool, LinkKey(), SessionId{}, kOrigin - 1s, kOrigin);
+    transmitter.emplace(budget, 1 << 30, *spool, LinkKey(), SessionId{}, kOrigin - 1s, kOrigin, std::nullopt,
+                        pool);
   }
   bool BeginsAVisit(Instant now) { return transmitter->Prepare(now) == now; }
 
@@ -174,17 +176,18 @@ TEST(TransmitterTest, HistoriansTakeTurnsToRepairTheirCopiesButNotTheirLogs) {
   const auto copy =
       TestRun{.kind = FrameKind::kCopy}.Several(1'500'000 / kMinSymbolSize / kSymbols, kSymbols);
   Link link(budget);
+  const auto pool = std::make_shared<SymbolPool>();
   std::list<Keeper> keepers;
   std::vector<Keeper*> waiting;
   Instant now = kOrigin + 1200ms;  // First visits are due, and no blend is.
   while (keepers.size() < kCopies) {
-    link.Attach(*keepers.emplace_back(budget, copy).transmitter);
+    link.Attach(*keepers.emplace_back(budget, copy, pool).transmitter);
     if (!keepers.back().BeginsAVisit(now)) waiting.push_back(&keepers.back());
   }
   EXPECT_GE(waiting.size(), 10);
   EXPECT_LE(waiting.size(), 25);
 
-  link.Attach(*keepers.emplace_back(budget, TestRun().Several(1, kSymbols)).transmitter);
+  link.Attach(*keepers.emplace_back(budget, TestRun().Several(1, kSymbols), pool).transmitter);
   EXPECT_TRUE(keepers.back().BeginsAVisit(now));
 
   for (const Instant end = now + 2s; now < end && !waiting.empty(); now += 1ms) {

@@ -9,7 +9,7 @@ constexpr Duration kFileSpan = 1s;
 }  // namespace
 
 void WaveSpill::Spill(WaveBlock& block, Instant now) {
-  if (!block.later_waves.empty() && block.bytes() >= kLeastBytes) std::ignore = TrySpill(block, now);
+  if (block.main.waves.count > 1 && block.symbols.bytes() >= kLeastBytes) std::ignore = TrySpill(block, now);
 }
 
 Result<> WaveSpill::TrySpill(WaveBlock& block, Instant now) {
@@ -21,23 +21,28 @@ Result<> WaveSpill::TrySpill(WaveBlock& block, Instant now) {
     written_until_ = now + kFileSpan;
   }
   WaveBlock::Spilled spilled{files_.back(), size_};
-  for (const Symbols& wave : block.later_waves) {
+  const Waves& waves = block.main.waves;
+  for (uint32_t first = waves.size; first < waves.symbols(); first += waves.size) {
+    const Bytes wave = block.symbols.Read(first, first + waves.size);
     TRY(spilled.file->Write(size_, wave));
     size_ += wave.size();
-    spilled.checksums.push_back(Crc32c(wave));
+    spilled.checksums.insert(spilled.checksums.begin(), Crc32c(wave));
   }
   block.spilled = std::move(spilled);
-  block.later_waves.clear();
+  block.symbols.ReleaseFrom(waves.size);
   return {};
 }
 
-Result<> WaveSpill::Load(WaveBlock& block) {
+Result<> WaveSpill::Load(WaveBlock& block, SymbolPool& pool) {
   WaveBlock::Spilled& spilled = block.spilled;
-  const uint32_t checksum = spilled.checksums.back();
+  Bytes wave(block.wave_bytes());
+  TRY(spilled.file->Read(spilled.offset, wave));
+  if (Crc32c(wave) != spilled.checksums.back()) return Fail("a wave was damaged in its temporary file");
   spilled.checksums.pop_back();
-  block.symbols = Symbols(block.wave_bytes());
-  TRY(spilled.file->Read(spilled.offset + spilled.checksums.size() * block.wave_bytes(), block.symbols));
-  if (Crc32c(block.symbols) != checksum) return Fail("a wave was damaged in its temporary file");
+  spilled.offset += wave.size();
+  const uint32_t first = block.main.sent;
+  block.symbols = Symbols(pool, block.range.symbol_size, first, first + block.main.waves.size);
+  block.symbols.Write(first, wave);
   return {};
 }
 

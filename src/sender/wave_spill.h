@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "base/disk.h"
-#include "sender/wave_queue.h"
+#include "sender/wave_block.h"
 
 namespace pgdiode {
 
@@ -17,7 +17,7 @@ class WaveSpill {
   // Moves all but the next wave out of the block. A small block stays whole, as does any if the disk fails.
   void Spill(WaveBlock& block, Instant now);
   // Brings back the next wave of a block that AwaitsLoad().
-  static Result<> Load(WaveBlock& block);
+  static Result<> Load(WaveBlock& block, SymbolPool& pool);
   // Closes the files that no block needs any more. That may wait for the disk too, so blocks do not do it.
   void CloseUnused();
 

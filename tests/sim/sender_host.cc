@@ -84,7 +84,7 @@ void SenderHost::Halt() {
 void SenderHost::AfterStep() {
   // The checkers must know whose a run is before its first packet can arrive.
   if (&plant_ != &world().plant) world().truth.clones_runs.insert(sender()->yard().board.Get().log_run);
-  const uint64_t work = running_->link->work().count();
+  const uint32_t work = running_->link->work().count();
   if (std::exchange(running_->link_work, work) != work) world().scheduler.Wake(&fibre_);
 }
 

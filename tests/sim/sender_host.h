@@ -56,7 +56,7 @@ class SenderHost final : public Host {
     Instant review_at;
     std::unique_ptr<Copy> copy;
     Duration copy_retry;
-    uint64_t link_work = 0;
+    uint32_t link_work = 0;
     std::unique_ptr<Duty> duty;
     int roster_session = 0;
     uint64_t term = 0;

@@ -12,6 +12,14 @@ namespace pgdiode {
 // The number of symbols in `bytes`. It is a bug if they are not whole.
 size_t WholeSymbols(ByteView bytes, size_t symbol_size);
 
+// Where each of those begins.
+template <typename Byte>
+std::vector<Byte*> EachSymbol(std::span<Byte> bytes, size_t symbol_size) {
+  std::vector<Byte*> each(WholeSymbols(bytes, symbol_size));
+  for (size_t i = 0; i < each.size(); ++i) each[i] = &bytes[i * symbol_size];
+  return each;
+}
+
 struct CodeLimits {
   uint32_t max_source_symbols;
   uint32_t max_id;

@@ -22,8 +22,12 @@ RaptorQEncoder::RaptorQEncoder(ByteView block, size_t symbol_size) {
 }
 
 void RaptorQEncoder::Encode(uint32_t first_id, MutableBytes out) const {
+  Encode(first_id, EachSymbol(out, state_->symbol_size));
+}
+
+void RaptorQEncoder::Encode(uint32_t first_id, std::span<uint8_t* const> out) const {
   const auto& [code, size, intermediates] = *state_;
-  const size_t count = WholeSymbols(out, size);
+  const size_t count = out.size();
   CHECK(first_id + count <= size_t{kMaxRaptorQId} + 1);
 
   // Knowing the rows beforehand lets the next symbols be on their way from memory.
@@ -40,7 +44,7 @@ void RaptorQEncoder::Encode(uint32_t first_id, MutableBytes out) const {
     }
     const auto row = rows[i];
     for (size_t term = 0; term < row.size(); ++term) terms[term] = intermediates[row[term]];
-    kernels.sum(&out[i * size], terms.data(), row.size(), size);
+    kernels.sum(out[i], terms.data(), row.size(), size);
   }
 }
 

@@ -27,6 +27,8 @@ class RaptorQEncoder {
   // Writes out.size() / symbol_size symbols with consecutive ids. Ids below K give the source symbols back.
   // Requires whole symbols, and ids up to kMaxRaptorQId.
   void Encode(uint32_t first_id, MutableBytes out) const;
+  // The same for symbols that lie apart.
+  void Encode(uint32_t first_id, std::span<uint8_t* const> out) const;
 
  private:
   struct State;

@@ -64,14 +64,17 @@ int LogProduct(uint8_t x, ByteView labels) {
 }  // namespace
 
 void ReedSolomonEncode(ByteView block, size_t symbol_size, uint32_t first_id, MutableBytes out) {
-  const size_t k = WholeSymbols(block, symbol_size);
-  const size_t count = WholeSymbols(out, symbol_size);
-  CHECK(k >= 1 && first_id >= k && first_id + count <= kMaxReedSolomonSymbols);
+  ReedSolomonEncode(EachSymbol(block, symbol_size), symbol_size, first_id, EachSymbol(out, symbol_size));
+}
+
+void ReedSolomonEncode(std::span<const uint8_t* const> block, size_t symbol_size, uint32_t first_id,
+                       std::span<uint8_t* const> out) {
+  CHECK(!block.empty() && first_id >= block.size() && first_id + out.size() <= kMaxReedSolomonSymbols);
 
   Symbols source;
   Symbols parity;
-  for (size_t i = 0; i < k; ++i) source.Add(i, &block[i * symbol_size]);
-  for (size_t i = 0; i < count; ++i) parity.Add(first_id + i, &out[i * symbol_size]);
+  for (size_t i = 0; i < block.size(); ++i) source.Add(i, block[i]);
+  for (size_t i = 0; i < out.size(); ++i) parity.Add(first_id + i, out[i]);
   Transform(source, parity, symbol_size,
             [&](int i, int j) { return gf256::Inverse(parity.labels[i] ^ source.labels[j]); });
 }

@@ -19,6 +19,9 @@ constexpr int kMaxReedSolomonSymbols = 255;
 // Writes out.size() / symbol_size parity symbols, labelled first_id onwards.
 // Requires whole symbols, K >= 1, and labels within K..254.
 void ReedSolomonEncode(ByteView block, size_t symbol_size, uint32_t first_id, MutableBytes out);
+// The same for symbols that lie apart. It allocates nothing.
+void ReedSolomonEncode(std::span<const uint8_t* const> block, size_t symbol_size, uint32_t first_id,
+                       std::span<uint8_t* const> out);
 
 // Rebuilds, in place, the source symbols of `block` listed in `missing` (sorted and distinct; their bytes do
 // not matter on entry). Returns false, with the block untouched, if `repair` does not suffice or the other

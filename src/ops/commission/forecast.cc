@@ -5,8 +5,9 @@
 
 #include "link/spool/space_limit.h"
 #include "sender/copy_schedule.h"
+#include "sender/dispatcher.h"
+#include "sender/repairer.h"
 #include "sender/link_limits.h"
-#include "sender/transmitter.h"
 
 namespace pgdiode {
 namespace {
@@ -72,7 +73,7 @@ class Rehearsal {
     for (const Instant end(length); now_ < end;) {
       while (next_cut_ <= now_) Cut();
       const Duration overdue = seconds_.empty() ? -1s : now_ - seconds_.front().due;
-      if (overdue >= Transmitter::kMaxLateness || (overdue >= 0s && frames_.empty())) {
+      if (overdue >= Dispatcher::kMaxLateness || (overdue >= 0s && frames_.empty())) {
         Send(seconds_.front().size.WireBytes(seconds_.front().wave));
         NoteBurstLag(seconds_.front().written, now_);
         seconds_.pop_front();

@@ -15,6 +15,7 @@ constexpr Duration kRefusalMemory = 1min;
 // A port that is behind the others may hold them up for this long at once, and for a fiftieth of the time.
 constexpr Duration kLongestWait = 20ms;
 constexpr int kTimePerWait = 50;
+constexpr size_t kMostBatchBytes = 128 << 10;  // More than the pacer lets go at once.
 
 // The first key in which two [link] tables differ, if any. Both have as many addresses.
 const char* Difference(const LinkBudget& a, const LinkBudget& b) {
@@ -24,16 +25,10 @@ const char* Difference(const LinkBudget& a, const LinkBudget& b) {
   return a.max_payload != b.max_payload ? "link.max_payload_bytes" : nullptr;
 }
 
-// The fibres of a process share one MemoryBudget.
-Subtotal::Total ProcessMemory() {
-  static const Subtotal::Total kTotal = Subtotal::NewTotal();
-  return kTotal;
-}
-
 }  // namespace
 
 Outflow::Outflow(const LinkBudget& budget, std::vector<UdpOutlet> outlets)
-    : link_(budget, FreshNumber, ProcessMemory()),
+    : link_(budget),
       ports_(PortsOf(std::move(outlets))),
       thread_(StartThread("link", [this](const std::stop_token& stop) { Transmit(stop); })) {}
 
@@ -58,9 +53,8 @@ void Outflow::Send(std::span<const ByteView> datagrams, const std::stop_token& s
     const bool taken =
         std::ranges::any_of(ports_, [](const Port& port) { return port.unsent.empty() && !port.failed; });
     const Instant now = Now();
-    refusal_.With([&](std::optional<Refusal>& refusal) {
-      refusal = moved ? std::nullopt : std::optional(Refusal{refusal ? refusal->since : now, now});
-    });
+    refused_since_ = moved ? Instant::max() : std::min(refused_since_.load(), now);
+    if (!moved) refused_at_ = now;
     std::vector<const UdpOutlet*> full;
     Duration patience = kLongestWait;
     for (Port& port : ports_) {
@@ -96,8 +90,16 @@ void Outflow::Transmit(const std::stop_token& stop) {
   const bool has_own_core = UseReservedCore();
   Datagrams batch;
   std::vector<ByteView> views;
-  for (Instant next = Instant::max(); !stop.stop_requested();) {
-    const uint64_t seen = link_.work().count();
+  batch.bytes.reserve(kMostBatchBytes);
+  batch.sizes.reserve(kMostBatchBytes / kPacketOverhead);
+  views.reserve(batch.sizes.capacity());
+  const std::stop_callback on_stop(stop, [this] {
+    stopping_.Ring();
+    link_.work().Ring();
+  });
+  for (Instant next = Instant::max();;) {
+    const uint32_t seen = link_.work().count();
+    if (stop.stop_requested()) return;
     const Instant woke = Now();
     const Instant due = std::min(woke, std::exchange(next, link_.Poll(woke, batch)));
     batch.ListIn(views);
@@ -111,9 +113,9 @@ void Outflow::Transmit(const std::stop_token& stop) {
       const bool should_spin = link_.starved() && has_own_core && next - Now() < kLongestSpin;
       if (should_spin && SpinOnReservedCore([next] { return Now() >= next; })) continue;
       // Waking for each new frame would break a full link's batches into ever more, and smaller, ones.
-      Sleep(next - Now(), stop);
+      stopping_.Wait(0, next);
     } else {
-      link_.work().Wait(seen, std::min(next, Now() + 1s), stop);
+      link_.work().Wait(seen, std::min(next, Now() + 1s));
     }
   }
 }
@@ -131,9 +133,8 @@ Result<> Outflow::WayOut() const {
     }
     return probe.outcome;
   }));
-  const auto refusal = refusal_.Get();
-  if (!refusal || refusal->last - refusal->since < kLongestRefusal || Now() - refusal->last > kRefusalMemory)
-    return {};
+  const Instant last = refused_at_;
+  if (last - kLongestRefusal < refused_since_.load() || Now() - last > kRefusalMemory) return {};
   return Fail("no port of this sender takes its packets", "check its firewall, and the ports' flow control");
 }
 

@@ -43,16 +43,14 @@ class Outflow {
   RecentLongest passes_{30s};
   Guarded<Result<>> failure_;
   std::atomic<Instant> failed_at_;
-  struct Refusal {
-    Instant since;
-    Instant last;
-  };
-  Guarded<std::optional<Refusal>> refusal_;  // While no port takes packets.
+  std::atomic<Instant> refused_since_ = Instant::max();  // While no port takes packets.
+  std::atomic<Instant> refused_at_;
   struct Probe {
     Instant due;
     Result<> outcome;
   };
   mutable Guarded<Probe> probe_;  // The historians on the link share each look at its routes.
+  Doorbell stopping_;
   std::jthread thread_;
 };
 

@@ -162,7 +162,7 @@ class SenderNode final : public Node {
 
   void JudgeLoad(Instant now) {
     cpu_.Tend(now);
-    TendBlocks(now);
+    config_.settings.pool->Shrink(now);
     const Duration for_core = core_wait_.lately(now) ? sender_->log().uncut(now) : 0s;
     const Duration for_link_thread = outflow_.link().starved() ? sender_->transmitter().waited(now) : 0s;
     overloaded_ = overload_.Note(for_core + for_link_thread, now);
@@ -322,9 +322,11 @@ Result<> RunSenders(const std::vector<Path>& paths, const ConnectLog& connect) {
   if (historians >= kManyHistorians) ReserveCore();
   Outflows outflows;
   CpuWatch cpu;
+  const auto pool = std::make_shared<SymbolPool>();
   const Loader load = [&](const Path& file) -> Result<Launch> {
     SenderConfig config = TRY(LoadSenderConfig(file));
     config.settings.budget.historians = historians;
+    config.settings.pool = pool;
     TRY(CheckSpare(file, config, historians));
     return Launch{config, [&, file, config]() -> Result<std::unique_ptr<Node>> {
                     Outflow& outflow = *TRY(outflows.For(file, config));

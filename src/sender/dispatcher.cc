@@ -1,0 +1,349 @@
+#include "sender/dispatcher.h"
+
+#include "codec/coding/reed_solomon.h"
+#include "sender/spare_run.h"
+
+namespace pgdiode {
+namespace {
+
+using Use = MemoryBudget::Use;
+
+// Repair and copies give way to a flood for this long before they insist on their floors.
+constexpr double kForbearanceSeconds = 1;
+// Repair gives way to another historian's flood, but not to a storm, nor until its blends are late.
+constexpr Duration kStorm = 2s;
+constexpr Duration kStarvationMemory = 10s;
+constexpr double kUnusedSeconds = 0.1;  // Of its share of a link, that a historian can save up.
+// What live frames leave goes to a base copy before repair, so that the copy ends soon. But the log's repair
+// must not fall behind for the hours that this may take, and a copy that waits for its own repair is that
+// repair.
+constexpr double kCopyWeight = 20;
+constexpr double kLogRepairWeight = 2;
+constexpr double kShortRepairWeight = 40;
+constexpr double kCopyRepairWeight = 0.5;
+constexpr Duration kLatestEarlyWave = 30ms;  // The next wave is then as near.
+// The link's thread is not woken for a wave until it is this late, so that most leave with something else.
+constexpr Duration kSecondWavePatience = 1ms;
+constexpr Duration kEarlyWavePatience = 4ms;
+constexpr Duration kPatience = 20ms;  // For third waves, repair and copies.
+// From this many bytes a second on, the link's thread runs short before the link does.
+constexpr double kFastLink = 125e6;
+
+// For a counter that one thread alone writes.
+void Count(std::atomic<uint64_t>& counter, uint64_t more) {
+  counter.store(counter.load(std::memory_order_relaxed) + more, std::memory_order_relaxed);
+}
+
+}  // namespace
+
+Dispatcher::Dispatcher(Hatch& hatch, const SymbolPool& pool, const LinkBudget& budget, Planner planner,
+                       const KeyRing& link_key, const SessionId& session, Instant now)
+    : hatch_(hatch),
+      pool_(pool),
+      memory_(budget.historians),
+      planner_(std::move(planner)),
+      sealer_(
+          link_key, session,
+          budget.bytes_per_second >= kFastLink ? PacketSealer::Trim::kLoneSymbols : PacketSealer::Trim::kAll),
+      live_{hatch.sent.live_bytes},
+      second_waves_{hatch.sent.live_bytes},
+      early_waves_{hatch.sent.live_bytes},
+      third_waves_{hatch.sent.live_bytes},
+      log_repair_{hatch.sent.log_repair_bytes, 0.03, kLogRepairWeight},
+      copy_{hatch.sent.copy_bytes, 0.04, kCopyWeight},
+      copy_repair_{hatch.sent.copy_repair_bytes, 0.01, kCopyRepairWeight},
+      asked_at_(now),
+      floor_base_(budget.bytes_per_second),
+      drained_at_(now) {
+  hatch_.asked_at = now;
+  hatch_.frame_interval = planner_.frame_interval();
+}
+
+// The flag is cleared first, so whatever this misses sets it again.
+void Dispatcher::Collect() {
+  if (hatch_.changed && hatch_.changed.exchange(false)) {
+    if (WaveBlock* const beacon = hatch_.beacon.exchange(nullptr)) {
+      if (WaveBlock* const older = std::exchange(beacon_, beacon)) Return(*older);
+    }
+    for (BlockLine lent = hatch_.lent.TakeAll(); WaveBlock* const block = lent.Pop();) Book(*block);
+    if (const uint64_t offered = hatch_.offered_wire_bytes; offered != offered_wire_bytes_)
+      planner_.NoteFrame(offered - std::exchange(offered_wire_bytes_, offered), hatch_.offered_at);
+  }
+  for (BlockLine* frames : {&log_frames_, &copy_frames_}) {
+    while (frames->front() && frames->front()->start == WaveBlock::Start::kWithdrawn) Return(*frames->Pop());
+  }
+  pool_lent_ = pool_.lent_bytes();
+  muted_ = hatch_.muted;
+  waiting_wire_bytes_ = hatch_.waiting_wire_bytes;
+  log_repair_.weight = hatch_.log_repair_is_short ? kShortRepairWeight : kLogRepairWeight;
+  copy_repair_.weight = hatch_.copy_waits_for_repair ? kCopyWeight : kCopyRepairWeight;
+  if (const Instant late = hatch_.blends_late_at; late != Instant())
+    starved_until_ = std::max(starved_until_, late + kStarvationMemory);
+}
+
+void Dispatcher::Book(WaveBlock& block) {
+  if (block.type == PacketType::kExpress) return express_.Push(block);
+  if (block.type == PacketType::kFragment) return (block.of_copy ? copy_frames_ : log_frames_).Push(block);
+  Flow& repair = block.of_copy ? copy_repair_ : log_repair_;
+  const bool is_new = block.main.sent == 0;
+  repair.new_blocks += is_new;
+  // NoteStall() could not reach one whose wave was being loaded.
+  repair.waves.Add(block.main, block.main.due + (is_new ? 0s : held_ - block.spilled.held_before));
+}
+
+void Dispatcher::ShowRepair() {
+  const auto show = [](const Flow& flow, Hatch::Repair& shown) {
+    shown.due.store(flow.waves.due(), std::memory_order_relaxed);
+    shown.bytes.store(flow.waves.bytes(), std::memory_order_relaxed);
+    shown.spilled_bytes.store(flow.waves.spilled_bytes(), std::memory_order_relaxed);
+    shown.new_blocks.store(flow.new_blocks, std::memory_order_release);
+  };
+  show(log_repair_, hatch_.log_repair);
+  show(copy_repair_, hatch_.copy_repair);
+  hatch_.starved_until.store(guaranteed_ > 0 ? starved_until_ : Instant(), std::memory_order_relaxed);
+}
+
+void Dispatcher::Return(WaveBlock& block) {
+  block.symbols.ReleaseFrom(0);
+  hatch_.returned.Post(block);
+}
+
+Dispatcher::Wants Dispatcher::wants(Instant now) {
+  const bool copy_waits = copy_frames_.front() || copy_repair_.weight == kCopyWeight;
+  return {planner_.wants(now), copy_waits || log_repair_.weight == kShortRepairWeight,
+          now - drained_at_ > kStorm};
+}
+
+void Dispatcher::SetShare(const Share& share) {
+  planner_.SetShare(share.attainable);
+  floor_base_ = std::max(share.equal, std::min(share.attainable, planner_.wants(asked_at_).quick));
+  if (share.beside_storm) starved_until_ = asked_at_ + kStarvationMemory;
+  guaranteed_ = share.guaranteed;
+  early_count_ = share.early_waves;
+}
+
+bool Dispatcher::HasWork(const Flow& flow, Instant now) const {
+  return flow.waves.due() <= now ||
+         (&flow == &copy_ && copy_frames_.front() && flow.waves.bytes() < MemoryBudget::kMostBooked &&
+          memory_.Allows(Use::kCopy, flow.waves.bytes(), pool_lent_));
+}
+
+Dispatcher::Choice Dispatcher::Pick(Instant now) {
+  if (beacon_ || express_.front()) return {nullptr, Claim::kLive};
+  if (live_.waves.due() <= now) return {&live_, Claim::kLive};
+  if (second_waves_.waves.due() <= now - kMaxLateness) return {&second_waves_, Claim::kLive};
+  while (third_waves_.waves.due() <= now - kMaxLateness) FinishLive(third_waves_.waves.Take().block);
+  while (early_waves_.waves.due() <= now - kLatestEarlyWave) early_waves_.waves.Take();
+  Flow* least_served = nullptr;
+  for (Flow* flow : Background()) {
+    if (!HasWork(*flow, now)) continue;
+    if (flow->credit > flow->floor * floor_base_ * kForbearanceSeconds) return {flow, Claim::kLive};
+    flow->served = std::max(flow->served, served_);  // Idle time earns nothing.
+    if (!least_served || flow->served < least_served->served) least_served = flow;
+  }
+  if (log_frames_.front() && flying_bytes_ < planner_.window() &&
+      memory_.Allows(Use::kLive, live_.waves.bytes() + second_waves_.waves.bytes(), pool_lent_))
+    return {&live_, Claim::kLive};
+  if (second_waves_.waves.due() <= now) return {&second_waves_, Claim::kLive};
+  if (now < starved_until_ && unused_ > 0 && HasWork(log_repair_, now)) return {&log_repair_, Claim::kLive};
+  if (early_waves_.waves.due() <= now) return {&early_waves_, Claim::kSpareWave};
+  if (third_waves_.waves.due() <= now) return {&third_waves_, Claim::kSpareWave};
+  return {least_served, least_served ? Claim::kBackground : Claim::kNone};
+}
+
+// Waves that left late must not come closer to the next ones, or one burst could take both.
+void Dispatcher::NoteStall(Duration length, std::optional<Instant> holding) {
+  stalled_ += length;
+  if (!holding) return;
+  held_ += length;
+  for (Flow* flow : {&live_, &second_waves_, &third_waves_, &log_repair_, &copy_, &copy_repair_})
+    flow->waves.Postpone(*holding, length);
+}
+
+Dispatcher::Need Dispatcher::Ask(Instant now, Instant idle_at) {
+  Collect();
+  const double waited = Seconds(now - std::max(asked_at_, idle_at));
+  const double seconds = Seconds(now - std::exchange(asked_at_, now));
+  hatch_.asked_at.store(now, std::memory_order_relaxed);
+  unused_ = std::min(unused_ + guaranteed_ * seconds, guaranteed_ * kUnusedSeconds);
+  if (!log_frames_.front()) drained_at_ = now;
+  // A frame that waits for memory gets no signal when another historian frees some.
+  Instant due = log_frames_.front() || copy_frames_.front() ? now + kPatience : Instant::max();
+  Instant holds_until = due;
+  const auto wake_for = [&](const Flow& flow, Duration patience) {
+    if (flow.waves.due() > now) holds_until = std::min(holds_until, flow.waves.due());
+    due = std::min(due - patience, flow.waves.due()) + patience;
+  };
+  wake_for(live_, 0s);
+  wake_for(second_waves_, kSecondWavePatience);
+  wake_for(early_waves_, kEarlyWavePatience);
+  wake_for(third_waves_, kPatience);
+  for (Flow* flow : Background()) {
+    wake_for(*flow, kPatience);
+    const double rate = flow->floor * floor_base_;
+    if (HasWork(*flow, now))
+      flow->credit = std::min(flow->credit + rate * waited, rate * 2 * kForbearanceSeconds);
+  }
+  ShowRepair();
+  return {Pick(now).claim, due, holds_until};
+}
+
+size_t Dispatcher::Send(Claim claim, size_t bytes, Pacer& pacer, const Fresh& fresh, Instant now,
+                        Datagrams& out) {
+  // Nothing new is collected meanwhile, so a snapshot that is taken from here on can only seal the same
+  // again, or stop sooner.
+  sealer_.Renew(fresh());
+  size_t sent = 0;
+  while (sent <= bytes && pacer.Ready(now)) {
+    const Choice choice = Pick(now);
+    if (choice.claim != claim) break;
+    if (claim == Claim::kBackground) served_ = choice.flow->served;
+    if (choice.flow && choice.flow->waves.due() > now && !StartFrame(*choice.flow, now)) break;
+    const size_t wire_bytes = choice.flow ? Emit(*choice.flow, now, out) : EmitUrgent(out);
+    pacer.Sent(wire_bytes, now);
+    unused_ = std::max(unused_ - static_cast<double>(wire_bytes), -guaranteed_ * kUnusedSeconds);
+    sent += wire_bytes;
+  }
+  return sent;
+}
+
+// Returns false if the frame has been withdrawn.
+bool Dispatcher::StartFrame(Flow& flow, Instant now) {
+  BlockLine& frames = &flow == &live_ ? log_frames_ : copy_frames_;
+  WaveBlock& block = *frames.front();
+  block.started_at = now;
+  if (!block.Become(WaveBlock::Start::kStarted)) return false;
+  frames.Pop();
+  if (&flow == &live_) {
+    hatch_.waiting_wire_bytes -= block.wire_bytes;
+    waiting_wire_bytes_ -= block.wire_bytes;
+    const Duration overdue = now - std::min(now, second_waves_.waves.due());
+    block.main.waves = planner_.Live(block.range.count, waiting_wire_bytes_, overdue, now);
+    block.main.distinct = block.main.waves.DistinctSymbols();
+    hatch_.frame_interval.store(planner_.frame_interval(), std::memory_order_relaxed);
+    block.spread_from = now;
+    block.stalled_before = stalled_;
+    flying_.Push(block);
+    flying_bytes_ += block.range.bytes();
+  }
+  flow.waves.Add(block.main, now);
+  return true;
+}
+
+Packet Dispatcher::Peek(const Booking& booking) {
+  const WaveBlock& block = booking.block;
+  const SymbolRange& range = block.range;
+  if (block.recipes_left > 0) return {PacketType::kRecipe, range, 0, block.payload};
+  const uint32_t number = booking.sent % booking.distinct;
+  if (number < block.symbols.end())
+    return {block.type, range, block.first_id + number, block.symbols[number]};
+  MoreParity& more = more_parity_;
+  if (more.range != range || number < more.first || number >= more.end) {
+    const uint32_t wave_left = booking.waves.size - booking.sent % booking.waves.size;
+    const uint32_t count = std::min({MoreParity::kAtOnce, wave_left, booking.distinct - number});
+    std::tie(more.range, more.first, more.end) = std::tuple(range, number, number + count);
+    std::array<const uint8_t*, kMaxReedSolomonSymbols> source;
+    std::array<uint8_t*, MoreParity::kAtOnce> parity;
+    for (uint32_t i = 0; i < range.count; ++i) source[i] = block.symbols[i].data();
+    for (uint32_t i = 0; i < count; ++i) parity[i] = more.symbols[i].data();
+    ReedSolomonEncode(std::span(source).first(range.count), range.symbol_size, number,
+                      std::span(parity).first(count));
+  }
+  return {block.type, range, number, ByteView(more.symbols[number - more.first]).first(range.symbol_size)};
+}
+
+// Returns the bytes of the link that it takes.
+size_t Dispatcher::Seal(const Packet& packet, std::atomic<uint64_t>& wire_bytes, Datagrams& out) {
+  if (muted_) return packet.payload.size() + kPacketOverhead + kFramingBytes;
+  // It was booked before this sender took over, and the new run has the same WAL.
+  if (packet.type == PacketType::kFragment && IsSpareRun(packet.range.segment.run)) return 0;
+  const size_t bytes = out.sizes.emplace_back(sealer_.Seal(packet, out.bytes)) + kFramingBytes;
+  Count(hatch_.sent.packets, 1);
+  Count(wire_bytes, bytes);
+  return bytes;
+}
+
+size_t Dispatcher::EmitUrgent(Datagrams& out) {
+  WaveBlock& block = beacon_ ? *std::exchange(beacon_, nullptr) : *express_.Pop();
+  const size_t bytes =
+      Seal({block.type, block.range, block.first_id, block.payload}, hatch_.sent.urgent_bytes, out);
+  Return(block);
+  return bytes;
+}
+
+size_t Dispatcher::Emit(Flow& flow, Instant now, Datagrams& out) {
+  Booking& booking = flow.waves.first();
+  WaveBlock& block = booking.block;
+  const size_t bytes = Seal(Peek(booking), flow.wire_bytes, out);
+  if (flow.weight > 0) {
+    flow.credit = std::max(flow.credit - static_cast<double>(bytes), 0.0);
+    flow.served += static_cast<double>(bytes) / flow.weight;
+  }
+  if (block.recipes_left > 0) {
+    --block.recipes_left;
+  } else if (++booking.sent % booking.waves.size == 0) {
+    if (booking.sent <= 2 * booking.waves.size) block.recipes_left = block.recipe_copies;
+    Rebook(flow, flow.waves.Take(), now);
+  }
+  return bytes;
+}
+
+// Stalls can spread a live frame's waves so far that two bursts fit among them. One more wave makes up for
+// the second, which would otherwise leave a hole until repair.
+void Dispatcher::CoverStall(WaveBlock& block, Instant now) const {
+  Waves& waves = block.main.waves;
+  if (waves.count == 1 || (waves.whole && waves.count > 2) ||
+      now - block.spread_from <= planner_.one_burst_span() ||
+      stalled_ - block.stalled_before < waves.gap / 3) {
+    return;
+  }
+  block.spread_from = now;
+  ++waves.count;
+  block.main.distinct = waves.DistinctSymbols();
+}
+
+// One of its waves has left.
+void Dispatcher::Rebook(Flow& flow, Booking& booking, Instant now) {
+  WaveBlock& block = booking.block;
+  const Waves waves = booking.waves;
+  const uint32_t done = booking.sent / waves.size;
+  if (&flow == &early_waves_) {
+    if (done < waves.count) flow.waves.Add(booking, now + waves.gap - kEarlyWavePatience / 2);
+    return;
+  }
+  booking.last_wave = now;
+  booking.due = now + waves.gap - (done == 1 ? waves.haste : 0s);
+  if (flow.weight > 0) {
+    if (block.releases_waves) block.symbols.ReleaseBefore(booking.sent);
+    block.finished = done == waves.count || (done + 1 == waves.count && now < block.spare_before);
+    block.spilled.held_before = held_;
+    return block.finished || block.AwaitsLoad() ? Return(block) : flow.waves.Add(booking, booking.due);
+  }
+  if (done == waves.count) CoverStall(block, now);
+  if (done == booking.waves.count) return FinishLive(block);
+  Flow& next = !waves.whole ? flow : done == 1 || done == waves.count ? second_waves_ : third_waves_;
+  const bool has_room = memory_.Allows(Use::kSpareWave, third_waves_.waves.bytes(), pool_lent_);
+  if (&next == &third_waves_ && !has_room) return FinishLive(block);
+  if (&next == &second_waves_ && done == 1) BookEarlyWaves(block, now);
+  next.waves.Add(booking, booking.due);
+}
+
+void Dispatcher::BookEarlyWaves(WaveBlock& block, Instant now) {
+  const EarlyWaves early = planner_.Early(block.range.count, block.main.waves, early_count_);
+  if (early.waves.count == 0) return;
+  block.early.waves = early.waves;
+  block.early.distinct = early.waves.size;
+  early_waves_.waves.Add(block.early, now + early.after - kEarlyWavePatience / 2);
+}
+
+void Dispatcher::FinishLive(WaveBlock& block) {
+  if (block.early.queued) early_waves_.waves.Remove(block.early);
+  block.symbols.ReleaseFrom(0);
+  block.finished = true;
+  while (flying_.front() && flying_.front()->finished) {
+    flying_bytes_ -= flying_.front()->range.bytes();
+    Return(*flying_.Pop());
+  }
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,184 @@
+#pragma once
+
+#include <array>
+#include <functional>
+
+#include "base/datagrams.h"
+#include "base/doorbell.h"
+#include "sender/memory_budget.h"
+#include "sender/pacer.h"
+#include "sender/wave_queue.h"
+
+namespace pgdiode {
+
+// What a historian wants the link for, the most urgent first.
+enum class Claim { kLive, kSpareWave, kBackground, kNone };
+constexpr size_t kClaims = static_cast<size_t>(Claim::kNone);
+
+// All that a historian's threads and the link's thread share. Among hundreds of busy threads, the holder of a
+// lock has often lost its core, so there is none.
+struct Hatch {
+  // From the historian.
+  Mailbox lent;
+  std::atomic<WaveBlock*> beacon = nullptr;  // Whoever takes one out has it, so a newer one replaces it.
+  std::atomic<bool> changed = true;          // Set after any of these that may give it a claim.
+  std::atomic<bool> muted = false;
+  std::atomic<bool> copy_waits_for_repair = false;
+  std::atomic<bool> log_repair_is_short = false;
+  std::atomic<Instant> blends_late_at;
+  std::atomic<Instant> offered_at;               // The log's latest frame.
+  std::atomic<uint64_t> offered_wire_bytes = 0;  // Of all the log's frames so far,
+  std::atomic<uint64_t> waiting_wire_bytes = 0;  // and of those that have not started.
+
+  // From the link.
+  Mailbox returned;
+  struct Repair {  // Of one lane.
+    std::atomic<Instant> due = Instant::max();
+    std::atomic<size_t> bytes = 0;
+    std::atomic<size_t> spilled_bytes = 0;
+    std::atomic<uint64_t> new_blocks = 0;  // That the three above take account of.
+  };
+  Repair log_repair;
+  Repair copy_repair;
+  std::atomic<Instant> asked_at;
+  std::atomic<Instant> starved_until;  // Others leave the log's repair nothing.
+  std::atomic<Duration> frame_interval;
+  struct Sent {
+    std::atomic<uint64_t> packets = 0;
+    // On the wire.
+    std::atomic<uint64_t> urgent_bytes = 0;
+    std::atomic<uint64_t> live_bytes = 0;
+    std::atomic<uint64_t> copy_bytes = 0;
+    std::atomic<uint64_t> log_repair_bytes = 0;
+    std::atomic<uint64_t> copy_repair_bytes = 0;
+  } sent;
+};
+
+// Makes one historian's packets from the blocks that its Transmitter lends, in this order: beacons; express
+// reports; booked waves without which a live frame cannot be rebuilt; new live frames, within the planner's
+// window; their second, early and third whole waves, which matter only after a burst; repair and base copies.
+// But a second wave waits a second at most, and repair and copies each keep a small share whatever the load.
+//
+// A Link decides when. For that link's thread alone. It takes no lock, and neither allocates nor frees.
+class Dispatcher {
+ public:
+  using Fresh = std::function<uint64_t()>;  // As FreshNumber().
+
+  // A second wave that is this late goes ahead of new frames, lest it meet the next burst. A third is given
+  // up.
+  static constexpr Duration kMaxLateness = 1s;
+
+  // It plans with a copy of `planner`.
+  Dispatcher(Hatch& hatch, const SymbolPool& pool, const LinkBudget& budget, Planner planner,
+             const KeyRing& link_key, const SessionId& session, Instant now);
+
+  struct Need {
+    Claim claim = Claim::kNone;
+    Instant due;          // With no claim, when to ask again.
+    Instant holds_until;  // No further wave falls due before then, unless changed().
+  };
+  bool changed() const { return hatch_.changed; }
+  // It is known to have had no claim from the last call until `idle_at`.
+  Need Ask(Instant now, Instant idle_at = {});
+
+  struct Wants : Planner::Wants {
+    bool more = false;   // Its log's repair or its base copy is short of link.
+    bool storm = false;  // Its new frames have had no end for some time.
+  };
+  Wants wants(Instant now);
+  struct Share {  // In bytes a second.
+    double attainable = 0;
+    double equal = 0;
+    double guaranteed = 0;  // Up to this much, its repair ranks as live frames beside a storm.
+    bool beside_storm = false;
+    uint32_t early_waves = 0;  // That the link has room for.
+  };
+  void SetShare(const Share& share);
+
+  // The link's thread has stood still. It was holding the packets that were made at `holding`, if any.
+  void NoteStall(Duration length, std::optional<Instant> holding);
+  // Follows Ask(). Appends packets while `claim` holds and the pacer allows, until `bytes` are passed.
+  // Returns their bytes. `fresh` chooses their key.
+  size_t Send(Claim claim, size_t bytes, Pacer& pacer, const Fresh& fresh, Instant now, Datagrams& out);
+
+ private:
+  struct Flow {
+    std::atomic<uint64_t>& wire_bytes;
+    double floor = 0;   // The part of the historian's share that it keeps while it has work.
+    double weight = 0;  // Its part of what live frames leave.
+    WaveQueue waves;
+    double credit = 0;        // Bytes that it is owed under `floor`.
+    double served = 0;        // Bytes over `weight`.
+    uint64_t new_blocks = 0;  // Of repair, so far.
+  };
+  struct Choice {
+    Flow* flow = nullptr;  // None for a beacon or an express report.
+    Claim claim = Claim::kNone;
+  };
+  // Parity beyond what a frame came with. Only a short link calls for any.
+  struct MoreParity {
+    static constexpr uint32_t kAtOnce = 6;
+
+    SymbolRange range;
+    uint32_t first = 0;
+    uint32_t end = 0;
+    std::array<std::array<uint8_t, kMaxSymbolSize>, kAtOnce> symbols;
+  };
+
+  void Collect();
+  void Book(WaveBlock& block);
+  void ShowRepair();
+  void Return(WaveBlock& block);
+  std::array<Flow*, 3> Background() { return {&log_repair_, &copy_, &copy_repair_}; }
+  bool HasWork(const Flow& flow, Instant now) const;
+  Choice Pick(Instant now);
+  bool StartFrame(Flow& flow, Instant now);
+  Packet Peek(const Booking& booking);
+  size_t Seal(const Packet& packet, std::atomic<uint64_t>& wire_bytes, Datagrams& out);
+  size_t EmitUrgent(Datagrams& out);
+  size_t Emit(Flow& flow, Instant now, Datagrams& out);
+  void Rebook(Flow& flow, Booking& booking, Instant now);
+  void CoverStall(WaveBlock& block, Instant now) const;
+  void BookEarlyWaves(WaveBlock& block, Instant now);
+  void FinishLive(WaveBlock& block);
+
+  Hatch& hatch_;
+  const SymbolPool& pool_;
+  const MemoryBudget memory_;
+  Planner planner_;
+  PacketSealer sealer_;
+
+  // What other threads change, as Collect() last found it.
+  size_t pool_lent_ = 0;
+  bool muted_ = false;
+  uint64_t offered_wire_bytes_ = 0;
+  uint64_t waiting_wire_bytes_ = 0;
+
+  WaveBlock* beacon_ = nullptr;
+  BlockLine express_;
+  BlockLine log_frames_;  // Those that have not started.
+  BlockLine copy_frames_;
+  BlockLine flying_;           // The log's started frames, from the oldest that is not finished,
+  uint64_t flying_bytes_ = 0;  // and their bytes in the spool.
+  Flow live_;
+  Flow second_waves_;
+  Flow early_waves_;
+  Flow third_waves_;
+  Flow log_repair_;
+  Flow copy_;
+  Flow copy_repair_;
+  MoreParity more_parity_;
+
+  Instant asked_at_;
+  Duration stalled_{};  // For how long the link has stood still in all,
+  Duration held_{};     // and the part of that in which it held packets of this historian.
+  uint32_t early_count_ = 0;
+  double floor_base_;      // The bytes a second that floors are a part of.
+  double guaranteed_ = 0;  // As in Share. Zero if the link is not shared.
+  double unused_ = 0;      // Bytes of that, of late.
+  Instant starved_until_;  // Others leave the log's repair nothing, so it claims those as live frames do.
+  Instant drained_at_;     // When no new frame of the log waited.
+  double served_ = 0;      // That of the background flow served last.
+};
+
+}  // namespace pgdiode
