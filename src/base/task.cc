@@ -1,7 +1,11 @@
 #include "base/task.h"
 
+#include <sys/epoll.h>
+#include <sys/timerfd.h>
+
 #include <set>
 
+#include "base/fd.h"
 #include "base/thread.h"
 
 namespace pgdiode {
@@ -11,13 +15,40 @@ namespace {
 // for kLongestDelay at most.
 constexpr Duration kPatience = 2ms;
 constexpr Duration kLongestDelay = 20ms;
-// One worker waits for the next task, and a second waits to take over from the first. The others are idle.
-constexpr int kWatchers = 2;
 constexpr Duration kIdleLife = 10s;
 constexpr int kIdleKept = 4;  // So that a small process goes on when it may start no more threads.
 
+// Wakes one of the threads that wait for it. Unlike a condition variable's timeout, it can be put off without
+// waking any. If it rings while none waits, the next Wait() returns at once.
+class Alarm {
+ public:
+  Alarm() {
+    epoll_event event{.events = EPOLLIN | EPOLLET};
+    CHECK(epoll_ctl(waiters_.get(), EPOLL_CTL_ADD, timer_.get(), &event) == 0);
+  }
+
+  // libfaketime would take an absolute setting for a time of day, and move it.
+  void Set(Instant at) const {
+    const Instant now = Now();
+    const Duration left = at > now ? at - now : 1ns;
+    const itimerspec setting{.it_value = {left / 1s, left % 1s / 1ns}};
+    CHECK(timerfd_settime(timer_.get(), 0, &setting, nullptr) == 0);
+  }
+  // Returns false if `patience` ran out first.
+  bool Wait(Duration patience) const {
+    epoll_event event{};
+    return epoll_wait(waiters_.get(), &event, 1, static_cast<int>(patience / 1ms)) != 0;
+  }
+
+ private:
+  const Fd timer_{timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)};
+  const Fd waiters_{epoll_create1(EPOLL_CLOEXEC)};
+};
+
 }  // namespace
 
+// Whenever the lock is free, the alarm is set for the first task, or has rung for a worker that will set it.
+// And some worker is idle, or on its way.
 class Task::Workers {
  public:
   static Workers& Get() {
@@ -25,14 +56,15 @@ class Task::Workers {
     return *kWorkers;
   }
 
-  void Wake(Task& task) {
+  void Wake(Task& task, Instant at) {
     std::unique_lock lock(mutex_);
-    if (task.stop_.stop_requested()) return;
+    if (task.stop_.stop_requested() || task.due_ <= at) return;
     queue_.erase({task.due_, &task});
-    task.due_ = std::min(task.due_, Now());
+    task.due_ = at;
     if (task.running_) return;
-    Enqueue(task);
-    if (watchers_ + summoned_ == 0) Summon(lock);
+    queue_.emplace(at, &task);
+    SetAlarm();
+    if (idle_ == 0) Hire(lock);
   }
 
   void Remove(Task& task) {
@@ -42,17 +74,24 @@ class Task::Workers {
   }
 
  private:
-  Instant FirstDue() const { return queue_.empty() ? Now() + 1h : queue_.begin()->first; }
+  Instant FirstDue() const { return queue_.empty() ? Instant::max() : queue_.begin()->first; }
 
-  void Enqueue(Task& task) {
-    if (task.due_ == Instant::max()) return;
-    queue_.emplace(task.due_, &task);
-    if (task.due_ < watched_) changed_.notify_all();
+  // When an idle worker should run the first task.
+  Instant FirstTurn() const {
+    const Instant due = FirstDue();
+    return running_ == 0 || queue_.empty() ? due : std::clamp(started_ + kPatience, due, due + kLongestDelay);
   }
 
-  // Finds one more watcher.
-  void Summon(std::unique_lock<std::mutex>& lock) {
-    if (++summoned_ <= idle_) return summons_.notify_one();
+  void SetAlarm() {
+    const Instant turn = FirstTurn();
+    // Steps that follow each other closely need not each put it off.
+    const bool will_do = running_ > 0 && alarm_at_ <= turn && turn - alarm_at_ < kPatience / 2;
+    if (alarm_at_ > Now() && (alarm_at_ == turn || will_do)) return;
+    alarm_.Set(alarm_at_ = turn);
+  }
+
+  void Hire(std::unique_lock<std::mutex>& lock) {
+    ++idle_;
     lock.unlock();
     bool started = true;
     try {
@@ -63,7 +102,7 @@ class Task::Workers {
     }
     lock.lock();
     if (started) return;
-    if (running_ > 0) return void(--summoned_);
+    if (running_ > 0) return void(--idle_);
     lock.unlock();
     StartThread("tasks", [this](const std::stop_token&) { Work(); }).detach();
     lock.lock();
@@ -72,39 +111,18 @@ class Task::Workers {
   void Work() {
     pthread_setname_np(pthread_self(), "tasks");
     std::unique_lock lock(mutex_);
-    while (AwaitSummons(lock)) {
-      while (watchers_ < kWatchers) {
-        Watch(lock);
-        while (FirstDue() <= Now()) RunFirst(lock);
-      }
-    }
-  }
-
-  // Returns false if this worker is no longer needed.
-  bool AwaitSummons(std::unique_lock<std::mutex>& lock) {
-    ++idle_;
-    while (!summons_.wait_for(lock, kIdleLife, [&] { return summoned_ > 0; }) && idle_ <= kIdleKept) {
-    }
-    --idle_;
-    if (summoned_ == 0) return false;
-    --summoned_;
-    return true;
-  }
-
-  // Returns when this worker should run the first task.
-  void Watch(std::unique_lock<std::mutex>& lock) {
-    ++watchers_;
     while (true) {
-      const Instant due = FirstDue();
-      const bool leads = !has_leader_ && running_ == 0;
-      const Instant at = leads ? due : std::min(std::max(due, started_) + kPatience, due + kLongestDelay);
-      if (Now() >= at) break;
-      watched_ = due;
-      has_leader_ |= leads;
-      changed_.wait_until(lock, at);
-      has_leader_ &= !leads;
+      if (FirstTurn() <= Now()) {
+        --idle_;
+        while (FirstDue() <= Now()) RunFirst(lock);
+        ++idle_;
+      }
+      SetAlarm();
+      lock.unlock();
+      const bool rung = alarm_.Wait(kIdleLife);
+      lock.lock();
+      if (!rung && idle_ > kIdleKept) return void(--idle_);
     }
-    --watchers_;
   }
 
   void RunFirst(std::unique_lock<std::mutex>& lock) {
@@ -114,7 +132,8 @@ class Task::Workers {
     task.running_ = true;
     ++running_;
     started_ = Now();
-    if (watchers_ + summoned_ == 0) Summon(lock);
+    SetAlarm();
+    if (idle_ == 0) Hire(lock);
     lock.unlock();
     thread_owner = task.owner_;
     Instant next = task.step_(task.stop_.get_token());
@@ -125,20 +144,16 @@ class Task::Workers {
     task.running_ = false;
     if (task.stop_.stop_requested()) return ended_.notify_all();
     task.due_ = std::max(std::min(task.due_, next), now);
-    Enqueue(task);
+    if (task.due_ != Instant::max()) queue_.emplace(task.due_, &task);
   }
 
+  const Alarm alarm_;
   std::mutex mutex_;
-  std::condition_variable changed_;  // For watchers.
-  std::condition_variable summons_;  // For idle workers.
-  std::condition_variable ended_;    // For Remove().
+  std::condition_variable ended_;  // For Remove().
   std::set<std::pair<Instant, Task*>> queue_;
-  Instant watched_;  // The due time that the watchers wait for.
+  Instant alarm_at_;
   Instant started_;  // When the latest step began.
-  bool has_leader_ = false;
   int running_ = 0;
-  int watchers_ = 0;
-  int summoned_ = 0;
   int idle_ = 0;
   std::atomic<bool> warned_ = false;
 };
@@ -156,7 +171,7 @@ Task::~Task() {
   Workers::Get().Remove(*this);
 }
 
-void Task::Wake() { Workers::Get().Wake(*this); }
+void Task::Wake(Instant at) { Workers::Get().Wake(*this, at); }
 
 Instant Task::NextPeriod(Duration period) {
   constexpr size_t kPhases = 50;

@@ -28,8 +28,8 @@ class Task {
   // Requests a stop, and waits for a step that is running.
   ~Task();
 
-  // Makes the next run due at once, or as soon as the present one has ended.
-  void Wake();
+  // Makes the next run due by `at`, or as soon as the present one has ended.
+  void Wake(Instant at = Now());
 
   // The next start of a `period`. One historian's periods start together, and different historians' apart.
   static Instant NextPeriod(Duration period);

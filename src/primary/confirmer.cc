@@ -222,12 +222,13 @@ Result<bool> MayConfirm(Connection& sql) {
 }
 
 Confirmer::Confirmer(std::string conninfo, const Connection& stream, const WalLayout& layout,
-                     std::function<void()> on_reload)
+                     std::function<void()> on_reload, std::function<void()> on_word)
     : conninfo_(std::move(conninfo)),
       options_(ConfirmingSession(stream.server())),
       stream_pid_(stream.server_pid()),
       first_patience_(StandbyPatience(stream.server())),
       on_reload_(std::move(on_reload)),
+      on_word_(std::move(on_word)),
       clearance_(layout, Now() - 24h),
       thread_(StartThread("confirm", [this](const std::stop_token& stop) { Run(stop); })) {}
 
@@ -284,6 +285,7 @@ void Confirmer::Run(const std::stop_token& stop) {
     if (!word.unwatched) word.error = closing ? Error{"the primary is shutting down"} : error;
   });
   published_.Notify();
+  on_word_();
 }
 
 bool Confirmer::IsShuttingDown(const std::stop_token& stop) const {
@@ -320,6 +322,7 @@ Result<> Confirmer::Follow(std::unique_lock<std::mutex>& lock, const std::stop_t
     const Instant began = Now();
     TRY(Step(stop));
     Publish();
+    on_word_();
     steps_.Spend(began, has_standby_ == true ? kCommitSpacing : kAskSpacing);
     // A question in passing puts the next one off, so on a busy plant this loop may never end.
     while (true) {

@@ -45,9 +45,10 @@ class Confirmer {
  public:
   // `stream` is the replication connection. Only the server at its other end is believed.
   // `on_reload` is called if the server may have reloaded its settings, before any word of a later date.
+  // `on_word` is called by its own thread, when that has given a word.
   Confirmer(
       std::string conninfo, const Connection& stream, const WalLayout& layout,
-      std::function<void()> on_reload = [] {});
+      std::function<void()> on_reload = [] {}, std::function<void()> on_word = [] {});
 
   struct Word {
     Lsn end = 0;    // As Clearance::end(). 0 until the server has first answered.
@@ -89,6 +90,7 @@ class Confirmer {
   const int stream_pid_;
   const Duration first_patience_;
   const std::function<void()> on_reload_;
+  const std::function<void()> on_word_;
 
   std::mutex mutex_;  // For these. The thread holds it unless it is idle.
   std::optional<Connection> sql_;

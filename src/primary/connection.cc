@@ -14,6 +14,7 @@
 
 #include "base/thread.h"
 #include "base/turnstile.h"
+#include "primary/nudge.h"
 #include "primary/waiting_logins.h"
 
 namespace pgdiode {
@@ -484,7 +485,7 @@ Result<Rows> Connection::Finish() {
   }
 }
 
-Result<Connection::CopyMessage> Connection::ReadCopy(Instant deadline) {
+Result<Connection::CopyMessage> Connection::ReadCopy(Instant deadline, const Nudge* nudge) {
   TRY(Usable());
   while (true) {
     char* message = nullptr;
@@ -493,7 +494,7 @@ Result<Connection::CopyMessage> Connection::ReadCopy(Instant deadline) {
     if (size > 0) return CopyMessage{CopyMessage::Kind::kData, AsBytes({message, static_cast<size_t>(size)})};
     if (size == -1) return CopyMessage{CopyMessage::Kind::kEnd};
     if (size < 0) return Lost();
-    if (!TRY(Wait(POLLIN, deadline))) return CopyMessage{};
+    if (!TRY(Wait(POLLIN, deadline, nudge))) return CopyMessage{};
   }
 }
 
@@ -533,17 +534,26 @@ Result<> Connection::Flush() {
   }
 }
 
-Result<bool> Connection::Wait(int events, Instant deadline) {
+Result<bool> Connection::Wait(int events, Instant deadline, const Nudge* nudge) {
+  const std::stop_callback on_stop(nudge ? stop_ : std::stop_token(), [nudge] { nudge->Give(); });
   while (true) {
     TRY(Usable());
-    pollfd socket{PQsocket(conn_.get()), static_cast<int16_t>(events), 0};
+    std::array<pollfd, 2> watched = {
+        {{PQsocket(conn_.get()), static_cast<int16_t>(events), 0}, {nudge ? nudge->fd() : -1, POLLIN, 0}}};
+    const auto& [socket, nudged] = watched;
     if (socket.fd < 0) return Lost();
     const Instant now = Now();
-    const Duration slice = deadline > now ? std::min<Duration>(deadline - now, kStopCheckInterval) : 0s;
-    const timespec wait{0, slice.count()};
-    if (ppoll(&socket, 1, &wait, nullptr) > 0) {
+    const Duration slice = std::min<Duration>(std::max(deadline, now) - now, nudge ? 1h : kStopCheckInterval);
+    const timespec wait{slice / 1s, slice % 1s / 1ns};
+    ppoll(watched.data(), watched.size(), &wait, nullptr);
+    if (socket.revents != 0) {
       if (!PQconsumeInput(conn_.get())) return Lost();
       return true;
+    }
+    if (nudge && nudged.revents != 0) {
+      nudge->Take();
+      TRY(Usable());
+      return false;
     }
     // Judged by the time before the look, so that a pause of this process is not taken for silence.
     if (now >= deadline) return false;

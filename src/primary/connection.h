@@ -19,6 +19,8 @@ struct pg_result;
 
 namespace pgdiode {
 
+class Nudge;
+
 // Error::code of a wait that a stop request ended.
 inline constexpr const char* kStopped = "stopped";
 // The same for a login that has timed out, as it does while a catalog is locked.
@@ -130,7 +132,7 @@ class Connection {
     Rows rows;
   };
   struct CopyMessage {
-    enum class Kind { kData, kNone /* The deadline came. */, kEnd /* Go on with NextReply(). */ };
+    enum class Kind { kData, kNone /* The deadline or a nudge came. */, kEnd /* Go on with NextReply(). */ };
     Kind kind = Kind::kNone;
     ByteView bytes;  // Valid until the next ReadCopy().
   };
@@ -143,7 +145,8 @@ class Connection {
   Result<Reply> NextReply(std::optional<Duration> patience = {});
   // Reads the remaining replies, and returns the last rows among them.
   Result<Rows> Finish();
-  Result<CopyMessage> ReadCopy(Instant deadline);
+  // With a `nudge`, it does not wake until something happens.
+  Result<CopyMessage> ReadCopy(Instant deadline, const Nudge* nudge = nullptr);
   Result<> WriteCopy(const std::vector<Bytes>& messages);  // They leave together.
   Result<> EndCopy();
 
@@ -165,8 +168,9 @@ class Connection {
   Connection() = default;
   Result<> Usable();
   Result<> Flush();
-  // Waits for `events` on the socket and takes in what has arrived. Returns false if the deadline came first.
-  Result<bool> Wait(int events, Instant deadline);
+  // Waits for `events` on the socket and takes in what has arrived. Returns false if the deadline or the
+  // nudge came first.
+  Result<bool> Wait(int events, Instant deadline, const Nudge* nudge = nullptr);
   Result<> WaitOrGiveUp(int events, Duration patience);
   tl::unexpected<Error> Lost();
 

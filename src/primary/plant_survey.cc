@@ -13,9 +13,10 @@ namespace {
 constexpr auto kRetryRefusedDatabase = 10min;
 // New databases beyond these wait for the next pass, so that the heartbeat is not held up for long.
 constexpr auto kTimeForNewDatabases = 1s;
-// Together with a caller's second, these find an overwritten zone file within 5 s.
-constexpr Duration kZoneFilesInterval = 1500ms;
-constexpr Duration kZoneFilesAge = 2s;
+// Together with a caller's second, these find an overwritten zone file within a minute. One that is
+// replaced, as by a package manager, changes its directory and is found at once.
+constexpr Duration kZoneFilesInterval = 20s;
+constexpr Duration kZoneFilesAge = 30s;
 // Zones whose files may be hidden from us are asked for this often, and this many in turn. That takes a new
 // session, which costs both sides more than all the rest of a pass. A round takes 100 s at most.
 constexpr Duration kUnseenZonesLife = 19s;

@@ -14,8 +14,11 @@ namespace {
 using Reply = Connection::Reply;
 using CopyMessage = Connection::CopyMessage;
 
-// The server can miss a wake-up and sit on a commit until the client next says something.
+// From version 16 on, a walsender that is awake can miss the wake-up for a commit, and sits on that until the
+// client next says something. Commits come in groups, so we say something this often while WAL flows, and
+// once more after it has ended.
 constexpr auto kStatusInterval = 100ms;
+constexpr auto kQuietStatusInterval = 1s;
 constexpr auto kAskAfterSilence = 350ms;
 constexpr auto kGiveUpAfterSilence = 10s;
 constexpr auto kShutdownCheckInterval = 3s;
@@ -48,11 +51,12 @@ Error NoWord() {
 }  // namespace
 
 Primary::Primary(PrimaryConfig config, std::stop_token stop, Connection replication,
-                 const ServerIdentity& identity)
+                 const ServerIdentity& identity, std::shared_ptr<const Nudge> nudge)
     : config_(std::move(config)),
       stop_(std::move(stop)),
       replication_(std::move(replication)),
       identity_(identity),
+      nudge_(std::move(nudge)),
       server_end_(identity.flushed) {}
 
 Result<Primary> Primary::Connect(const PrimaryConfig& config, const std::stop_token& stop) {
@@ -72,7 +76,7 @@ Result<Primary> Primary::Connect(const PrimaryConfig& config, const std::stop_to
   options.keywords["target_session_attrs"] = "primary";
   Connection replication = TRY(OpenReplication(config.conninfo, options, stop));
   const ServerIdentity identity = TRY(IdentifyServer(replication));
-  return Primary(config, stop, std::move(replication), identity);
+  return Primary(config, stop, std::move(replication), identity, TRY(Nudge::Make()));
 }
 
 // SQL sessions are short, because a smart shutdown waits for them.
@@ -162,7 +166,8 @@ Result<Lsn> Primary::Unmarked(Lsn position) const {
 
 Result<> Primary::ProveInService() {
   if (!confirmer_)
-    confirmer_ = std::make_unique<Confirmer>(config_.conninfo, replication_, layout(), config_.on_reload);
+    confirmer_ = std::make_unique<Confirmer>(config_.conninfo, replication_, layout(), config_.on_reload,
+                                             Interrupter());
   word_ = confirmer_->Await(0, server_end_, Now() + kGiveUpAfterSilence, stop_);
   if (word_.end == 0) return replication_.Abandon(word_.error.value_or(NoWord()));
   return {};
@@ -236,10 +241,12 @@ Result<StreamEvent> Primary::Read(Instant deadline) {
     const Instant now = Now();
     TRY(YieldToShutdown(now));
     // A little early is better than another wake-up.
-    if (now >= status_due_ - kStatusInterval / 4) TRY(SendStatus(now));
+    if (now >= status_due_ - kStatusInterval / 4 || (WordIsNewer() && word_.as_of > status_at_))
+      TRY(SendStatus(now));
+    if (std::min(keep_, received_) > kept_) status_due_ = std::min(status_due_, now + kStatusInterval);
 
     if (held_.empty()) {
-      const CopyMessage message = TRY(replication_.ReadCopy(std::min(deadline, status_due_)));
+      const CopyMessage message = TRY(replication_.ReadCopy(std::min(deadline, status_due_), nudge_.get()));
       if (message.kind == CopyMessage::Kind::kEnd) return Fail(TakeEndOfStream());
       if (message.kind == CopyMessage::Kind::kData) {
         TRY(TakeMessage(message.bytes));
@@ -251,9 +258,16 @@ Result<StreamEvent> Primary::Read(Instant deadline) {
     }
     TRY(AwaitClearance(std::min(deadline, status_due_)));
     if (!held_.empty() && received_ < word_.limit()) return Release();
-    if (Now() >= deadline) return Event(StreamEvent::Kind::kIdle);
+    if (held_.empty() || Now() >= deadline) return Event(StreamEvent::Kind::kIdle);
   }
 }
+
+std::function<void()> Primary::Interrupter() const {
+  return [nudge = nudge_] { nudge->Give(); };
+}
+
+// The plant counts as heard only up to the older of the two, so the stream is then asked for a sign of life.
+bool Primary::WordIsNewer() const { return word_.as_of > last_heard_ + kStatusInterval; }
 
 Result<StreamEvent> Primary::Pause(Instant deadline) {
   CHECK(confirmer_ != nullptr);
@@ -306,9 +320,13 @@ Result<> Primary::SendStatus(Instant now) {
     kept_ = keep;
     TRY(PlaceSlot());
   }
-  status_due_ = now + kStatusInterval;
+  const bool quiet =
+      held_.empty() && now - wal_at_ > kStatusInterval / 2 && now - last_heard_ < kQuietStatusInterval;
+  status_due_ = now + (quiet ? kQuietStatusInterval : kStatusInterval);
+  status_at_ = now;
   if (watchdog_) watchdog_->Feed(now + kBreakUnreadAfter);
-  return replication_.WriteCopy({StatusMessage(received_, 0, now - last_heard_ > kAskAfterSilence)});
+  return replication_.WriteCopy(
+      {StatusMessage(received_, 0, WordIsNewer() || now - last_heard_ > kAskAfterSilence)});
 }
 
 // A server that is shutting down first sends all its WAL, however long we take, and does not tell us. So
@@ -345,6 +363,8 @@ Result<> Primary::TakeMessage(ByteView message) {
   }
   if (type != 'w') return {};
   held_ = in.rest();
+  wal_at_ = last_heard_;
+  status_due_ = std::min(status_due_, wal_at_ + kStatusInterval);
   // No checkpoint lies at a segment's first byte, and that is where a sender puts its slot.
   if (!temporary_ && !behind_slot_ && replication_.server_version() >= kSlotMayGoBackFrom &&
       start < layout().SegmentStart(kept_) && kept_ != layout().SegmentStart(kept_)) {

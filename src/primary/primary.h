@@ -11,6 +11,7 @@
 #include "pgformat/lsn.h"
 #include "primary/confirmer.h"
 #include "primary/connection.h"
+#include "primary/nudge.h"
 #include "primary/plant_config.h"
 #include "primary/repair_slot.h"
 #include "primary/replication.h"
@@ -33,7 +34,7 @@ struct Slot {
 };
 
 struct StreamEvent {
-  enum class Kind { kData, kIdle /* The deadline came. */ };
+  enum class Kind { kData, kIdle /* The deadline came, or news other than WAL. */ };
 
   Kind kind = Kind::kIdle;
   Lsn start = 0;   // Of `bytes`. Data is contiguous from where streaming started.
@@ -61,7 +62,7 @@ class Primary {
   // The server's clock less Now(), as the stream last showed it. The epoch before its first message.
   WallTime clock_origin() const { return clock_.origin(); }
 
-  // The date of the last event's `server_end`. It is renewed several times a second while all is well.
+  // The date of the last event's `server_end`. It is renewed about twice a second while all is well.
   Instant heard() const { return std::min(word_.as_of, last_heard_); }
 
   // From now on the slot is marked as this sender's, and one that another has marked is refused.
@@ -89,6 +90,8 @@ class Primary {
   // Returns the next event, by `deadline` at the latest. It also answers the server, so call it at least
   // every few seconds: the server drops a client after 10 s of silence, lest it hold up a shutdown.
   Result<StreamEvent> Read(Instant deadline);
+  // For any thread: makes a Read() that is waiting, or the next that would, return at once.
+  std::function<void()> Interrupter() const;
   // For a caller that can take no WAL for now. It stops streaming, since a stream that is not read would hold
   // the server up, and gives an idle event at `deadline`. StartStreaming() goes on, in the same life.
   Result<StreamEvent> Pause(Instant deadline);
@@ -103,7 +106,8 @@ class Primary {
   Result<> NoteMover(uint64_t run);
 
  private:
-  Primary(PrimaryConfig config, std::stop_token stop, Connection replication, const ServerIdentity& identity);
+  Primary(PrimaryConfig config, std::stop_token stop, Connection replication, const ServerIdentity& identity,
+          std::shared_ptr<const Nudge> nudge);
 
   Result<Connection> OpenSql() const;
   Result<Lsn> SlotPosition() const;
@@ -112,6 +116,7 @@ class Primary {
   Result<> StopStreaming();
   Result<> ArmWatchdog();
   Error NoteRefusal(Error error);
+  bool WordIsNewer() const;
   Result<> SendStatus(Instant now);
   Result<> YieldToShutdown(Instant now);
   Result<> TakeMessage(ByteView message);
@@ -125,6 +130,7 @@ class Primary {
   RepairSlot repair_slot_;  // Its end may wait for the server, so the stream must end first.
   Connection replication_;
   ServerIdentity identity_;
+  std::shared_ptr<const Nudge> nudge_;
   bool temporary_ = false;  // The slot is.
   std::optional<SlotOwner> owner_;
 
@@ -139,6 +145,8 @@ class Primary {
   Lsn keep_ = 0;  // Where the slot should be.
   Lsn kept_ = 0;  // Where it is.
   Instant status_due_;
+  Instant status_at_;
+  Instant wal_at_;  // When the last came.
   Instant last_heard_;
   ServerClock clock_;
   Instant shutdown_check_due_;

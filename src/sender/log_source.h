@@ -22,6 +22,9 @@ class LogSource {
   virtual Result<> StartStreaming(Timeline timeline, Lsn start) = 0;
   virtual Result<> StreamBehindSlot(Timeline timeline, Lsn start) { return StartStreaming(timeline, start); }
   virtual Result<StreamEvent> Read(Instant deadline) = 0;
+  virtual std::function<void()> Interrupter() const {
+    return [] {};
+  }
   virtual Result<StreamEvent> Pause(Instant deadline) = 0;
   virtual void Keep(Lsn lsn) = 0;
   virtual void KeepForRepair(std::optional<Lsn> /*lsn*/) {}

@@ -13,6 +13,8 @@ constexpr const char* kOverflowName = "overflow";
 constexpr const char* kWavesName = "waves";
 // Last repairs begin this much of the link's time before eviction.
 constexpr double kLastRepairSeconds = 4;
+constexpr Duration kQuietUpkeep = 900ms;                             // Every fifth tick.
+constexpr uint64_t kQuietWalBytes = 256;                             // A few heartbeats.
 constexpr WallTime kAfterAnyCopy{std::chrono::seconds(UINT32_MAX)};  // A SenderNotice holds no later time.
 
 SessionId DrawSession(const std::function<uint64_t()>& random) {
@@ -25,6 +27,13 @@ SessionId DrawSession(const std::function<uint64_t()>& random) {
 }
 
 Lane LaneOf(const RunSummary& run) { return run.facts.is_copy ? Lane::kCopy : Lane::kLog; }
+
+// A ledger without what moves by itself while the plant is idle.
+Bytes FactsOf(Ledger ledger) {
+  ledger.clock = {};
+  if (ledger.log) ledger.log = {.system_id = ledger.log->system_id};
+  return ledger.Encode();
+}
 
 // Whether the run is a pass of the copy that is being sent, or that will go on.
 bool IsUnderWay(const Board& board, RunId run) {
@@ -310,6 +319,7 @@ void Sender::Maintain(Instant now) {
   board_.With([&](Board& board) {
     board.ledger.clock = now - clock_origin_;
     if (board.plant) board.ledger.life = board.plant->life;
+    maintained_facts_ = FactsOf(board.ledger);
   });
   SaveOrReport();
   if (now >= scrub_at_) {
@@ -317,6 +327,15 @@ void Sender::Maintain(Instant now) {
     scrub_at_ = now + Spool::kScrubInterval;
   }
   disk_watch_.End();
+}
+
+bool Sender::IsQuiet(Instant now) const {
+  if (now - maintained_at_.load() >= kQuietUpkeep || !troubles_.Text().empty()) return false;
+  return yard_.board.With([&](const Board& board) {
+    const Ledger& ledger = board.ledger;
+    return board.plant && board.plant->flushed <= board.log_durable + kQuietWalBytes && !ledger.copy_owed &&
+           board.copy.run == 0 && !ledger.backfill && FactsOf(ledger) == maintained_facts_;
+  });
 }
 
 void Sender::NoteError(const std::string& subject, const Error& error) {

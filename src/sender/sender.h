@@ -36,7 +36,9 @@ class Sender {
   LogShipper& log() { return log_; }
   Transmitter& transmitter() { return transmitter_; }
   const Shipyard& yard() const { return yard_; }
-  Ledger ledger() const { return board_.Get().ledger; }
+  Ledger ledger() const {
+    return yard_.board.With([](const Board& board) { return board.ledger; });
+  }
   const LinkBudget& budget() const { return settings_.budget; }
   Troubles& troubles() { return troubles_; }
 
@@ -68,7 +70,10 @@ class Sender {
 
   // Makes the spool and the ledger durable, and holds the quota. It waits for the disk.
   void Maintain(Instant now);
-  // Only the first of those.
+  // Whether Maintain() may leave out this tick. A plant that writes nothing but our heartbeats is worth one
+  // round of syncs a second, since the slot keeps its WAL anyway. For the thread that calls Maintain().
+  bool IsQuiet(Instant now) const;
+  // Only the first part of Maintain().
   Result<> Save();
   // Fails while a call of Maintain() has lasted for seconds.
   Result<> DiskAnswers(Instant now) const { return disk_watch_.Answers("sender", now); }
@@ -111,6 +116,7 @@ class Sender {
   std::atomic<Instant> maintained_at_;
   DiskWatch disk_watch_;
   Instant scrub_at_;
+  Bytes maintained_facts_;  // As of the last Maintain().
 };
 
 }  // namespace pgdiode

@@ -193,11 +193,13 @@ class CopyRunner {
 
 }  // namespace
 
-void RunCopies(Sender& sender, const std::string& conninfo, const Guarded<ServerLife>& server,
-               const BackupOptions& options, const LinkBudget& link, CourierDesk& desk,
-               const std::stop_token& stop) {
-  CopyRunner runner(sender, conninfo, server, options, link, desk);
-  while (Sleep(Sender::kTick, stop)) runner.Step(stop);
+Task::Step TakeCopies(Sender& sender, const std::string& conninfo, const Guarded<ServerLife>& server,
+                      const BackupOptions& options, const LinkBudget& link, CourierDesk& desk) {
+  const auto runner = std::make_shared<CopyRunner>(sender, conninfo, server, options, link, desk);
+  return [runner](const std::stop_token& stop) {
+    runner->Step(stop);
+    return Task::NextPeriod(Sender::kTick);
+  };
 }
 
 }  // namespace pgdiode

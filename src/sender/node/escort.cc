@@ -31,10 +31,11 @@ void NoteReload(Sender& sender) {
   ChangeLease(sender, [&](InventoryLease& lease) { lease.NoteReload(heard, Now()); });
 }
 
-Escort::Escort(Sender& sender, Duty* duty, PrimaryConfig config)
+Escort::Escort(Sender& sender, Duty* duty, PrimaryConfig config, std::function<void()> on_unsafe)
     : sender_(sender),
       duty_(duty),
       config_(std::move(config)),
+      on_unsafe_(std::move(on_unsafe)),
       standby_slots_(config_, SlotOwner::Load(RealDisk(), config_.data_dir, sender.yard().signer.ids())) {
   sender_.NoteLease(InventoryLease(Now()));
   sender_.NotePlant("", 0, 0);
@@ -61,6 +62,12 @@ void Escort::Doubt() {
       "duty", [this](const std::stop_token& stop) { RunDuty(*duty_, sender_.troubles(), config_, stop); });
 }
 
+void Escort::NoteLog() {
+  const auto log = sender_.yard().board.With(
+      [](const Board& board) { return std::pair(board.log_run, board.catalog_commits); });
+  if (std::exchange(noted_log_, log) != log) reporting_rights_->Wake(Now() + kRightsTick / 2);
+}
+
 void Escort::NoteShutdown() {
   if (Now() < shutdown_noted_at_ + kRetry) return;
   shutdown_noted_at_ = Now();
@@ -72,7 +79,10 @@ Instant Escort::Monitor(const std::stop_token& stop) {
   const Result<Instant> next = Poll(stop);
   if (next) return *next;
   monitor_.reset();
-  if (next.error().code == kUnsafe) unsafe_.Set(next.error());
+  if (next.error().code == kUnsafe) {
+    unsafe_.Set(next.error());
+    on_unsafe_();
+  }
   // While the log is down too, its error says it all.
   const bool streaming = sender_.Describe(Now(), WallNow()).plant.has_value();
   if (!stop.stop_requested()) sender_.troubles().Set("monitor", streaming ? next.error().Text() : "");

@@ -15,12 +15,15 @@ void NoteReload(Sender& sender);
 class Escort {
  public:
   // The one before must be gone. `duty` is null without a partner.
-  Escort(Sender& sender, Duty* duty, PrimaryConfig config);
+  // `on_unsafe` is called, by another thread, when TakeUnsafe() has news.
+  Escort(Sender& sender, Duty* duty, PrimaryConfig config, std::function<void()> on_unsafe);
 
   // Why the stream must end, if the monitor has found a reason since the last call.
   std::optional<Error> TakeUnsafe();
   // Leaves the roster, until the server proves to be in service. Another may have taken its place.
   void Doubt();
+  // The log may have news for the reader of rights.
+  void NoteLog();
   void PollNow() { monitoring_->Wake(); }
   // Ends the monitor's session at once, since a smart shutdown waits for it.
   void NoteShutdown();
@@ -35,9 +38,11 @@ class Escort {
   Sender& sender_;
   Duty* const duty_;
   const PrimaryConfig config_;
+  const std::function<void()> on_unsafe_;
   Guarded<std::optional<Error>> unsafe_;
   std::atomic<bool> shutting_down_ = false;  // Since the monitor's last step.
   Instant shutdown_noted_at_;
+  std::pair<RunId, uint64_t> noted_log_;  // The run, and the count of commits to catalogs.
   // For the monitor's task.
   std::optional<PlantMonitor> monitor_;
   uint64_t noted_ = 0;     // Which of the monitor's inventories the sender has.

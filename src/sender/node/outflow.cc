@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kFailureMemory = 1s;
 constexpr Duration kLongestSpin = 1ms;
-constexpr Duration kProbeInterval = 50ms;
+constexpr Duration kProbeInterval = 150ms;
 constexpr Duration kLongestRefusal = 500ms;
 constexpr Duration kRefusalMemory = 1min;
 // A port that is behind the others may hold them up for this long at once, and for a fiftieth of the time.

@@ -6,7 +6,6 @@
 namespace pgdiode {
 namespace {
 
-constexpr Duration kTick = 100ms;
 constexpr Duration kLeastRest = 1s;
 constexpr int kRestShare = 20;  // However often the catalogs change, the plant spends 5% of one core on us.
 constexpr Duration kRepeatInterval = 1min;
@@ -45,7 +44,8 @@ class RightsReporter {
         survey_(config.conninfo, config.server, stop),
         express_(sender.budget(), sender.transmitter().limits().symbol_size) {}
 
-  void Tick() {
+  // Returns whether anything is under way.
+  bool Tick() {
     const bool ready = board_.With([&](Board& board) {
       board.major_version = survey_.major_version();
       Add(changed_, std::exchange(board.changed_databases, {}));
@@ -58,13 +58,15 @@ class RightsReporter {
     });
     if (!ready) {
       sound_at_ = Now();
-      return;
+      return true;
     }
     if (Now() >= rest_until_ && (!changed_.empty() || !again_.empty() || survey_.due() || Stale() || Blind()))
       Read();
     FeedLog();
     Recap();
     sender_.transmitter().SendExpress(express_.TakeDue(Now()));
+    return !changed_.empty() || !again_.empty() || !unlogged_.empty() || !unsent_.empty() ||
+           !express_.empty() || repeat_from_ || survey_.due() || Now() > abreast_at_ + kRightsTick;
   }
 
  private:
@@ -169,8 +171,7 @@ Task::Step ReportRights(Sender& sender, const PrimaryConfig& config) {
   return
       [&sender, config, reporter = std::shared_ptr<RightsReporter>()](const std::stop_token& stop) mutable {
         if (!reporter) reporter = std::make_shared<RightsReporter>(sender, config, stop);
-        reporter->Tick();
-        return Task::NextPeriod(kTick);
+        return Task::NextPeriod(reporter->Tick() ? kRightsTick : Sender::kTick);
       };
 }
 

@@ -16,6 +16,7 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kRetry = 500ms;
+constexpr Duration kLookInterval = 100ms;
 // At peak it frees tens of megabytes that it soon needs again, and each return of them costs page faults.
 constexpr Duration kSpareMemoryKept = 3s;
 // From this many on, their threads can crowd out the link's.
@@ -41,6 +42,7 @@ class PrimarySource final : public LogSource {
     return primary_.StreamBehindSlot(timeline, start);
   }
   Result<StreamEvent> Read(Instant deadline) override { return primary_.Read(deadline); }
+  std::function<void()> Interrupter() const override { return primary_.Interrupter(); }
   Result<StreamEvent> Pause(Instant deadline) override { return primary_.Pause(deadline); }
   void Keep(Lsn lsn) override { primary_.Keep(lsn); }
   void KeepForRepair(std::optional<Lsn> lsn) override { primary_.KeepForRepair(lsn); }
@@ -64,15 +66,16 @@ class SenderNode final : public Node {
     if (!config_.primary.partner_slot.empty()) duty_.emplace(*sender_, outflow_.link(), Now());
     outflow_.link().Attach(sender_->transmitter());
     announcing_.emplace(Sender::kTick, [this] { Announce(); });
-    threads_.Start("log", [this](const std::stop_token& stop) { ShipLog(stop); });
-    threads_.Start("copy", [this](const std::stop_token& stop) {
-      RunCopies(*sender_, config_.primary.conninfo, server_, config_.backup, config_.settings.budget, desk_,
-                stop);
-    });
+    log_thread_ = StartThread("log", [this](const std::stop_token& stop) { ShipLog(stop); });
+    // All of these look for work beside each beacon, which costs no wake-up of its own.
+    copying_.emplace(TakeCopies(*sender_, config_.primary.conninfo, server_, config_.backup,
+                                config_.settings.budget, desk_));
+    static_assert(Sender::kTick <= Transmitter::kLongestRest);
     repairing_.emplace([this](const std::stop_token&) {
-      return sender_->transmitter().Prepare(Now(), cpu_.is_short(Now()));
+      const Instant next = sender_->transmitter().Prepare(Now(), cpu_.is_short(Now()));
+      return std::min(next, Task::NextPeriod(Sender::kTick));
     });
-    maintaining_.emplace(Sender::kTick, [this] { sender_->Maintain(Now()); });
+    maintaining_.emplace(Sender::kTick, [this] { Maintain(); });
   }
 
   ~SenderNode() override { outflow_.link().Detach(sender_->transmitter()); }
@@ -160,6 +163,13 @@ class SenderNode final : public Node {
     JudgeLoad(Now());
   }
 
+  // A partner goes by what this sender has synced.
+  void Maintain() {
+    if (duty_ || !sender_->IsQuiet(Now())) sender_->Maintain(Now());
+    const RunId run = sender_->yard().board.With([](const Board& board) { return board.log_run; });
+    if (sender_->transmitter().Broken(run)) InterruptLog();
+  }
+
   void JudgeLoad(Instant now) {
     cpu_.Tend(now);
     config_.settings.pool->Shrink(now);
@@ -206,7 +216,7 @@ class SenderNode final : public Node {
     };
     Result<Primary> connected = Primary::Connect(primary, stop);
     if (primary.server != server_.Get()) {
-      escort_.emplace(*sender_, duty_ ? &*duty_ : nullptr, primary);
+      escort_.emplace(*sender_, duty_ ? &*duty_ : nullptr, primary, [this] { InterruptLog(); });
       server_.Set(primary.server);
     }
     if (escort_) escort_->TakeUnsafe();
@@ -230,9 +240,21 @@ class SenderNode final : public Node {
     const Result<> reviewed = finder_.Review(sender_->ledger().shipped(), stop,
                                              std::bind_front(&Sender::NoteSuspicion, sender_.get()));
     verdict.Set(reviewed);
-    if (!reviewed) return Instant::max();
+    if (!reviewed) return InterruptLog(), Instant::max();
     NoteFindings();
-    return (two_writable_ ? Now() : began) + PrimaryFinder::kReviewInterval;
+    if (two_writable_) return Now() + PrimaryFinder::kReviewInterval;
+    return std::min(began + PrimaryFinder::kReviewInterval, Task::NextPeriod(PrimaryFinder::kReviewInterval));
+  }
+
+  void InterruptLog() { interrupt_log_.Get()(); }
+
+  // A lone log that streams is interrupted for all that it must heed. Turns, and room for a log that waits,
+  // come with no event.
+  Duration LongestRead() const {
+    const bool takes_turns = duty_ || sender_->yard().board.With([](const Board& board) {
+      return board.ledger.backfill.has_value();
+    });
+    return takes_turns || sender_->log().waiting() ? kLookInterval : 1s;
   }
 
   // Returns only with an error.
@@ -243,17 +265,19 @@ class SenderNode final : public Node {
       TRY(source->EnsureSlot());  // A standby that was promoted must keep its WAL meanwhile.
       return Fail(Error{});
     }
+    interrupt_log_.Set(source->Interrupter());
     Guarded<Result<>> verdict;
     const Task reviewing([&](const std::stop_token& ended) { return ReviewPrimary(verdict, ended); });
     TRY(log.Attach(*source, WallNow(), &SharedPackers()));
     for (bool reported = false;;) {
-      const StreamEvent event = TRY(log.Read(*source, std::min(log.deadline(), Now() + 100ms)));
+      const StreamEvent event = TRY(log.Read(*source, std::min(log.deadline(), Now() + LongestRead())));
       TRY(verdict.Get());
       const uint64_t news = log.news().count();
       TRY(log.Take(*source, event, Now(), WallNow()));
       if (log.news().count() != news) announcing_->Wake();
       if (const Instant now = Now(); core_wait_.Note(log.waiting() ? 0s : log.uncut(now), now))
         cpu_.NoteShortage(now);
+      if (escort_) escort_->NoteLog();
       if (reloaded_.exchange(false) && escort_) escort_->PollNow();
       if (event.shutting_down && escort_) escort_->NoteShutdown();
       if (const auto unsafe = escort_ ? escort_->TakeUnsafe() : std::nullopt) return Fail(*unsafe);
@@ -274,6 +298,7 @@ class SenderNode final : public Node {
   Guarded<ServerLife> server_;  // The one that the log comes from. The board has no other's inventory.
   PrimaryFinder finder_{config_.primary, sender_->ledger().contest};
   std::atomic<bool> two_writable_ = false;
+  Guarded<std::function<void()>> interrupt_log_{[] {}};
   std::optional<Escort> escort_;
   std::atomic<bool> reloaded_ = false;  // The mirrors grow older until the escort has read the new settings.
   CoreWait core_wait_;
@@ -284,7 +309,8 @@ class SenderNode final : public Node {
   std::optional<Task> announcing_;
   std::optional<Task> repairing_;
   std::optional<Task> maintaining_;
-  Threads threads_;
+  std::jthread log_thread_;
+  std::optional<Task> copying_;
 };
 
 // Each plant would choose its sender by itself, and so both machines could use the whole fibre.
