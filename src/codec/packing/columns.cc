@@ -137,20 +137,31 @@ void Accumulate(Predictor predictor, uint8_t* column, size_t pitch, size_t rows)
   }
 }
 
-// The entropy of at most kSampleRows bytes, in sixteenths of a bit.
-size_t Entropy(ByteView sample) {
+constexpr std::array kPredictors = {kAbove, kAboveAndCarry, kNothing};
+using Samples = std::array<std::array<uint8_t, kSampleRows>, kPredictors.size()>;
+
+// The entropy of the first `size` bytes of each, in sixteenths of a bit. Most bytes of a sample are the same,
+// so each count waits for the one before. The samples are counted side by side to fill that time.
+std::array<int, kPredictors.size()> Entropies(const Samples& samples, size_t size) {
   static const auto n_log_n = [] {
     std::array<uint16_t, kSampleRows + 1> table{};
     for (int n = 1; n < static_cast<int>(table.size()); ++n) table[n] = std::lround(16 * n * std::log2(n));
     return table;
   }();
-  std::array<uint16_t, 256> counts{};
-  int entropy = n_log_n[sample.size()];
-  for (const uint8_t byte : sample) {
-    const size_t count = counts[byte]++;
-    entropy -= n_log_n[count + 1] - n_log_n[count];
+  static const auto growth = [] {
+    std::array<uint8_t, kSampleRows> table{};
+    for (size_t n = 0; n < table.size(); ++n) table[n] = n_log_n[n + 1] - n_log_n[n];
+    return table;
+  }();
+  static_assert(kSampleRows <= 256);  // A count is read before it grows, so a byte holds it.
+  std::array<std::array<uint8_t, 256>, kPredictors.size()> counts{};
+  std::array<int, kPredictors.size()> entropies{};
+  entropies.fill(n_log_n[size]);
+  for (size_t i = 0; i < size; ++i) {
+#pragma GCC unroll 3
+    for (size_t p = 0; p < kPredictors.size(); ++p) entropies[p] -= growth[counts[p][samples[p][i]]++];
   }
-  return entropy;
+  return entropies;
 }
 
 struct Choice {
@@ -162,14 +173,17 @@ Choice Choose(const uint8_t* column, size_t pitch, size_t rows) {
   if (std::memcmp(column, column - 1, rows) == 0) return {};
   const size_t sampled = std::min(rows, kSampleRows);
   const size_t step = std::max(rows / (kSampleRows / kTile), kTile);
+  Samples samples;
+#pragma GCC unroll 3
+  for (size_t p = 0; p < kPredictors.size(); ++p) {
+    for (size_t i = 0; i * kTile < sampled; ++i)
+      Subtract(kPredictors[p], column + i * step, pitch, kTile, &samples[p][i * kTile]);
+  }
+  const auto entropies = Entropies(samples, sampled);
   Choice best{.bits = SIZE_MAX};
-  for (const Predictor predictor : {kAbove, kAboveAndCarry, kNothing}) {
-    std::array<uint8_t, kSampleRows> sample;
-    for (size_t i = 0; i * kTile < sampled; ++i) {
-      Subtract(predictor, column + i * step, pitch, kTile, &sample[i * kTile]);
-    }
-    const size_t bits = Entropy({sample.data(), sampled}) * rows / sampled / 16;
-    if (bits < best.bits) best = {predictor, bits};
+  for (size_t p = 0; p < kPredictors.size(); ++p) {
+    const size_t bits = entropies[p] * rows / sampled / 16;
+    if (bits < best.bits) best = {kPredictors[p], bits};
   }
   return best;
 }
