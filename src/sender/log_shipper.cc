@@ -16,6 +16,7 @@ constexpr Duration kFirstInventoryInterval = 1s, kInventoryInterval = 60s;
 // A frame takes in all the WAL that the primary has ready, so frames grow when the sender is busy. But it
 // does not wait for a stream that has stalled for this long.
 constexpr Duration kLongestPause = 5ms;
+constexpr Duration kShortestNap = 5ms;
 // A new sender's live log goes back to a promotion by this many WAL segments, and this many bytes at most.
 // There may be no mirror yet that needs that WAL, and the first would have to wait for all of it. More is
 // backfilled.
@@ -371,7 +372,10 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
   if (backfills_turn_) return TakeBackfill(source, event, now, wall);
   if (event.kind == StreamEvent::Kind::kData) TRY(TakeWal(source, event, now, wall));
   if (leftovers_ && checks_.empty()) TRY(Reissue(source, event.server_end, now, wall));
-  TRY(CutFrames(now >= CutDue(), event.kind == StreamEvent::Kind::kIdle ? 1 : 0, now, wall));
+  const bool idle = event.kind == StreamEvent::Kind::kIdle;
+  const bool due = napped_ ? idle && now >= gather_until_ : now >= CutDue();
+  TRY(CutFrames(due, idle ? 1 : 0, now, wall));
+  napped_ = napped_ && !due;
   lag_.Note(event.server_end, cutter_->cut_to(), now);
   // Before a beacon or a base copy relies on this connection, since it ends if the backfill's WAL is gone.
   TRY(OfferBackfillTurn(source, now, wall));
@@ -448,7 +452,16 @@ Instant LogShipper::deadline() const {
 }
 
 Instant LogShipper::CutDue() const {
+  if (napped_) return gather_until_;
   return cutter_ && cutter_->Ready() ? std::max(cuts_.next(), gather_until_) : Instant::max();
+}
+
+std::optional<Instant> LogShipper::BeginNap(Instant now) {
+  if (napped_ || cut_full_ || waiting_ || backfills_turn_ || !checks_.empty() || !cutter_->Ready() ||
+      cutter_->Full(*writer_) || gather_until_ > now || cuts_.next() < now + kShortestNap)
+    return std::nullopt;
+  napped_ = true;
+  return cuts_.next();
 }
 
 Result<> LogShipper::CutFrames(bool everything, size_t waits, Instant now, WallTime wall) {
@@ -459,6 +472,7 @@ Result<> LogShipper::CutFrames(bool everything, size_t waits, Instant now, WallT
       waiting_ = true;
       break;
     }
+    cut_full_ = cutter_->Full(*writer_);
     FrameNotes notes;
     if (!last_cut_ || last_cut_->timeline != timeline_) notes.history = timelines_.histories.at(timeline_);
     // A mirror skips the frames whose WAL it has from an earlier run, and their notes with them.
@@ -495,7 +509,7 @@ Result<> LogShipper::CutFrames(bool everything, size_t waits, Instant now, WallT
 void LogShipper::NoteCut(Instant now, WallTime wall) {
   const LogHasher& hasher = cutter_->hasher();
   cut_at_ = now;
-  cuts_.Spend(now, yard_.transmitter.frame_interval());
+  cuts_.Spend(now, std::max(least_interval_, yard_.transmitter.frame_interval()));
   last_cut_ = hasher.point(timeline_);
   if (!hasher.anchor_segment()) anchorless_until_ = last_cut_->lsn;
   const Lsn proof_from = ProofStart(layout_, hasher);
@@ -566,7 +580,7 @@ Error LogShipper::Detach(Error error, Instant now, WallTime wall) {
   const bool leading_up = cutter_ && cutter_->received() < plan_.ship_from;
   cutter_.reset();
   lag_.Clear();
-  waiting_ = false;
+  waiting_ = napped_ = false;
   const auto log = yard_.board.With([](Board& board) { return board.plant.reset(), board.ledger.log; });
   const Lsn backfilled = backfill_ ? backfill_->received() : 0;
   backfill_.reset();

@@ -52,6 +52,11 @@ class LogShipper {
   const UnrepairedWal& unrepaired() const { return unrepaired_; }
   // When Take() should be called even if nothing arrives.
   Instant deadline() const;
+  // If nothing that arrives could be cut for a while, returns until when the caller may leave it unread. That
+  // saves a wake-up and a question to the plant for each commit. All that has come by then is cut together.
+  std::optional<Instant> BeginNap(Instant now);
+  // Frames come no closer than this, unless they are full. Larger ones cost less CPU for each byte.
+  void SetLeastInterval(Duration interval) { least_interval_ = interval; }
 
  private:
   struct Plan {
@@ -100,7 +105,10 @@ class LogShipper {
   Lsn overlap_end_ = 0;  // No earlier run can have shipped more.
   Instant cut_at_;
   Allowance cuts_{10ms};
-  Instant gather_until_;  // While the primary has more WAL for us than has come.
+  Duration least_interval_{};
+  bool cut_full_ = false;  // The last frame was, so the next may be too before its time.
+  bool napped_ = false;    // Since the primary last had nothing more for us.
+  Instant gather_until_;   // While the primary has more WAL for us than has come.
   std::deque<std::pair<Lsn, Lsn>>
       proofs_;                // Ends of frames at which Ledger::Log::proof_from changes, and to what.
   Lsn anchorless_until_ = 0;  // No commit was read before this end of a frame.

@@ -46,6 +46,8 @@ class CpuWatch {
   // Some log is behind for lack of CPU.
   void NoteShortage(Instant now);
   bool is_short(Instant now) const { return now < short_until_.load(); }
+  // The same, or lately.
+  bool was_short(Instant now) const { return is_short(now - 2s); }
 
   // Call a few times a second.
   void Tend(Instant now);

@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration kRetry = 500ms;
 constexpr Duration kLookInterval = 100ms;
+constexpr Duration kIntervalForCpu = 120ms;  // With a burst of the standard link, lag stays under 500 ms.
 // At peak it frees tens of megabytes that it soon needs again, and each return of them costs page faults.
 constexpr Duration kSpareMemoryKept = 3s;
 // From this many on, their threads can crowd out the link's.
@@ -246,6 +247,14 @@ class SenderNode final : public Node {
     return std::min(began + PrimaryFinder::kReviewInterval, Task::NextPeriod(PrimaryFinder::kReviewInterval));
   }
 
+  // Each thread gets an equal share of the cores, so a shortage falls on the busiest log. All the others then
+  // make fewer and larger frames.
+  void SpareCpu(const std::stop_token& stop) {
+    const Instant now = Now();
+    sender_->log().SetLeastInterval(cpu_.was_short(now) ? kIntervalForCpu : 0s);
+    if (const auto until = sender_->log().BeginNap(now)) Sleep(*until - now, stop);
+  }
+
   void InterruptLog() { interrupt_log_.Get()(); }
 
   // A lone log that streams is interrupted for all that it must heed. Turns, and room for a log that waits,
@@ -270,6 +279,7 @@ class SenderNode final : public Node {
     const Task reviewing([&](const std::stop_token& ended) { return ReviewPrimary(verdict, ended); });
     TRY(log.Attach(*source, WallNow(), &SharedPackers()));
     for (bool reported = false;;) {
+      if (sender_->transmitter().historians() >= kManyHistorians) SpareCpu(stop);
       const StreamEvent event = TRY(log.Read(*source, std::min(log.deadline(), Now() + LongestRead())));
       TRY(verdict.Get());
       const uint64_t news = log.news().count();
