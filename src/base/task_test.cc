@@ -45,6 +45,21 @@ TEST(Task, AWakeDuringAStepBringsOneMoreRunAfterIt) {
   EXPECT_EQ(runs.count(), 2);
 }
 
+TEST(Task, AWakeCanBringARunForwardButNotPutItOff) {
+  Signal runs;
+  Task task([&](const std::stop_token&) {
+    runs.Notify();
+    return Now() + 1h;
+  });
+  runs.Wait(0, Now() + 1min);
+  const Instant at = Now() + 20ms;
+  task.Wake(at);
+  task.Wake(at + 2h);
+  runs.Wait(1, Now() + 1min);
+  EXPECT_EQ(runs.count(), 2);
+  EXPECT_GE(Now(), at);
+}
+
 TEST(Task, ItsEndWaitsForTheStep) {
   std::latch began(1);
   bool ended = false;

@@ -349,6 +349,14 @@ TEST_F(PrimaryTest, IdleServerIsNotTakenForASilentOne) {
   EXPECT_TRUE(read) << read.error().Text();
 }
 
+TEST_F(PrimaryTest, AnIdleServerIsHeardAgainAndAgainByAReaderThatSetsNoDeadline) {
+  Start();
+  ASSERT_TRUE(ReadTo(Flushed(server)));
+  for (int round = 0; round < 3; ++round) {
+    for (const Instant since = Now(); primary.heard() <= since;) ASSERT_TRUE(primary.Read(Instant::max()));
+  }
+}
+
 TEST_F(PrimaryTest, LostSlotIsMadeAgainAndRemovedWalIsReported) {
   const Slot first = primary.EnsureSlot().value();
   EXPECT_TRUE(first.created);

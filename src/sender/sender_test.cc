@@ -115,6 +115,56 @@ class SenderTest : public ::testing::Test {
   size_t largest = 0;  // Of the datagrams.
 };
 
+TEST_F(SenderTest, UpkeepRestsOnlyWhileThePlantWritesNextToNothingAndNothingElseIsNew) {
+  SendCopy();
+  Run(2s);
+  sender->Maintain(now);
+  plant.Commit();
+  ASSERT_TRUE(Stream());
+  EXPECT_TRUE(sender->IsQuiet(now + 4 * Sender::kTick));
+  EXPECT_FALSE(sender->IsQuiet(now + 5 * Sender::kTick));
+
+  sender->yard().board.With([](Board& board) { board.ledger.skipped_to += 1; });
+  EXPECT_FALSE(sender->IsQuiet(now));
+  Run(2s);
+  EXPECT_TRUE(sender->IsQuiet(now));
+  plant.Write(1000);
+  plant.Commit();
+  ASSERT_TRUE(Stream());
+  EXPECT_FALSE(sender->IsQuiet(now));
+  sender->RequestCopy();
+  Run(2s);
+  EXPECT_FALSE(sender->IsQuiet(now));
+}
+
+TEST_F(SenderTest, AllThatCameDuringANapIsCutTogetherAtItsEnd) {
+  LogShipper& log = sender->log();
+  log.SetLeastInterval(100ms);
+  plant.Commit();
+  Run(2s);
+  EXPECT_FALSE(log.BeginNap(now));  // The next commit is to leave at once.
+  const auto cut_to = [&] { return ledger().log->furthest.lsn; };
+  const Lsn first = plant.Commit();
+  ASSERT_TRUE(Stream());
+  plant.Commit();
+  ASSERT_TRUE(Stream());
+  const std::optional<Instant> until = log.BeginNap(now);
+  ASSERT_TRUE(until);
+  EXPECT_LE(*until, now + 100ms);
+
+  now = *until;
+  Lsn last = 0;
+  for (int message = 0; message < 3; ++message) {
+    last = plant.Commit();
+    ASSERT_TRUE(Stream());
+    EXPECT_EQ(cut_to(), first);
+    EXPECT_LE(log.deadline(), now);
+  }
+  ASSERT_TRUE(Stream());
+  EXPECT_EQ(cut_to(), last);
+  EXPECT_EQ(log.deadline(), Instant::max());
+}
+
 // Its disks sync each frame at once.
 struct InstantCarrier : CopyCarrier {
   Result<bool> HasRoom() const override { return true; }

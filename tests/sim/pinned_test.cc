@@ -13,7 +13,7 @@ namespace {
 void ExpectToPassThrough(Plan plan, std::initializer_list<std::string_view> events,
                          bool maintenance = false) {
   if (!maintenance) plan.maintenance = Plan::Maintenance::kNone;  // As when the seed failed.
-  plan.machines = false;
+  plan.machines = plan.quiet_upkeep = false;
   plan.mirror_free_bytes = 256 << 20;  // No WAL waits on a mirror, where rot would find other files.
   std::ostringstream stream;
   const auto usual = spdlog::default_logger();

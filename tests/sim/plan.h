@@ -69,6 +69,7 @@ struct Plan {  // NOLINT(clang-analyzer-optin.performance.Padding): its fields a
   uint64_t copy_bytes = 100'000;
   std::optional<Duration> copy_interval = 0s;
   bool machines = true;        // Otherwise beacons name none, as those of release 0.5.1.
+  bool quiet_upkeep = true;    // Otherwise a sender syncs at every tick, as release 0.5.1 does.
   bool backfills_gaps = true;  // Also on a plant that has never failed over.
   bool pieces = false;  // Otherwise a copy is one archive, as earlier releases sent and spools still hold.
   bool courier = true;  // The WAL of a long outage is carried across.

@@ -296,7 +296,7 @@ Result<bool> SenderHost::ContinueCopy() {
 }
 
 void SenderHost::Maintain() {
-  if (!running_->duty && sender()->IsQuiet(now())) return;
+  if (world().plan.quiet_upkeep && !running_->duty && sender()->IsQuiet(now())) return;
   const uint64_t before = sender()->yard().spool.bytes();
   sender()->Maintain(now());
   const uint64_t quota = world().plan.sender_quota;
