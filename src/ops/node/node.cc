@@ -24,11 +24,13 @@ Duration CpuTime() {
 }
 
 // The largest number if the kernel does not say.
+// Without mapped files, which the allocator cannot give back.
 std::uint64_t ResidentBytes() {
   std::uint64_t mapped_pages = 0;
   std::uint64_t resident_pages = 0;
-  if (!(std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages)) return UINT64_MAX;
-  return resident_pages * static_cast<std::uint64_t>(getpagesize());
+  std::uint64_t file_pages = 0;
+  if (!(std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages >> file_pages)) return UINT64_MAX;
+  return (resident_pages - file_pages) * static_cast<std::uint64_t>(getpagesize());
 }
 
 }  // namespace
