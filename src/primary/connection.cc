@@ -13,7 +13,7 @@
 #include <charconv>
 
 #include "base/thread.h"
-#include "base/turnstile.h"
+#include "primary/login_turnstile.h"
 #include "primary/nudge.h"
 #include "primary/waiting_logins.h"
 
@@ -164,12 +164,8 @@ bool HasOneAddress(Keywords keywords) {
          (!keywords["hostaddr"].empty() || host.empty() || host.starts_with('/') || host.starts_with('@'));
 }
 
-// Proving a password takes milliseconds of CPU, and more when threads contend for OpenSSL's locks. Hundreds
-// of plants may need a login at the same moment, and must leave cores for their WAL.
 PostgresPollingStatusType Authenticate(PGconn* conn) {
-  // A login may outlive main().
-  static auto* const kProving = new Turnstile(std::max(2U, std::thread::hardware_concurrency() / 8), 100ms);
-  return kProving->Pass([conn] { return PQconnectPoll(conn); });
+  return LoginTurnstile().Pass([conn] { return PQconnectPoll(conn); });
 }
 
 // Waits for a login to end, however long that takes. But one that has not even named its database by the

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/bytes.h"
+#include "primary/login_turnstile.h"
 
 namespace pgdiode::crowd {
 namespace {
@@ -22,11 +23,14 @@ void ImitateSurvey(Duration cpu) {
   constexpr size_t kRowBytes = 200;
   for (int answer = 0; answer < kAnswers; ++answer) {
     std::this_thread::sleep_for(kRoundTrip);
-    std::vector<Bytes> rows;
-    for (const Duration until = ThreadCpu() + cpu / kAnswers; ThreadCpu() < until;) {
-      Bytes& row = rows.emplace_back(kRowBytes);
-      for (size_t i = 0; i < 10 * kRowBytes; ++i) row[i % kRowBytes] = static_cast<uint8_t>(Crc32c(row));
-    }
+    LoginTurnstile().Pass([&] {
+      std::vector<Bytes> rows;
+      for (const Duration until = ThreadCpu() + cpu / kAnswers; ThreadCpu() < until;) {
+        Bytes& row = rows.emplace_back(kRowBytes);
+        for (size_t i = 0; i < 10 * kRowBytes; ++i) row[i % kRowBytes] = static_cast<uint8_t>(Crc32c(row));
+      }
+      return rows;
+    });
   }
 }
 

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "base/turnstile.h"
+
+namespace pgdiode {
+
+// Proving a password takes milliseconds of CPU, and more when threads contend for OpenSSL's locks. That is
+// nearly all that a survey of a plant costs. Hundreds of plants may need a login at the same moment, and must
+// leave cores for their WAL. So all of a process's logins take turns.
+inline Turnstile& LoginTurnstile() {
+  // A login may outlive main().
+  static auto* const kTurnstile = new Turnstile(std::max(2U, std::thread::hardware_concurrency() / 8), 100ms);
+  return *kTurnstile;
+}
+
+}  // namespace pgdiode
