@@ -11,4 +11,4 @@ After a step back, its beacons therefore gave the old clock for that long. The v
 
 After one step on a quiet plant, `pgdiode past` listed three spans in four runs of four. It now lists two.
 
-**Tests.** `src/primary/server_clock_test.cc`.
+**Tests.** `src/primary/stream/server_clock_test.cc`.

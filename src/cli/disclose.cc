@@ -5,7 +5,7 @@
 #include "cli/commands.h"
 #include "ops/audit/disclosure.h"
 #include "ops/node/config.h"
-#include "primary/plant_settings.h"
+#include "primary/inventory/plant_settings.h"
 
 namespace pgdiode {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <charconv>
 
-#include "primary/backup_files.h"
+#include "primary/backup/backup_files.h"
 
 namespace pgdiode {
 

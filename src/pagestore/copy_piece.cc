@@ -3,7 +3,7 @@
 #include "base/text/quote.h"
 #include "pagestore/control_file.h"
 #include "pagestore/file_name.h"
-#include "primary/backup_files.h"
+#include "primary/backup/backup_files.h"
 
 namespace pgdiode {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "pagestore/control_file.h"
 #include "pagestore/waypoint.h"
-#include "primary/backup_archive.h"
+#include "primary/backup/backup_archive.h"
 
 namespace pgdiode {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "link/spool/state_file.h"
 #include "pagestore/file_name.h"
-#include "primary/backup_files.h"
+#include "primary/backup/backup_files.h"
 
 namespace pgdiode {
 namespace {

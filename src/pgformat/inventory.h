@@ -58,12 +58,14 @@ struct Inventory {
   std::map<std::string, std::set<int64_t>> collation_users;
   // One collation for each version that the plant's C library and ICU can give, in use or not.
   std::set<Collation> collators;
-  std::map<std::string, std::string> collation_digests;  // See primary/collation_digests.h. None from 0.5.0.
-  std::set<Extension> extensions;                        // Of all databases.
+  std::map<std::string, std::string>
+      collation_digests;           // See primary/inventory/collation_digests.h. None from 0.5.0.
+  std::set<Extension> extensions;  // Of all databases.
   // Their default_version, by name. It tells the version of their library. None from 0.5.0.
   std::map<std::string, std::string> extension_packages;
   bool all_packages = false;  // Those are of every extension that the plant could create. Not from 0.5.1.
-  std::map<std::string, std::string> format_digests;  // See primary/format_digests.h. None from 0.5.1.
+  std::map<std::string, std::string>
+      format_digests;  // See primary/inventory/format_digests.h. None from 0.5.1.
   // Preloaded libraries whose extension may be installed in a database that is unseen.
   std::set<std::string> possible_extensions;
   // The server-wide shared_, session_ and local_preload_libraries, as one list.

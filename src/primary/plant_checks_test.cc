@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "primary/primary.h"
+#include "primary/stream/primary.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode {

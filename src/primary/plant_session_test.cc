@@ -5,12 +5,12 @@
 
 #include <csignal>
 
-#include "primary/find_primary.h"
+#include "primary/failover/find_primary.h"
+#include "primary/failover/roster.h"
+#include "primary/inventory/plant_monitor.h"
 #include "primary/plant_checks.h"
-#include "primary/plant_monitor.h"
-#include "primary/primary.h"
-#include "primary/rights_survey.h"
-#include "primary/roster.h"
+#include "primary/rights/rights_survey.h"
+#include "primary/stream/primary.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "pagestore/copy_piece.h"
-#include "primary/relation_files.h"
+#include "primary/backup/relation_files.h"
 #include "sender/copy_shipper.h"
 
 namespace pgdiode {

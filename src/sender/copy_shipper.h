@@ -1,7 +1,7 @@
 #pragma once
 
 #include "link/wire/copy_basis.h"
-#include "primary/base_backup.h"
+#include "primary/backup/base_backup.h"
 #include "sender/board.h"
 #include "sender/copy_carrier.h"
 

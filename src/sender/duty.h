@@ -1,7 +1,7 @@
 #pragma once
 
 #include "link/plants/health.h"
-#include "primary/roster.h"
+#include "primary/failover/roster.h"
 #include "sender/link.h"
 #include "sender/sender.h"
 #include "sender/sender_notice.h"

@@ -6,7 +6,7 @@
 
 #include "base/disk.h"
 #include "link/wire/beacon.h"
-#include "primary/contenders.h"
+#include "primary/failover/contenders.h"
 
 namespace pgdiode {
 

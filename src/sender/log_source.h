@@ -1,6 +1,6 @@
 #pragma once
 
-#include "primary/primary.h"
+#include "primary/stream/primary.h"
 
 namespace pgdiode {
 

@@ -4,7 +4,7 @@
 #include "base/troubles.h"
 #include "link/clocks/this_boot.h"
 #include "link/spool/space_limit.h"
-#include "primary/find_primary.h"
+#include "primary/failover/find_primary.h"
 #include "sender/copy_pass.h"
 #include "sender/copy_schedule.h"
 #include "sender/log_shipper.h"

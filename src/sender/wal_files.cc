@@ -4,7 +4,7 @@
 
 #include "link/wire/unknown_hash.h"
 #include "pgformat/native.h"
-#include "primary/archived_file.h"
+#include "primary/backup/archived_file.h"
 #include "primary/timeline_history.h"
 #include "sender/log_cutter.h"
 

@@ -11,7 +11,7 @@
 #include "base/text/printable.h"
 #include "base/text/quote.h"
 #include "hub/node/people.h"
-#include "primary/find_primary.h"
+#include "primary/failover/find_primary.h"
 #include "primary/plant_checks.h"
 
 namespace pgdiode {

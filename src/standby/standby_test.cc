@@ -8,7 +8,7 @@
 #include <fstream>
 
 #include "pagestore/control_file.h"
-#include "primary/collations.h"
+#include "primary/inventory/collations.h"
 #include "standby/process/pgdata.h"
 #include "standby/process/process.h"
 #include "tests/fixtures/standby_fixture.h"

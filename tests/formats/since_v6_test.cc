@@ -14,7 +14,7 @@
 #include "pgext/log_sink.h"
 #include "pgformat/inventory.h"
 #include "pgformat/native.h"
-#include "primary/slot_owner.h"
+#include "primary/slots/slot_owner.h"
 #include "sender/ledger.h"
 #include "site/delivery.h"
 #include "tests/fixtures/site_sample.h"

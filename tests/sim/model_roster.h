@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "primary/roster.h"
+#include "primary/failover/roster.h"
 #include "tests/fakes/fake_plant.h"
 
 namespace pgdiode::sim {

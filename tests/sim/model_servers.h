@@ -1,6 +1,6 @@
 #pragma once
 
-#include "primary/find_primary.h"
+#include "primary/failover/find_primary.h"
 #include "tests/sim/world.h"
 
 namespace pgdiode::sim {

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "primary/backup_archive.h"
-#include "primary/base_backup.h"
+#include "primary/backup/backup_archive.h"
+#include "primary/backup/base_backup.h"
 
 namespace pgdiode {
 

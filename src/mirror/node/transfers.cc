@@ -8,7 +8,7 @@
 #include "pagestore/control_file.h"
 #include "pagestore/copy_check.h"
 #include "pagestore/sibling_pass.h"
-#include "primary/backup_archive.h"
+#include "primary/backup/backup_archive.h"
 
 namespace pgdiode {
 namespace {

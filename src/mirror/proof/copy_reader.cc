@@ -3,7 +3,7 @@
 #include "mirror/seed_order.h"
 #include "pagestore/control_file.h"
 #include "pagestore/copy_piece.h"
-#include "primary/tar.h"
+#include "primary/backup/tar.h"
 
 namespace pgdiode {
 namespace {

@@ -7,7 +7,7 @@
 #include "pagestore/control_file.h"
 #include "pagestore/file_name.h"
 #include "pagestore/slice_reader.h"
-#include "primary/backup_files.h"
+#include "primary/backup/backup_files.h"
 
 namespace pgdiode {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <boost/algorithm/string/trim.hpp>
 
-#include "primary/backup_files.h"
-#include "primary/find_primary.h"
+#include "primary/backup/backup_files.h"
+#include "primary/failover/find_primary.h"
+#include "primary/inventory/plant_survey.h"
 #include "primary/plant_checks.h"
 #include "primary/plant_session.h"
-#include "primary/plant_survey.h"
 #include "primary/visit.h"
 
 namespace pgdiode {

@@ -3,7 +3,7 @@
 
 #include "base/disk.h"
 #include "pgformat/inventory.h"
-#include "primary/contenders.h"
+#include "primary/failover/contenders.h"
 
 namespace pgdiode {
 

@@ -2,13 +2,13 @@
 #include "base/units.h"
 #include "link/clocks/this_boot.h"
 #include "ops/commission/check.h"
-#include "primary/confirmer.h"
-#include "primary/find_primary.h"
+#include "primary/failover/confirmer.h"
+#include "primary/failover/find_primary.h"
+#include "primary/inventory/plant_survey.h"
 #include "primary/plant_checks.h"
-#include "primary/plant_survey.h"
-#include "primary/primary.h"
-#include "primary/rights_survey.h"
-#include "primary/slot_survey.h"
+#include "primary/rights/rights_survey.h"
+#include "primary/slots/slot_survey.h"
+#include "primary/stream/primary.h"
 
 namespace pgdiode {
 namespace {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/units.h"
-#include "primary/base_backup.h"
+#include "primary/backup/base_backup.h"
 #include "sender/link_limits.h"
 
 namespace pgdiode {

@@ -4,7 +4,7 @@
 
 #include "codec/packing/pack_wal.h"
 #include "pgformat/commit_record.h"
-#include "primary/archived_file.h"
+#include "primary/backup/archived_file.h"
 
 namespace pgdiode {
 namespace {

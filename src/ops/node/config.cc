@@ -2,7 +2,7 @@
 
 #include "ops/node/node_settings.h"
 #include "primary/connection.h"
-#include "primary/operator_settings.h"
+#include "primary/inventory/operator_settings.h"
 #include "primary/plant_checks.h"
 #include "sender/link.h"
 #include "sender/link_limits.h"

@@ -8,7 +8,7 @@
 
 #include "base/disk.h"
 #include "base/text/quote.h"
-#include "primary/zone_rules.h"
+#include "primary/inventory/zone_rules.h"
 
 namespace pgdiode {
 namespace {

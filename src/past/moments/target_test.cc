@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/disk.h"
-#include "primary/zone_rules.h"
+#include "primary/inventory/zone_rules.h"
 
 namespace pgdiode {
 namespace {

@@ -1,7 +1,7 @@
 #include "past/restore/snapshot_files.h"
 
 #include "pagestore/take_in.h"
-#include "primary/backup_archive.h"
+#include "primary/backup/backup_archive.h"
 
 namespace pgdiode {
 

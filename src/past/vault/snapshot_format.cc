@@ -1,6 +1,6 @@
 #include "past/vault/snapshot_format.h"
 
-#include "primary/backup_files.h"
+#include "primary/backup/backup_files.h"
 
 namespace pgdiode::vault {
 namespace {

@@ -1,7 +1,7 @@
 #include "sender/node/copy_runner.h"
 
 #include "base/units.h"
-#include "primary/backup_watch.h"
+#include "primary/backup/backup_watch.h"
 #include "sender/copy_retry.h"
 #include "sender/copy_turns.h"
 

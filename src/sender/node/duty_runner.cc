@@ -1,6 +1,6 @@
 #include "sender/node/duty_runner.h"
 
-#include "primary/confirmer.h"
+#include "primary/failover/confirmer.h"
 #include "primary/plant_session.h"
 
 namespace pgdiode {

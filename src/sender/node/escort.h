@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/task.h"
-#include "primary/plant_monitor.h"
-#include "primary/standby_slots.h"
+#include "primary/inventory/plant_monitor.h"
+#include "primary/slots/standby_slots.h"
 #include "sender/duty.h"
 
 namespace pgdiode {

@@ -1,7 +1,7 @@
 #include "sender/node/rights_reporter.h"
 
 #include "link/wire/rights_pieces.h"
-#include "primary/rights_survey.h"
+#include "primary/rights/rights_survey.h"
 
 namespace pgdiode {
 namespace {

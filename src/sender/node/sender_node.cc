@@ -4,7 +4,7 @@
 
 #include "base/reserved_core.h"
 #include "base/units.h"
-#include "primary/find_primary.h"
+#include "primary/failover/find_primary.h"
 #include "primary/plant_checks.h"
 #include "sender/node/copy_runner.h"
 #include "sender/node/cpu_watch.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "primary/collations.h"
+#include "primary/inventory/collations.h"
 #include "standby/access/setback.h"
 #include "standby/process/own_session.h"
 

@@ -4,8 +4,8 @@
 
 #include "base/thread.h"
 #include "pgformat/inventory.h"
-#include "primary/collation_digests.h"
 #include "primary/connection.h"
+#include "primary/inventory/collation_digests.h"
 #include "standby/access/answerability.h"
 #include "standby/access/data_directory.h"
 #include "standby/access/role_settings.h"

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "primary/rights_queries.h"
+#include "primary/rights/rights_queries.h"
 #include "standby/access/setback.h"
 #include "standby/access/withdrawals.h"
 

@@ -20,7 +20,7 @@
 
 #include "base/owned.h"
 #include "pgext/shim/named_files.h"
-#include "primary/server_files.h"
+#include "primary/inventory/server_files.h"
 #include "standby/process/root_mounts.h"
 
 namespace pgdiode {

@@ -6,8 +6,8 @@
 #include <cstring>
 #include <ranges>
 
-#include "primary/format_digests.h"
-#include "primary/zone_survey.h"
+#include "primary/inventory/format_digests.h"
+#include "primary/inventory/zone_survey.h"
 #include "standby/access/settings_choice.h"
 #include "standby/readers/fitness.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "primary/collations.h"
+#include "primary/inventory/collations.h"
 
 namespace pgdiode {
 namespace {

@@ -6,7 +6,7 @@
 #include <regex>
 #include <sstream>
 
-#include "primary/usual_zones.h"
+#include "primary/inventory/usual_zones.h"
 
 namespace pgdiode {
 namespace {

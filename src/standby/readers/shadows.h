@@ -1,8 +1,8 @@
 #pragma once
 
 #include "pgformat/inventory.h"
-#include "primary/abbreviations.h"
-#include "primary/server_files.h"
+#include "primary/inventory/abbreviations.h"
+#include "primary/inventory/server_files.h"
 
 namespace pgdiode {
 
