@@ -49,7 +49,7 @@ A log counts as short of CPU only if its thread also waits for a core. Age alone
 
 ## Together
 
-[Performance](../docs/performance.md#one-sender-short-of-cpu) has the table. At 400 MB/s the sender now holds. **With two cores spent on surveys, it still misses with a quarter stolen and in a flood**, where the prototypes had held.
+[A later entry](a-link-without-locks.md) replaces the pool, and traces the misses below. At 397 MB/s, with no burst, p99 was 47 to 49 ms. **With two cores spent on surveys, it still misses with a quarter stolen and in a flood**, where the prototypes had held.
 It then needs about all the CPU that it has, and its WAL is cut up to 2.4 s late. The shortfall is now spread over all historians, so the busiest waits a third as long in a flood, but more of the others pass 500 ms.
 
 The link's slowest pass was 0.5 to 0.8 s in those runs, which is not traced. That figure includes the start of all 200. We also suspect `malloc_trim()`: the rig's mapped recording counts as resident, so it runs every 3 s.
