@@ -8,6 +8,7 @@ extern "C" {
 #include <catalog/pg_inherits.h>
 #include <parser/parse_coerce.h>
 #include <parser/parse_collate.h>
+#include <utils/array.h>
 #include <utils/date.h>
 #include <utils/numeric.h>
 }
@@ -79,6 +80,8 @@ void Converter::PrepareFor(const parquet::Field& field) {
     stored = type;
   }
   if (field.type == Type::kText) {
+    // An array's null would become the word NULL.
+    if (!Array_nulls && !IsPlainText(stored)) Fail("cannot be read while array_nulls is off");
     Oid input = InvalidOid;
     getTypeInputInfo(stored, &input, &input_parameter_);
     fmgr_info(input, &input_);

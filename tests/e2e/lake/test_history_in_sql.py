@@ -59,6 +59,7 @@ def test_it_equals_the_twin_through_retention_and_changes_of_columns(create_lab,
     site.days.pack(site.mirror)
     site.compare()
     assert site.outcomes["refused"] == 0
+    site.refuses("SET array_nulls = off; SELECT list FROM kinds", "while array_nulls is off")
     check_pruning(site)
     check_columns_that_were_filled(site)
     check_what_is_closed(site)
