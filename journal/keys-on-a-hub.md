@@ -14,6 +14,16 @@ A hub shows each table as a view, and a view has no keys. So tools could suggest
 A key is shown only if every plant with that table has it. A family has none, since its members' keys do not hold across them.
 A mirror is sent a subquery in each table's place, which has no key. So the columns that depend on the key are added to the groups before the query is cut.
 
+That splits a key's group if two of its rows differ, where the plant gives one group with either row's values. So no key is shown that some rows need not obey:
+that of a parent with inheritance children, other than TimescaleDB's chunks, or of a table that another plant has as a partition.
+At first, prepared statements and temporary views went on splitting groups after a plant had dropped the key. They now fail once the hub has followed.
+To fail before that, each grouped query would have to check the key on the mirror. That is not built.
+
+## Comments
+
+Any role of a plant can read its comments, and any person can read a hub's. At first a person who was mapped to only one plant saw the comments of all.
+A catalog cannot answer by person, so a comment is now taken only from a historian at which every person has a role, and whose `pg_description` is open to `PUBLIC`.
+
 ## Types that drivers do not know
 
 Npgsql reads no base type that it does not know, such as `pgdiode.opaque`. A domain over `text` would be read, but would also compare as text.

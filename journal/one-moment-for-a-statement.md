@@ -71,4 +71,5 @@ A server replays one history for as long as it runs, so the hub now accepts the 
 
 A new transaction can take over only if the earlier scans give the same rows, and a table of latest values never does. So a statement that read one could fail on a hub, where a mirror would have finished it before any conflict.
 The hub now runs the whole query again if no row has left. Leaving the executor by a jump of our own would leak its pins and files, so each run is a copy of the query in a subtransaction. Queries with a single scan are spared that.
+The rollback undid writes to temporary tables, but a second run skipped six values of a sequence, and a row of a cursor that its function fetched from. So a query that sets up a function which is both `VOLATILE` and `PARALLEL UNSAFE` is not run again. `VOLATILE` alone would also have counted `random()` and `clock_timestamp()`. A session's advisory lock can still be taken twice.
 The first version crashed: the client's receiver allocates at its first row, and that memory went with the copy.

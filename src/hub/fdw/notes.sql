@@ -1,11 +1,18 @@
 -- Shows the plants' keys and comments on the hub's views. See journal/keys-on-a-hub.md.
 
--- What pgdiode.notes_sql() has found, with the number of plants that have each, and of those that have its table.
+-- The historians at which every person has a role. Everybody can read a hub's catalogs, so only these give comments.
+CREATE TABLE pgdiode.open_historians (historian text COLLATE "C" PRIMARY KEY);
+
+-- What pgdiode.notes_sql() has found, with the number of plants that have each, of the open ones among those, and of
+-- the plants that have its table. A plant that has the table as a partition gives rows, but no notes.
 CREATE VIEW pgdiode.plant_notes AS
-  SELECT schema_name, table_name, note, min(encoding) AS encoding, sum(plants) AS plants, min(all_plants) AS all_plants
-  FROM (SELECT schema_name, table_name, notes, encoding, count(*) AS plants,
+  SELECT schema_name, table_name, note, min(encoding) AS encoding, sum(plants) AS plants, sum(open_plants) AS open_plants,
+         min(all_plants) + (SELECT count(*) FROM pgdiode.partitions WHERE table_key = pgdiode.table_key(schema_name, table_name))
+           AS all_plants
+  FROM (SELECT schema_name, table_name, notes, encoding, count(*) AS plants, count(o) AS open_plants,
                sum(count(*)) OVER (PARTITION BY schema_name, table_name) AS all_plants
-        FROM pgdiode.plant_tables WHERE (schema_name, table_name) NOT IN (SELECT schema_name, table_name FROM pgdiode.families)
+        FROM pgdiode.plant_tables LEFT JOIN pgdiode.open_historians o USING (historian)
+        WHERE (schema_name, table_name) NOT IN (SELECT schema_name, table_name FROM pgdiode.families)
         GROUP BY 1, 2, 3, 4) t, jsonb_array_elements(nullif(notes, 'null')) note
   GROUP BY 1, 2, 3;
 
@@ -32,8 +39,14 @@ BEGIN
   END IF;
   DELETE FROM pg_constraint WHERE contype = 'f' AND conindid = old.key_index;
   UPDATE pg_index SET indrelid = old.holder WHERE indexrelid = old.key_index;
-  UPDATE pg_constraint SET conrelid = old.holder WHERE oid = old.key_constraint;
-  -- A view that is grouped by the key stays until it is made again.
+  UPDATE pg_constraint SET (conrelid, connamespace) = (old.holder, 'pgdiode_supervisor'::regnamespace) WHERE oid = old.key_constraint;
+  -- Those who use a view that has been set aside may go on grouping by its key, so the two are dropped together.
+  IF old.shown IN (SELECT oid FROM pgdiode.set_aside) THEN
+    INSERT INTO pg_depend VALUES ('pg_class'::regclass, old.holder, 0, 'pg_class'::regclass, old.shown, 0, 'a');
+    RETURN;
+  END IF;
+  -- This has prepared statements parsed again. A view that is grouped by the key stays, and plant_rules.cc refuses it.
+  UPDATE pg_class SET relname = relname WHERE oid = old.shown;
   DELETE FROM pg_depend WHERE (refclassid, refobjid, classid) <> ('pg_constraint'::regclass, old.key_constraint, 'pg_class'::regclass)
     AND (refclassid, refobjid) = ('pg_constraint'::regclass, old.key_constraint);
   EXECUTE format('DROP TABLE %s', old.holder);
@@ -118,18 +131,23 @@ EXCEPTION WHEN data_exception OR undefined_function THEN
 END
 $$;
 
--- Each table and column gets the comment that most plants have.
-CREATE PROCEDURE pgdiode.sync_comments() LANGUAGE plpgsql AS $$
+-- Each table and column gets the comment that most open plants have. Call it when tables, people or mappings have changed.
+CREATE PROCEDURE pgdiode.sync_comments() LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp SET jit = off SET enable_nestloop = off AS $$
 DECLARE
   c record;
 BEGIN
+  DELETE FROM pgdiode.open_historians;
+  INSERT INTO pgdiode.open_historians
+    SELECT historian FROM pgdiode.peoples_roles WHERE plant_role IS NOT NULL
+    GROUP BY 1 HAVING sum(cardinality(people)) = (SELECT count(*) FROM pg_roles WHERE rolcanlogin AND NOT rolsuper);
   FOR c IN
     WITH tables AS MATERIALIZED (TABLE pgdiode.shown_tables)
     SELECT shown::regclass, attname, wanted
     FROM (SELECT DISTINCT ON (1, 2) shown, CASE WHEN note -> 1 = 'null' THEN 0 ELSE (numbers ->> (note ->> 1))::int END AS number,
                  pgdiode.text_of(note ->> 2, encoding) AS wanted
-          FROM pgdiode.plant_notes JOIN tables USING (schema_name, table_name) WHERE note ->> 0 = 'c'
-          ORDER BY 1, 2, plants DESC, note) w
+          FROM pgdiode.plant_notes JOIN tables USING (schema_name, table_name) WHERE note ->> 0 = 'c' AND open_plants > 0
+          ORDER BY 1, 2, open_plants DESC, note) w
          FULL JOIN (SELECT objoid, objsubid, description FROM pg_description
                     WHERE classoid = 'pg_class'::regclass AND objoid IN (SELECT shown FROM tables)) p (shown, number)
            USING (shown, number)

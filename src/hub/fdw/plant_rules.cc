@@ -61,6 +61,16 @@ bool MustWatch(Oid function) {
   return !is_visited && UnchosenSettings() != 0;
 }
 
+// A reader's view outlasts the key that it was grouped by. See notes.sql.
+void RequireKeysOfGroups(const Query& query) {
+  for (int i = 0; i < list_length(query.constraintDeps); ++i) {
+    if (SearchSysCacheExists1(CONSTROID, ObjectIdGetDatum(list_nth_oid(query.constraintDeps, i)))) continue;
+    ereport(ERROR, errcode(ERRCODE_GROUPING_ERROR),
+            errmsg("the GROUP BY of a view or a function rests on a primary key that has changed"),
+            errhint("Make it again, with all its columns in the GROUP BY."));
+  }
+}
+
 Findings CheckRules(Query* query) {
   List* tables = NIL;
   bool has_code = running_code > 0;
@@ -68,6 +78,7 @@ Findings CheckRules(Query* query) {
   VisitQuery(query, [&](Node* node, const QueryScope& /*scope*/) {
     if (IsA(node, RangeTblEntry) && IsPlantTable(*As<RangeTblEntry>(node)))
       tables = list_append_unique_oid(tables, As<RangeTblEntry>(node)->relid);
+    if (IsA(node, Query)) RequireKeysOfGroups(*As<Query>(node));
     reads_plants = reads_plants || tables != NIL || IsCallOfEach(node);
     has_code = has_code || CodeOf(FunctionUse::Of(node).function) != nullptr;
   });

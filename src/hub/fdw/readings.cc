@@ -135,6 +135,7 @@ void NoteFunction(ObjectAccessType access, Oid catalog, Oid object, int part, vo
   if (access == OAT_FUNCTION_EXECUTE && open_queries != nullptr && RunsQueries(object))
     open_queries->runs_queries = true;
   if (next_function_hook != nullptr) next_function_hook(access, catalog, object, part, argument);
+  if (access == OAT_FUNCTION_EXECUTE) NoteCallForSecondRun(object);
 }
 
 // Within a transaction, a client's query stays open after its last row until the client sends another. The

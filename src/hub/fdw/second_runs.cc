@@ -7,6 +7,7 @@
 
 extern "C" {
 #include <access/xact.h>
+#include <catalog/pg_proc.h>
 #include <executor/executor.h>
 #include <tcop/pquery.h>
 #include <utils/snapmgr.h>
@@ -16,6 +17,9 @@ namespace pgdiode::hub {
 namespace {
 
 constexpr int kMostRuns = 4;
+
+bool is_trying = false;
+bool has_lasting_effects = false;  // The try may have done what a rollback does not undo.
 
 // Tells the client nothing, not even the columns, until there is a row or the query has ended.
 struct LateReceiver {
@@ -65,6 +69,8 @@ ErrorData* TryCopy(QueryDesc& query, LateReceiver& receiver) {
   ErrorData* volatile error = nullptr;
   BeginInternalSubTransaction(nullptr);
   MemoryContextSwitchTo(caller);
+  is_trying = true;
+  has_lasting_effects = false;
   PG_TRY();
   RunCopy(query, receiver);
   ReleaseCurrentSubTransaction();
@@ -75,6 +81,7 @@ ErrorData* TryCopy(QueryDesc& query, LateReceiver& receiver) {
   FlushErrorState();
   RollbackAndReleaseCurrentSubTransaction();
   PG_END_TRY();
+  is_trying = false;
   MemoryContextSwitchTo(caller);
   CurrentResourceOwner = owner;
   return error;
@@ -93,13 +100,19 @@ bool MayRunAgain(const QueryDesc& query, ScanDirection direction, uint64 count) 
          (query.estate->es_top_eflags & (EXEC_FLAG_REWIND | EXEC_FLAG_BACKWARD)) == 0 && !IsInParallelMode();
 }
 
+// PostgreSQL asks for both marks on a function that uses a sequence or writes, and gives them by default.
+void NoteCallForSecondRun(Oid function) {
+  has_lasting_effects |= is_trying && func_volatile(function) == PROVOLATILE_VOLATILE &&
+                         func_parallel(function) == PROPARALLEL_UNSAFE;
+}
+
 void RunUntilItKeepsItsMoment(QueryDesc& query) {
   LateReceiver receiver{.query = &query};
   for (int run = 1;; ++run) {
     ErrorData* const error = TryCopy(query, receiver);
     if (error == nullptr) break;
-    if (receiver.started || run == kMostRuns || error->sqlerrcode != ERRCODE_T_R_SERIALIZATION_FAILURE ||
-        !ForgetLostMoment())
+    if (receiver.started || has_lasting_effects || run == kMostRuns ||
+        error->sqlerrcode != ERRCODE_T_R_SERIALIZATION_FAILURE || !ForgetLostMoment())
       ReThrowError(error);
   }
   receiver.Pass(nullptr);

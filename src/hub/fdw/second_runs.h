@@ -13,6 +13,9 @@ namespace pgdiode::hub {
 // Whether it is the client's own, and all of it is wanted at once. It must not have begun to run.
 bool MayRunAgain(const QueryDesc& query, ScanDirection direction, uint64 count);
 
+// Call it for each function that a query sets up. One whose effects may outlast a rollback ends the tries.
+void NoteCallForSecondRun(Oid function);
+
 // Takes the place of the run. Each try is a copy of the query, in a subtransaction.
 void RunUntilItKeepsItsMoment(QueryDesc& query);
 

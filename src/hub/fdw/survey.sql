@@ -106,9 +106,9 @@ CREATE FUNCTION pgdiode.keys_of_lacked_tables() RETURNS text[] LANGUAGE sql STAB
   GROUP BY schema_name, table_name HAVING count(*) < (SELECT count(*) FROM pgdiode.surveyed));
 
 -- A query of JSON arrays, each of a table's OID and then one of these:
---   'p', the columns of its primary key
+--   'p', the columns of its primary key, if all the table's rows obey that, as TimescaleDB's chunks do
 --   'f', the columns of a foreign key, and the schema, table and columns that they refer to
---   'c', a column or null, and the start of its comment, in hexadecimal, since it need not be valid text
+--   'c', a column or null, and the start of a comment that any role may read, in hexadecimal, since it need not be valid text
 CREATE FUNCTION pgdiode.notes_sql() RETURNS text LANGUAGE sql STABLE RETURN format('(%s) UNION ALL (%s)',
   pgdiode.unless_hidden_sql('pg_constraint', $$
     SELECT note FROM pg_constraint LEFT JOIN pg_class c ON c.oid = confrelid LEFT JOIN pg_namespace n ON n.oid = relnamespace,
@@ -118,13 +118,15 @@ CREATE FUNCTION pgdiode.notes_sql() RETURNS text LANGUAGE sql STABLE RETURN form
         nspname, relname,
         ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = confrelid AND attnum = ANY (confkey) ORDER BY array_position(confkey, attnum))
       ) AS text) note
-    WHERE conrelid >= 16384 AND conparentid = 0 AND (contype = 'p' AND NOT condeferrable OR contype = 'f')
-      AND octet_length(note) < 2000$$),
+    WHERE conrelid >= 16384 AND conparentid = 0 AND octet_length(note) < 2000
+      AND (contype = 'f' OR contype = 'p' AND NOT condeferrable AND conrelid NOT IN (
+             SELECT inhparent FROM pg_inherits JOIN pg_class heir ON heir.oid = inhrelid
+             WHERE NOT heir.relispartition AND heir.relname !~ '_[0-9]+_chunk$'))$$),
   pgdiode.unless_hidden_sql('pg_description', $$
     SELECT jsonb_build_array(objoid, 'c', attname, encode(convert_to(
       CASE WHEN octet_length(description) <= 800 THEN description ELSE left(description, 195) || '...' END, 'SQL_ASCII'), 'hex'))::text
     FROM pg_description LEFT JOIN pg_attribute ON attrelid = objoid AND attnum = objsubid
-    WHERE classoid = 'pg_class'::regclass AND objoid >= 16384$$));
+    WHERE classoid = 'pg_class'::regclass AND objoid >= 16384 AND has_table_privilege('public', 'pg_description', 'SELECT')$$));
 
 -- Gives each table and view as a row of pgdiode.plant_tables, in JSON. A domain counts as its base type.
 -- Rows with a family's key are those of pgdiode.plant_members. One more row, with neither, describes the database.

@@ -211,6 +211,7 @@ Result<> HubCatalog::Change(const Declarations& declared, const std::vector<SqlF
     files_needed |= TRY(Query(count)) != before;  // Views have gone with a table.
   } else if (declared != old) {
     TRY(Query("CALL pgdiode.derive_settings()"));  // The search path depends on the people and their roles.
+    TRY(Query("CALL pgdiode.sync_comments()"));
   }
   TRY(Query("CALL pgdiode.give_people_settings()"));
   if (files.empty() && !files_needed) next.files_due = false;

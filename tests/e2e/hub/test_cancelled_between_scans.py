@@ -11,6 +11,7 @@ from lab import wait_for
 pytestmark = needs_hub
 
 _RESCANS = "SELECT (SELECT sum(n) FROM tags WHERE id = g) FROM generate_series(1, 9) g"
+_TOTAL = "sum((SELECT sum(n) FROM tags WHERE id = g))"
 _HOLDERS = "SELECT pid FROM pg_locks WHERE relation = 'tags'::regclass"
 _AT_THE_GATE = "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND NOT granted"
 
@@ -58,22 +59,33 @@ def test_a_statement_fails_if_an_earlier_scan_would_now_give_other_rows(site, al
         alice.execute("FETCH sums")
 
 
-def test_a_statement_that_has_sent_no_row_outlasts_a_change_of_its_rows(site):
+def after_a_lost_moment(site, targets):
+    """The outcome of a statement whose first six scans have become void."""
     lab, hub = site
     change(lab, "UPDATE tags SET n = 1")
-    query = """SELECT sum((SELECT sum(n) FROM tags WHERE id = g)) FROM generate_series(1, 9) g
+    query = f"""SELECT {targets} FROM generate_series(1, 9) g
         WHERE g <> 7 OR pg_advisory_xact_lock(g)::text = ''"""
     with ThreadPoolExecutor(1) as pool, hub.session() as reader, hub.session() as gate:
+        reader.execute("CREATE TEMP SEQUENCE numbers")
         gate.execute("SELECT pg_advisory_lock(7)")
         answer = pool.submit(outcome, reader, query)
         wait_for(lambda: rows(gate, _AT_THE_GATE), "six scans", 120)
         change(lab, "UPDATE tags SET n = 2 WHERE id IN (1, 7)")
         cancel_by_replay(lab)
         gate.execute("SELECT pg_advisory_unlock(7)")
-        got = answer.result()
+        return answer.result()
+
+
+def test_a_statement_that_has_sent_no_row_outlasts_a_change_of_its_rows(site):
+    got = after_a_lost_moment(site, _TOTAL)
     right = got in ([(9,)], [(11,)])
     assert right or got.sqlstate == "40001", got
     promise(right, got)
+
+
+def test_a_statement_whose_effects_cannot_be_undone_is_not_run_again(site):
+    got = after_a_lost_moment(site, f"{_TOTAL}, min(nextval('numbers'))")
+    assert getattr(got, "sqlstate", got) == "40001"
 
 
 def test_a_cursor_of_a_table_pulls_only_its_first_rows_and_keeps_its_moment(site):

@@ -66,10 +66,12 @@ def test_tools_see_the_keys_that_all_plants_have(hub, labs, alice):
             ("tags", "id", "tag"),
         ]
 
-    with alice.transaction():
+    with alice.transaction(force_rollback=True):
         alice.execute("TABLE tags")  # So the table is set aside, and not dropped.
+        alice.execute("CREATE TEMP VIEW grouped AS SELECT name FROM tags GROUP BY historian, id")
         change(labs["north"], "ALTER TABLE tags ALTER id TYPE int8")
         hub.reload()
+        alice.execute("EXPLAIN TABLE grouped")  # The former table keeps its key.
     assert (rows(alice, _KEYS), rows(alice, _COMMENTS)) == (keys, comments)
 
     change(labs["south"], "ALTER TABLE tags DROP CONSTRAINT tags_pkey CASCADE")
@@ -95,6 +97,48 @@ def test_grouping_by_a_primary_key_gives_the_other_columns(hub, alice):
             compare([alice, plain], f"SELECT count(*) FROM ({_GROUPED.format(columns)}) g")
     with fails("42803", "must appear in the GROUP BY"):
         alice.execute("SELECT name FROM tags GROUP BY id")
+
+
+def test_a_key_that_some_rows_need_not_obey_is_not_shown(hub, labs, alice):
+    change(labs["north"], "CREATE TABLE old_tags () INHERITS (tags)")
+    change(
+        labs["south"],
+        """DROP TABLE IF EXISTS whole; CREATE TABLE whole (id int) PARTITION BY LIST (id);
+           ALTER TABLE whole ATTACH PARTITION notes DEFAULT;
+           CREATE TABLE _hyper_1_1_chunk () INHERITS (readings)""",
+    )
+    hub.reload()
+    hub.reload()  # Only once a plant lacks a table is it asked for a partition of that name.
+    assert rows(alice, _KEYS) == [("readings", "PRIMARY KEY (historian, tag, ts)")]
+
+
+def test_nothing_goes_on_grouping_by_a_key_that_a_plant_has_dropped(hub, labs, alice):
+    query = "SELECT name, count(*) FROM tags GROUP BY historian, id"
+    alice.execute(f"CREATE TEMP VIEW grouped AS {query}; PREPARE grouped AS {query}; EXECUTE grouped")
+    change(labs["south"], "ALTER TABLE tags DROP CONSTRAINT tags_pkey CASCADE")
+    hub.reload()
+    for stale in "EXECUTE grouped", "TABLE grouped":
+        with fails("42803", "GROUP BY"):
+            alice.execute(stale)
+
+
+def test_comments_come_only_from_plants_that_everybody_may_read_them_on(hub, labs, alice):
+    change(labs["south"], "COMMENT ON TABLE notes IS 'Only in the south'")
+    comments = "SELECT obj_description('tags'::regclass), obj_description('notes'::regclass)"
+    everywhere = {"for": ["alice"], "role": "reader"}
+    in_the_north = {"role": "reader", "historians": ["north"]}
+    hub.reload({"mapping": [everywhere, in_the_north]})
+    assert rows(alice, comments) == [("What is measured", "Only in the south")]
+    with hub.also(person=[hub.person("bob")]):
+        assert rows(alice, comments) == [("What is measured", None)]
+    change(
+        labs["south"], "REVOKE ALL ON pg_description FROM PUBLIC; GRANT SELECT ON pg_description TO reader"
+    )
+    try:
+        hub.reload()
+        assert rows(alice, comments) == [("What is measured", None)]
+    finally:
+        change(labs["south"], "GRANT SELECT ON pg_description TO PUBLIC")
 
 
 def test_a_driver_is_told_that_an_opaque_value_is_text(alice):
