@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "lake/parquet/file_reader.h"
+#include "tests/formats/fixture_set.h"
 #include "tests/formats/history_sample.h"
-#include "tests/testing/postgres_server.h"
 
 namespace pgdiode::history {
 namespace {
@@ -22,8 +22,8 @@ void ExpectSampleRows(const Path& path, Micros day, int64_t rows) {
 }
 
 TEST(HistoryFormat, Version1OpensWhole) {
-  const ScratchDirectory scratch;
-  const Config config{scratch.path() / "history", scratch.path() / "heads"};
+  const Path scratch = EmptyDirectory();
+  const Config config{scratch / "history", scratch / "heads"};
   const auto lock = LockToWrite(config.directory).value();
   const Path records = config.directory / kRecords / "readings";
   create_directory(records);
