@@ -6,8 +6,8 @@
 #include "link/spool/space_limit.h"
 #include "sender/copy_schedule.h"
 #include "sender/dispatcher.h"
-#include "sender/repairer.h"
 #include "sender/link_limits.h"
+#include "sender/repairer.h"
 
 namespace pgdiode {
 namespace {
