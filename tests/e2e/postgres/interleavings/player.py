@@ -33,8 +33,8 @@ def _soon(condition: Callable[[], object], what: str) -> None:
 class Session:
     """A connection whose statement can be left waiting. After an error it runs no more."""
 
-    def __init__(self, dsn: str) -> None:
-        options = "-c search_path=s"
+    def __init__(self, dsn: str, search_path: str = "s") -> None:
+        options = f"-c search_path={search_path}"
         self._connection = psycopg.connect(dsn, autocommit=True, dbname=DATABASE, options=options)
         self._connection.add_notice_handler(self._note)
         self._libpq = self._connection.pgconn
@@ -115,7 +115,7 @@ class Server:
     def __init__(self, dsn: str, director_dsn: str) -> None:
         self._dsn = dsn
         self.director = Session(director_dsn)  # It holds the readers at their pauses, and sees who waits.
-        self._poller = Session(dsn)
+        self._poller = self._new_poller()
         self._sessions: list[Session] = []
         self._begun: dict[Session, Reader] = {}  # Those that have yet to finish.
         self._seated: dict[Session, Reader] = {}
@@ -123,6 +123,10 @@ class Server:
     def close(self) -> None:
         for session in (self.director, self._poller, *self._sessions):
             session.close()
+
+    def _new_poller(self) -> Session:
+        """On any PostgreSQL, a query can fail if a schema of its search path is being dropped."""
+        return Session(self._dsn, search_path="pg_catalog")
 
     def has_replayed(self, lsn: str) -> bool:
         """Replay may cancel this query too."""
@@ -132,7 +136,7 @@ class Server:
             return self._poller.answers == ["t"]
         assert self._poller.answers[-1] == CONFLICT or self._poller.closed, self._poller.error
         self._poller.close()
-        self._poller = Session(self._dsn)
+        self._poller = self._new_poller()
         return False
 
     def blockers(self, session: Session, others: Sequence[Session] | None = None) -> list[int]:
