@@ -1,10 +1,11 @@
 """Which readers may hold up a plant's change, and when they are ended for it."""
 
 import threading
+from contextlib import closing
 
 import pytest
 from hub_tools import change, hub_over, outcome, waiting_query
-from steps import ask, repeating, within
+from steps import ask, ended, repeating, within
 from verdict import promise
 
 from lab import Options, wait_for
@@ -68,6 +69,16 @@ def test_a_query_of_a_table_holds_up_no_change_of_it_and_keeps_its_answer(lab, h
             gate.execute("SELECT pg_advisory_unlock(78)")
             assert answer.result(60) == [(10000,), (10000,)]
     wait_for(lambda: not hub.admin.sql("TABLE pgdiode.set_aside"), "the former table to go", interval=0.2)
+
+
+def test_an_idle_transaction_that_holds_up_the_files_is_ended(lab, hub):
+    (hub.sql_dir / "shared.sql").write_text("CREATE TABLE copied (LIKE readings)")
+    hub.reload()
+    with closing(hub.session()) as idle:
+        idle.execute("BEGIN; TABLE copied")
+        change(lab, "ALTER TABLE readings ADD note text")
+        assert within(60, lambda: hub.sql("SELECT count(note) FROM copied"), 0.5)
+        assert ended(idle)
 
 
 @pytest.mark.long
