@@ -71,6 +71,7 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [Slots on standbys](slots-on-standbys.md)
 - [A slot keeps WAL that has had no repair](the-slot-keeps-unrepaired-wal.md)
 - [A quiet receiver and mirror](a-quiet-receiver-and-mirror.md)
+- [A link without locks, and a sender that sleeps](a-link-without-locks.md)
 - [A receiver borrows room](a-receiver-borrows-room.md)
 
 ## Lag
