@@ -163,10 +163,14 @@ class PlainWriter {
   // In single-user mode no background job can change a row. The server recovers before it opens a database,
   // and shuts down cleanly even if the plant has dropped the one that is named.
   // Returns the superusers who may log in, as far as it can tell.
+  //
+  // The WAL will not say that the maps were removed, so a standby that followed it would keep bits that
+  // nobody clears. At wal_level = minimal, the new timeline begins with a record that no standby passes.
   Result<std::set<std::string>> Recover(const Path& postgres) const {
-    const Result<std::string> ran = RunProgram({"/bin/sh", "-c", R"(echo "$0" | "$@")", kListSuperusers,
-                                                postgres, "--single", "-D", out_, "template1"},
-                                               root_, out_);
+    const Result<std::string> ran =
+        RunProgram({"/bin/sh", "-c", R"(echo "$0" | "$@")", kListSuperusers, postgres, "--single", "-D", out_,
+                    "--wal-level=minimal", "--max-wal-senders=0", "template1"},
+                   root_, out_);
     const ControlFile control = TRY(ReadControlFile(out_));
     if (control.in_recovery || control.unstarted_copy || control.redo < plan_.stop)
       return Fail("PostgreSQL did not complete the recovery: " + (ran ? *ran : ran.error().message));

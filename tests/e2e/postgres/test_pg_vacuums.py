@@ -1,9 +1,11 @@
 """A vacuum that only marks pages all-visible changes a mirror's visibility maps, and none of its tables."""
 
+import shutil
+
 import pytest
 from files_tools import DAMAGE, builds, file_of, kill, make_visible, settle
-from kits.vaults import take_snapshot
-from plant_tools import assert_mirrored, wait_for_answer
+from kits.vaults import spans, take_snapshot, wait_until_stored
+from plant_tools import PATIENCE, assert_mirrored, assert_reseed_cures, start, wait_for_answer
 from restore_tools import KEEPS_PAST, stock_server, wait_until_kept
 from story import LOSSLESS, commit, wait_for_copy
 
@@ -70,3 +72,39 @@ def test_index_only_scans_are_right_on_the_mirror_and_on_a_primary_that_is_resto
     wait_for_answer(mirror, "SELECT count(*) FROM t WHERE n > 0", right[0])
     assert_mirrored(h)
     assert builds(mirror) == 1 and DAMAGE not in mirror.log() and "all-visible" not in mirror.log()
+
+
+def test_no_mirror_keeps_its_maps_for_a_restored_primary_that_takes_the_plants_place(start_lab):
+    """That primary lacks the flags by which it would log that a bit must be cleared."""
+    h = start_lab(
+        config=KEEPS_PAST,
+        diode_args=LOSSLESS,
+        checksums=False,
+        primary_settings={"checkpoint_timeout": "1h", "autovacuum": "off"},
+    ).historian
+    primary, mirror = h.primary, h.mirrors[0]
+    wait_for_copy(h)
+    wait_until_kept(h)
+    primary.sql("CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 20000)")
+    make_visible(h, "t")
+    take_snapshot(h)
+    wait_until_stored(h)
+    h.sender.stop()
+    primary.kill()
+
+    out, end = primary.site.home / "out", spans(mirror)[-1][-1]
+    mirror.run("restore", f"--at={end >> 32:X}/{end & 0xFFFFFFFF:X}", f"--out={out}")
+    for name in ("postgresql.conf", "pg_hba.conf"):
+        shutil.copy(primary.data_dir / name, out)
+    shutil.rmtree(primary.data_dir)
+    out.rename(primary.data_dir)
+    start(primary)
+    h.sender.start()
+    primary.sql(CHANGES)
+    # It is a fork if the mirror had WAL after that commit.
+    status = mirror.wait_for_state("halted", timeout=PATIENCE)
+    assert status["cause"] in ("replay", "fork")
+
+    h.sender.run("resend", "--copy")
+    assert_reseed_cures(h)
+    assert by_index_alone(mirror)[0] == by_index_alone(primary)[0]
