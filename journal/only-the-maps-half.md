@@ -22,6 +22,8 @@ Both scans that test `PD_ALL_VISIBLE` also require a snapshot that was not taken
 | Question | Options | Chosen |
 |---|---|---|
 | `restore --out` makes a primary, which never clears a bit whose page lacks the flag. Without a cure the test counted 19,976 rows for 15,585 | Leave the maps out of the snapshot; set each flag from its map; remove the maps after the recovery | The last. The first fails, since the WAL brings a map's page whole with 32,000 pages' bits. The second writes the database twice, and would turn a wrong bit into wrong sequential scans. The vacuum that follows also mends the free space maps |
+| That primary takes the plant's place, and a mirror follows it with its own maps. It counted 20,000 rows for 17,143 | Log the removal of each map; give the cluster a new identifier; recover at `wal_level = minimal` | The last, since mirrors and stock standbys already stop at that record. The first needs `pg_visibility` and a transaction in every database, and the second an edit of `pg_control` and the WAL |
+| `restore --out` of 0.5.1 reads a copy of a later vault, and keeps the maps. The counts were the same | Warn in the manual; raise the snapshots' version | The version |
 | Pages that 0.5.1 has stamped | Accept either LSN; forget the tag of a vacuumed page; switch at a saved position | The position. The others would let a stale page pass once it was vacuumed |
 | A patch gave each page the plant's flag | Keep that; give the page map the plant's marks | The marks. Otherwise a patch would write every page that had been vacuumed since the first copy, while the mirror is closed |
 | A mirror of 0.5.1 asks for a copy | Set the flags and predict its stamps; refuse | Refuse. The first is code for old programs alone, and a mistake in it is a wrong answer from that mirror's vault |

@@ -250,6 +250,15 @@ TEST(PageMapFormat, Version1) {
   EXPECT_TRUE(manifest.blocks().Check());
 }
 
+TEST(PageMapFormat, Version2) {
+  MemoryDisk disk;
+  const std::string content = RealDisk().ReadFile(Path(PGDIODE_FIXTURES) / "version-2.pagemap").value();
+  ASSERT_TRUE(disk.MakeDirectories("/pgdata") && disk.ReplaceFile("/pgdata/pgdiode.pagemap", content));
+  const Manifest manifest = PageMapFile(disk, "/pgdata").Load().value();
+  EXPECT_EQ(std::tie(manifest.head().position, manifest.head().map_only_after), std::tuple(300U, 250U));
+  EXPECT_EQ(manifest.Find("base/1/2")->tags[1000], TagOfLsn(200));
+}
+
 TEST_P(Formats, Export) {
   ExportReader reader = ExportReader::Open(RealDisk(), root / "log.export", "h1",
                                            KeyFile::Read(receiver.keys.file)->export_keys())

@@ -6,8 +6,9 @@
 
 namespace pgdiode::vault {
 
-// Of a `.snapshot` file. All other files have version 1.
-inline constexpr uint8_t kFormatVersion = 2;
+// Of a `.snapshot` file. All other files have version 1. Version 3 has the layout of 2, but its tables may
+// lack PD_ALL_VISIBLE, of which an earlier release would restore a primary with wrong index-only scans.
+inline constexpr uint8_t kFormatVersion = 3;
 inline constexpr uint32_t kFirstBlock = 49;  // The offset after the header.
 
 enum class Compression : uint8_t { kNone, kZstd };
