@@ -48,6 +48,21 @@ A restart misses its target of 0.3 s. The process starts in 0.06 s, connects by 
 and beacons come every 0.2 s. That wait is what tells a restart from a clone with the primary's memory during a burst of 0.3 s, so we left it. A faster first few beacons would also
 shorten the ten for which a new life must be heard alone. A signed farewell would spare a clean restart the wait, and was not built.
 
+## Stalls during a base copy
+
+Under ThreadSanitizer on a crowded machine, two senders took the work from each other every five seconds, and each began the first copy again. A sender gives way when its stream has been silent
+for 1.1 s while the other's has not. A copy can take hours, so one such stall an hour is enough to keep it from ever ending.
+
+To repeat it, we stopped the working sender's walsender for 1.5 s after every 6 s, during a copy that needs about 12 s. In 106 s the pair began 14 copies and finished none.
+
+| Option | Verdict |
+|---|---|
+| Never give way for a silence during a copy | A frozen stream would cost the live mirrors 10 s in place of 1.6 s, during every copy |
+| Let the spare go on with the other's copy | It does not hold that copy, and cannot repair it |
+| Give up one copy for a short silence, and then wait 10 s | Chosen. One fault costs what it did, and a pair loses two copies at most. After 10 s a sender gives its stream up anyway |
+
+A sender whose whole process stands still for 1.5 s loses its place on the plant's roster, and its copy with it, every time. The other cannot tell that from a loss of power.
+
 ## Two fibres
 
 A transmitter for each fibre could use unequal rates, and send different repair on each. It would also double the sender's coding, and a slow fibre could not carry the log alone anyway.

@@ -12,6 +12,9 @@ constexpr Duration kFirstYieldAfter = 10s;
 // The silence of its stream counts towards that time, once the other has heard the primary alone for this
 // long. After a stall of the plant, either may be the first to hear it again.
 constexpr Duration kHeardAloneFor = 250ms;
+// To give way is to give up a copy. Two busy machines whose streams each stall more often than a copy takes
+// would never finish one, so each does that only once for a silence shorter than this.
+constexpr Duration kSilenceInCopy = 10s;
 // For this long, no beacon is better than one without a primary, which makes every mirror stale.
 constexpr Duration kHush = 600ms;
 // A spare that has lost the plant for this long cannot count on the other sender, which may have died with
@@ -162,6 +165,19 @@ void Duty::Compare(const SenderNotice* other, Instant now) {
   }
 }
 
+bool Duty::GivesWay(int its_rank, Instant now) {
+  if (rank_ > 0) yield_at_ = std::min(rank_ < its_rank ? yield_at_ : Instant::max(), now + kYieldAfter);
+  if (!silent_ || its_rank < Rank(true, false)) heard_alike_at_ = now;
+  const Duration waited = now - heard_alike_at_ >= kHeardAloneFor ? kReadySilence - kInterval : 0s;
+  if (!leads_ || rank_ >= its_rank || now + waited < yield_at_) return false;
+  const auto [copy, last_copy, heard] = sender_.yard().board.With([](const Board& board) {
+    return std::tuple(board.copy.run, board.ledger.last_copy, board.plant_heard);
+  });
+  if (copy == 0 || !silent_) return true;
+  const bool again = std::exchange(gave_up_copy_after_, last_copy) == last_copy;
+  return !again || now - heard >= kSilenceInCopy || !way_out_ || !sender_.DiskAnswers(now);
+}
+
 Instant Duty::Take(const Roster::Reading& reading, Instant asked, Instant now) {
   const std::lock_guard lock(mutex_);
   read_at_ = now;
@@ -176,10 +192,7 @@ Instant Duty::Take(const Roster::Reading& reading, Instant asked, Instant now) {
   if (other && MatchKey(*other, sender_.yard().signer) != KeyMatch::kSame)
     missed += std::string(": ") + kOtherKey;
   sender_.troubles().Set("spare", leads_ && now - backed_at_ > kMissedAfter ? missed : "");
-  if (rank_ > 0) yield_at_ = std::min(rank_ < its_rank ? yield_at_ : Instant::max(), now + kYieldAfter);
-  if (!silent_ || its_rank < Rank(true, false)) heard_alike_at_ = now;
-  const Duration waited = now - heard_alike_at_ >= kHeardAloneFor ? kReadySilence - kInterval : 0s;
-  const bool yields = leads_ && rank_ < its_rank && now + waited >= yield_at_;
+  const bool yields = GivesWay(its_rank, now);
   if (yields) spdlog::info("this sender gives way: {}", unfitness_ ? unfitness_->reason : "it cannot ship");
   // A place only ever moves back. If the numbers run out, those of the sessions give the order.
   if (!place_ || yields) {

@@ -65,6 +65,7 @@ class Duty {
   void Compare(const SenderNotice* other, Instant now);
   bool Counts(const SenderNotice& other) const;
   void Chase(std::optional<Lsn> goal, Lsn sent, Instant now);
+  bool GivesWay(int its_rank, Instant now);
   Instant Lead(Instant asked, Instant now);
   void Follow(const SenderNotice& first, Instant now);
   void BeginTerm(bool spare);
@@ -88,6 +89,8 @@ class Duty {
   Instant backed_at_;  // When another sender was last ready.
   // When the other last had no better stream.
   Instant heard_alike_at_;
+  // The last copy that had been sent when it last gave one up for a silent stream.
+  std::optional<RunId> gave_up_copy_after_;
   RunId announced_ = 0;
   RunId ready_run_ = 0;  // The last that was seen ready.
   int rank_ = 0;         // Of its last notice.

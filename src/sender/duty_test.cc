@@ -181,6 +181,31 @@ TEST_F(DutyTest, AShortSilenceOrOneThatBothHearChangesNoRoles) {
   }
 }
 
+TEST_F(DutyTest, EachSenderGivesUpACopyForAShortSilenceOnlyOnce) {
+  // Its stream stalls while it sends a copy. Returns whether it keeps the work.
+  const auto outlasts = [&](Machine& m, Duration silence) {
+    EXPECT_TRUE(Works(m));
+    m.sender->yard().board.With([](Board& board) { board.copy.run = 1; });
+    m.stream_frozen = true;
+    Run(silence);
+    m.stream_frozen = false;
+    Run(5s);
+    m.sender->yard().board.With([](Board& board) { board.copy = {}; });
+    return Works(m);
+  };
+  ASSERT_FALSE(outlasts(a, 2s));
+  ASSERT_FALSE(outlasts(b, 2s));
+  ASSERT_TRUE(outlasts(a, 2s));
+  ASSERT_TRUE(outlasts(a, 9s));
+  ASSERT_FALSE(outlasts(a, 12s));
+
+  b.sender->yard().board.With([](Board& board) { board.ledger.last_copy = 2; });
+  EXPECT_FALSE(outlasts(b, 2s)) << "a copy has been sent since it gave one up";
+  a.stream_frozen = true;
+  Run(2s);
+  EXPECT_TRUE(Works(b)) << "the other was sending no copy";
+}
+
 TEST_F(DutyTest, ASenderThatHasSkippedWalGivesWayToOneThatHoldsIt) {
   for (const bool empty_disk : {false, true}) {
     auto [current, away] = Works(a) ? std::tie(a, b) : std::tie(b, a);
