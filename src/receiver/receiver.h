@@ -199,6 +199,7 @@ class Receiver {
   Signal frames_stored_;
   Signal beacons_heard_;
   std::atomic<RunId> plants_run_ = 0;  // By the latest beacon.
+  mutable std::atomic<bool> fetches_linger_ = false;
   std::atomic<bool> disk_failed_ = false;
   SpaceLimit space_;
   std::atomic<uint64_t> senders_quota_ = 0;

@@ -62,7 +62,7 @@ void Receiver::AnnounceBeacon(std::unique_lock<std::mutex>& lock) {
   const bool other_run = plants_run_.exchange(run) != run;
   lock.unlock();
   beacons_heard_.Notify();
-  if (other_run) frames_stored_.Notify();  // See IsAtEnd().
+  if (other_run && fetches_linger_) frames_stored_.Notify();  // See IsAtEnd().
 }
 
 void Receiver::TakePacket(const Packet& packet, Instant at, WallTime wall, Counters& counted) {

@@ -103,6 +103,7 @@ Result<std::vector<Frame>> Receiver::Fetch(const FetchRequest& request, Spool::C
 }
 
 bool Receiver::IsAtEnd(RunId run, uint64_t position) const {
+  fetches_linger_ = true;  // First, so that a change of run is either seen here or announced.
   if (run != plants_run_) return false;
   const Intervals held = spool_->Held(run);
   return !held.empty() && held.rbegin()->upper() == position;
