@@ -4,6 +4,7 @@
 #include "mirror/halts.h"
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
+#include "past/keeper/wal_in_repair.h"
 #include "past/vault/period_wal.h"
 #include "pgformat/inventory.h"
 #include "standby/process/pgdata.h"
@@ -15,6 +16,8 @@ constexpr Duration kStep = 1s;
 // WAL that the sender cannot repair is given up soon only if every receiver says that it lacks it.
 constexpr Duration kPatience = 3s, kPatienceWithSilentReceivers = 10min;
 constexpr const char* kAfterGapOrFork = "a gap or a fork follows the last one";
+
+std::string WaitsForRepair(Lsn until) { return "it waits for the repair of WAL before " + FormatLsn(until); }
 
 bool Follows(const Branch& branch, RunId run) {
   return std::ranges::count(branch.legs, run, &Branch::Leg::run) > 0;
@@ -128,6 +131,14 @@ bool VaultRecorder::IsOnItsWay(const Outlook& outlook) const {
   return reach > from && intersects(coming, Interval(from, reach));
 }
 
+bool VaultRecorder::AwaitsRepair(Outlook outlook, Lsn until) const {
+  if (!writer_) return false;
+  // A sender with no primary goes on repairing, but does not say what.
+  if (outlook.heard && !outlook.heard->beacon.plant) outlook.heard = last_streaming_;
+  const LastPeriod last{TimeOfFirstFrame(writer_->period()).value_or(WallTime()), writer_->end()};
+  return IsInRepair(outlook, sender_runs_, last, until, Now());
+}
+
 bool VaultRecorder::GivesUp(const Outlook& outlook) {
   if (IsOnItsWay(outlook)) {
     missing_since_.reset();
@@ -139,7 +150,10 @@ bool VaultRecorder::GivesUp(const Outlook& outlook) {
 }
 
 Result<bool> VaultRecorder::Step(const Outlook& outlook, const vault::KeeperTime& now) {
-  if (outlook.heard && outlook.heard->beacon.plant) sender_runs_.Note(outlook.heard->beacon);
+  if (outlook.heard && outlook.heard->beacon.plant) {
+    last_streaming_ = outlook.heard;
+    sender_runs_.Note(outlook.heard->beacon);
+  }
   if (writer_ && !store_.disk->Exists(writer_->period().PathOf("")))
     TRY(Written(Fail("its last period has been removed")));
   const bool busy = !attached_ && TRY(Attach(outlook, now));
@@ -183,6 +197,7 @@ Result<bool> VaultRecorder::FollowPlant(const Outlook& outlook, const vault::Kee
     TRY(CheckForGap(outlook));
     return false;
   }
+  if (AwaitsRepair(outlook, beginning->start)) return Fail(WaitsForRepair(beginning->start));
   if ((IsOnItsWay(outlook) || !HasAllThatIsHeld(outlook)) && !GivesUp(outlook)) return false;
   TRY(BeginPeriod(beginning, now, kAfterGapOrFork));
   return true;
@@ -193,7 +208,8 @@ Result<> VaultRecorder::CheckForGap(const Outlook& outlook) {
   const RunSummary* log = outlook.heard ? outlook.catalog.Find(outlook.heard->beacon.run) : nullptr;
   if (log == nullptr) return {};
   const Intervals later = log->held - Interval(0, writer_->end());
-  if (later.empty() || Holds(later, writer_->end()) || !GivesUp(outlook)) return {};
+  if (later.empty() || Holds(later, writer_->end())) return {};
+  if (AwaitsRepair(outlook, later.begin()->lower()) || !GivesUp(outlook)) return {};
   const std::string from = FormatLsn(writer_->end());
   const std::string to = FormatLsn(later.begin()->lower());
   return Fail(
@@ -279,7 +295,9 @@ Result<bool> VaultRecorder::Attach(const Outlook& outlook, const vault::KeeperTi
   const auto begin = [&](std::string_view why) -> Result<bool> {
     if (!replica_.admitting()) return false;
     const uint32_t last = writer_ ? writer_->period().number() : 0;
-    TRY(BeginPeriod(TRY(FindBeginning(outlook, 0)), now, why));
+    const std::optional<Beginning> beginning = TRY(FindBeginning(outlook, 0));
+    if (beginning && AwaitsRepair(outlook, beginning->start)) return Fail(WaitsForRepair(beginning->start));
+    TRY(BeginPeriod(beginning, now, why));
     return writer_ && writer_->period().number() != last;
   };
   ahead_ = false;

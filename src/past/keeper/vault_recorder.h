@@ -58,8 +58,10 @@ class VaultRecorder {
   Result<> CheckForGap(const Outlook& outlook);
   // Whether no receiver that is silent can have more of the period.
   bool HasAllThatIsHeld(const Outlook& outlook) const;
-  // Whether the sender may yet give the receivers more of the WAL that follows the period.
+  // Whether the sender may yet give the receivers more of the database's WAL that follows the period.
   bool IsOnItsWay(const Outlook& outlook) const;
+  // The same for the WAL of the plant's present history, which a period that began at `until` would give up.
+  bool AwaitsRepair(Outlook outlook, Lsn until) const;
   // For WAL that could not be fetched: whether to stop waiting for it.
   bool GivesUp(const Outlook& outlook);
   // Drops the writer if `outcome` is its failure.
@@ -79,6 +81,7 @@ class VaultRecorder {
   std::optional<Instant> missing_since_;
   std::set<RunId> placed_;  // Copies that have a period, and so begin no other.
   SenderRuns sender_runs_;
+  std::optional<HeardBeacon> last_streaming_;
   std::optional<Beacon> beacon_;  // Whose WAL has not all been copied yet.
 };
 

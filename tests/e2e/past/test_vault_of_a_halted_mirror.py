@@ -39,6 +39,53 @@ def outlast_the_receiver(h):
         wait_for(lambda: used_bytes(waiting) > stored + 3e6, "the mirror to store that", PATIENCE)
 
 
+def fork_with_a_slow_copy(h):
+    _, backup = store_wal_after_a_backup(h)
+    h.sender.stop()
+    h.sender.configure({"copy.max_mb_per_s": 1})
+    h.sender.start()
+    fork(h, backup)
+
+
+def restart_with_fast_copies(h, settings=None):
+    h.sender.stop()
+    h.sender.configure({"copy.max_mb_per_s": 200, **(settings or {})})
+    h.sender.start()
+
+
+def export_a_copy(h):
+    disk = h.sender.home / "disk"
+    disk.mkdir()
+    h.sender.site.hand_over(disk)
+    h.sender.run("export", "--copy", "--out", disk)
+    return disk
+
+
+def has_shipped(status, lsn):
+    return lsn_number((status.get("plant") or {}).get("shipped_lsn") or "0/0") >= lsn
+
+
+def wait_until_sent(h):
+    written = lsn_number(h.primary.lsn())
+    h.sender.wait_until(
+        lambda status: has_shipped(status, written) and status["link"]["backlog_bytes"] == 0,
+        "send that WAL",
+        PATIENCE,
+    )
+
+
+def wait_until_heard(h, since):
+    """Until the receiver has all WAL from `since` on, and a beacon that tells of it."""
+    written = lsn_number(h.primary.lsn())
+    commit(h)
+
+    def heard(status):
+        start, end = map(lsn_number, status["spool"]["wal"][-1])
+        return start <= since and end > written and has_shipped(status, written)
+
+    h.receivers[0].wait_until(heard, "hear of that WAL", PATIENCE)
+
+
 def assert_kept(h, moments):
     mirror = h.mirrors[0]
     wait_for(lambda: serving(mirror), "the mirror to be live", PATIENCE)
@@ -75,25 +122,51 @@ def test_after_a_fork_until_a_copy_comes_on_disks_that_the_receiver_only_passes_
     for _ in range(4):
         write(h, 8)
         h.sync()
-    _, backup = store_wal_after_a_backup(h)
-    h.sender.stop()
-    h.sender.configure({"copy.max_mb_per_s": 1})
-    h.sender.start()
-    fork(h, backup)
+    fork_with_a_slow_copy(h)
     note(h, moments)
     outlast_the_receiver(h)
 
     h.proxy.cut()
-    h.sender.stop()
-    h.sender.configure({"copy.max_mb_per_s": 200})
-    h.sender.start()
-    disk = h.sender.home / "disk"
-    disk.mkdir()
-    h.sender.site.hand_over(disk)
-    h.sender.run("export", "--copy", "--out", disk)
+    restart_with_fast_copies(h)
+    disk = export_a_copy(h)
     h.proxy.mend()
     note(h, moments)
     mirror.run("reseed")
     assert "Imported all" in h.receivers[0].run("import", disk).stdout
     assert_kept(h, moments)
     assert periods(mirror)[1]["signed_copies"]
+
+
+def test_after_a_fork_whose_wal_is_repaired_later_than_a_copy_comes_on_disks(new_lab):
+    """The link is too thin to repair the first cut before the second."""
+    lab = new_lab(FOR_READERS, config=KEEPS_PAST, diode_args=LOSSLESS)
+    h, mirror, receiver, moments = lab.historian, lab.historian.mirrors[0], lab.historian.receivers[0], {}
+    commit(h)
+    bring_up(lab)
+    fork_with_a_slow_copy(h)
+    note(h, moments)
+    h.proxy.cut()
+    noise(h, 8)
+    restart_with_fast_copies(h, {"link.rate_mbit": 20})
+    wait_until_sent(h)
+    h.proxy.mend()
+    since = lsn_number(h.primary.lsn())
+    disk = export_a_copy(h)
+    wait_until_heard(h, since)
+    h.proxy.cut()
+
+    assert "Imported all" in receiver.run("import", disk).stdout
+    # A mirror that was judging the new run at the cut is not halted, and its vault looks for no copy.
+    wait_for(
+        lambda: (
+            any(words in mirror.log() for words in ("waits for the repair", "period 2 of the vault begins"))
+            or mirror.status().get("state") != "halted"
+        ),
+        "the vault to find the copy",
+        PATIENCE,
+    )
+    mirror.run("reseed")
+    restart_with_fast_copies(h, {"link.rate_mbit": 200})
+    wait_until_sent(h)
+    h.proxy.mend()
+    assert_kept(h, moments)
