@@ -287,17 +287,30 @@ class ReceiverHost {
 
  private:
   Result<std::shared_ptr<Intake>> IntakeAt(const Endpoint& listen, bool may_be_absent) {
-    const std::lock_guard lock(mutex_);
-    if (std::shared_ptr<Intake> open = intakes_[listen.Text()].lock()) return open;
+    const std::string address = listen.Text();
+    std::unique_lock lock(mutex_);
+    // One that has lost its last historian has the port until it is closed.
+    for (; intakes_.contains(address); closed_.wait(lock)) {
+      if (std::shared_ptr<Intake> open = intakes_[address].lock()) return open;
+    }
     UdpInlet inlet = TRY(UdpInlet::Open(listen, may_be_absent));
     if (const auto ample = UdpInlet::Suffices(inlet.buffer_bytes()); !ample)
       spdlog::warn("{}", ample.error().Text());
-    auto intake = std::make_shared<Intake>(std::move(inlet));
-    intakes_[listen.Text()] = intake;
+    std::shared_ptr<Intake> intake(new Intake(std::move(inlet)),
+                                   [this, address](Intake* unused) { Close(address, unused); });
+    intakes_[address] = intake;
     return intake;
   }
 
+  void Close(const std::string& address, Intake* intake) {
+    std::default_delete<Intake>()(intake);
+    const std::lock_guard lock(mutex_);
+    intakes_.erase(address);
+    closed_.notify_all();
+  }
+
   std::mutex mutex_;
+  std::condition_variable closed_;
   std::map<std::string, std::weak_ptr<Intake>> intakes_;
   Turnstile solving_{kSolvers, kLongestSolve};
 };
