@@ -186,6 +186,7 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [History by days](history-by-days.md)
 - [History in SQL](history-in-sql.md)
 - [The past through a hub](the-past-through-a-hub.md)
+- [A vault waits for repair after a fork](a-vault-waits-for-repair-after-a-fork.md)
 
 ## Running a site
 

@@ -9,7 +9,7 @@ namespace {
 
 // An image is applied, since it needs no read and later records rely on it. The mirror's WalTracer has the
 // same rule.
-bool SetsOnlyMapBit(const XLogRecord& header, const DecodedBkpBlock* blocks, XLogRecPtr end) {
+bool LeavesPageAlone(const XLogRecord& header, const DecodedBkpBlock* blocks, XLogRecPtr end) {
   if (header.xl_rmid != RM_HEAP2_ID || (header.xl_info & XLOG_HEAP_OPMASK) != XLOG_HEAP2_VISIBLE)
     return false;
   const PageLedger* const ledger = LedgerOfMirror();
@@ -21,12 +21,12 @@ bool SetsOnlyMapBit(const XLogRecord& header, const DecodedBkpBlock* blocks, XLo
 
 #if PG_VERSION_NUM >= 150000
 bool SetsOnlyMapBit(const DecodedXLogRecord& record) {
-  return SetsOnlyMapBit(record.header, record.blocks, record.next_lsn);
+  return LeavesPageAlone(record.header, record.blocks, record.next_lsn);
 }
 bool SetsOnlyMapBit(XLogReaderState* reader) { return SetsOnlyMapBit(*reader->record); }
 #else
 bool SetsOnlyMapBit(XLogReaderState* reader) {
-  return SetsOnlyMapBit(*reader->decoded_record, reader->blocks, reader->EndRecPtr);
+  return LeavesPageAlone(*reader->decoded_record, reader->blocks, reader->EndRecPtr);
 }
 #endif
 

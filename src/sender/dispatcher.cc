@@ -264,10 +264,11 @@ size_t Dispatcher::Seal(const Packet& packet, std::atomic<uint64_t>& wire_bytes,
 }
 
 size_t Dispatcher::EmitUrgent(Datagrams& out) {
-  WaveBlock& block = beacon_ ? *std::exchange(beacon_, nullptr) : *express_.Pop();
+  WaveBlock* const block = beacon_ ? std::exchange(beacon_, nullptr) : express_.Pop();
+  if (block == nullptr) return 0;
   const size_t bytes =
-      Seal({block.type, block.range, block.first_id, block.payload}, hatch_.sent.urgent_bytes, out);
-  Return(block);
+      Seal({block->type, block->range, block->first_id, block->payload}, hatch_.sent.urgent_bytes, out);
+  Return(*block);
   return bytes;
 }
 

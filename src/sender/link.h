@@ -1,6 +1,6 @@
 #pragma once
 
-#include <ranges>
+#include <boost/range/adaptor/indirected.hpp>
 
 #include "sender/transmitter.h"
 
@@ -62,9 +62,7 @@ class Link {
   class Pass;
 
   void Change(const std::function<void(Crew&)>& change);
-  auto members() const {
-    return crew_->members | std::views::transform([](const auto& member) -> Member& { return *member; });
-  }
+  auto members() const { return boost::adaptors::indirect(crew_->members); }
   uint32_t RoomForEarlyWaves() const;
   void Weigh();
   double Attainable(const Member& member, double capacity, double weights) const;

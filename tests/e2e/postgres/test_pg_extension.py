@@ -101,10 +101,13 @@ def test_it_notices_a_server_whose_structures_differ_from_its_headers(create_lab
         (changed / name).parent.mkdir(parents=True)
         (changed / name).write_text((headers / name).read_text().replace(before, f"long added; {before}"))
     (changed / "xlocale.h").write_text("#include <locale.h>")
-    sources = [*CHECKOUT.glob("src/pgext/*.cc"), *CHECKOUT.glob("src/pgext/replay/*.cc")]
+    patterns = "pgext/*.cc", "pgext/history/*.cc", "pgext/replay/*.cc"
+    sources = [path for pattern in patterns for path in sorted(CHECKOUT.glob(f"src/{pattern}"))]
     library = primary.home / "misfit.so"
     includes = [f"-I{path}" for path in (CHECKOUT / "src", changed, headers)]
     options = ["-std=c++20", "-w", "-fno-exceptions", "-shared", "-fPIC", "-xc++", "-", "-o", library]
+    wrapped = "crc32_z", "ZSTD_getFrameContentSize", "ZSTD_decompressDCtx"
+    options += [CHECKOUT / "src/lake/parquet/decoder.cc", *(f"-Wl,--wrap={name}" for name in wrapped)]
     whole = "".join(f'#include "{path}"\n' for path in sources)
     subprocess.run(["c++", *includes, *options], input=whole, text=True, check=True)
 
