@@ -1,5 +1,7 @@
 #include "sender/frame_queue.h"
 
+#include <boost/range/adaptor/reversed.hpp>
+
 namespace pgdiode {
 
 void FrameQueue::Push(const FrameSpot& frame, size_t wire_bytes, Instant now) {
@@ -47,9 +49,9 @@ void FrameQueue::Finish(const SymbolRange& place) {
 // From the back, since the link's thread starts them from the front. So none starts after one that is
 // dropped.
 std::vector<FrameQueue::Outgoing> FrameQueue::Drop(RunId run) {
-  for (auto frame = waiting_.rbegin(); frame != waiting_.rend(); ++frame) {
-    frame->done = frame->place.segment.run == run &&
-                  (!frame->block || frame->block->Become(WaveBlock::Start::kWithdrawn));
+  for (Outgoing& frame : boost::adaptors::reverse(waiting_)) {
+    frame.done =
+        frame.place.segment.run == run && (!frame.block || frame.block->Become(WaveBlock::Start::kWithdrawn));
   }
   std::vector<Outgoing> dropped;
   std::ranges::copy_if(waiting_, std::back_inserter(dropped), &Outgoing::done);
