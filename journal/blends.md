@@ -122,3 +122,15 @@ growth with segments, and under 1 ms a second at 1,000 runs. The dearest is the 
 for 1,000 runs, or 7% of a receiver at peak. Sending only its changes would cure that, and was not worth a protocol with
 state. One thing did need a change: ranges merged only when visited, so the allowance would have left two entries for
 each second of log. They now merge without a visit.
+
+## A long weekend
+
+The oldest tap was 4.4 days old. Healing can take twice as long as the outage, and three times with a shared blend, so `pgdiode plan` promised only about two days.
+One more tap, at 7.7 days, would give 96 hours with room on the link, but 62 with a shared blend. Two more, up to 13.5 days, give 167 and 108 hours. These are the forecast's figures.
+They share the fourth strand, so they take no more of the link. The cost is that a receiver needs a longer log to use that strand, though never more than 5/8 of the sender's quota.
+
+## A short cut after a bulk load
+
+After 40 MB on a link of 50 Mbit/s, the first cuts of 2 s healed in 5.5, 3.6 and 2.2 s in the simulator.
+We guessed that one large visit had overdrawn the allowance, and gave ranges of up to 64 symbols an allowance of their own. All three times stayed the same to the last digit, so that was not kept.
+The next guess is untested: a lane books no repair while any of its waves is due, so a small visit waits behind the load's large blends. A cure would need a flow of its own for small repair.
