@@ -36,16 +36,17 @@ A container sees no card, so its sender said 0, as one of release 0.5.1 does, an
 | `PGDIODE_MACHINE` alone | A container's stored environment is on the disk, so a clone has it too |
 | **The firmware's UUID if it may be read, and otherwise refuse** | Chosen. The cure in the message is to show the container the host's network or `/sys` |
 
-Two more were weighed for a sender that has shipped before, and not built:
+A sender that has shipped before cannot be refused, since that would be an outage and perhaps a journey:
 
 | Option | Outcome |
 |---|---|
 | The disks' serial numbers as a stopgap, with the warning kept | It would catch a copy on other hardware and still miss a virtual clone. A replaced disk and a reboot would then close all mirrors of a plant that has changed nothing else |
-| The boot id, for such senders alone | Each power cut would be an outage, caused by the upgrade |
+| It goes on saying 0, and both sides warn | Built first. A clone passed, which left a wrong answer among the known issues |
+| **The boot id, for such senders alone** | Chosen. A clone is always doubted, and a restart of the container or of the primary is not. A power cut costs one command on the corporate side, until the plant heeds the warning |
 
 With no name, a clone's first beacon is the same as the original's after a power cut, as with a sender of 0.5.1. So no rule on the corporate side can tell the two apart.
 
-A sender that has shipped before still says 0, and warns on both sides, since to refuse would be an outage. A link to a loopback address is exempt, because no other machine can reach it. That keeps a trial in one container working.
+We first turned the boot id down as an outage that the upgrade causes. But the upgrade itself closes nothing, the warning comes before the first reboot, and a wrong answer is the worse of the two. A link to a loopback address is exempt, because no other machine can reach it. That keeps a trial in one container working.
 
 ## The spare
 

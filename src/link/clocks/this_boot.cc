@@ -52,7 +52,7 @@ MachineId ReadMachineId(const Path& classes) {
 
 Result<> CheckMachine(MachineId machine, const std::vector<Endpoint>& to) {
   if (machine != 0 || std::ranges::all_of(to, &Endpoint::IsLoopback)) return {};
-  return Fail("the sender sees no network card of its machine, so a clone could pass for the plant",
+  return Fail("the sender sees no network card of its machine, so a reboot would look like a clone",
               fmt::format("give its container the host's network, or the host's /sys read-only. Failing "
                           "that, set {} at each start to a name that a clone would lack",
                           kMachineVariable));
@@ -64,6 +64,12 @@ BootInfo ThisBoot() {
   timespec up{};
   clock_gettime(CLOCK_BOOTTIME, &up);
   return {id, std::chrono::seconds(up.tv_sec) + Duration(up.tv_nsec) - Now().time_since_epoch(), machine};
+}
+
+BootInfo BootOfSender(const std::vector<Endpoint>& to) {
+  BootInfo boot = ThisBoot();
+  if (!CheckMachine(boot.machine, to)) boot.machine = Digest(std::to_string(boot.id));
+  return boot;
 }
 
 uint64_t DiskId(const Path& directory) {

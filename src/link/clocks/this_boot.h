@@ -23,6 +23,10 @@ MachineId ReadMachineId(const Path& classes = "/sys/class");
 // Fails if a clone of a sender on that machine could pass for it. None can reach a loopback address.
 Result<> CheckMachine(MachineId machine, const std::vector<Endpoint>& to);
 
+// This boot, for a sender to `to`. If CheckMachine() fails, the boot names the machine too. No clone of a
+// disk shares that name, but nor does the machine itself after a reboot.
+BootInfo BootOfSender(const std::vector<Endpoint>& to);
+
 // Names the file system that has `directory`, for as long as this machine is up. Zero if unknown.
 uint64_t DiskId(const Path& directory);
 

@@ -50,7 +50,7 @@ void Roll::KeepVouched(const std::function<bool(RunId)>& needed) {
   std::erase_if(doubted_, [&](const auto& entry) { return Vouched(entry.first) || !needed(entry.first); });
 }
 
-// A sender that names no machine is of release 0.5.1, or cannot tell. The first that does is believed.
+// A sender that names no machine is of release 0.5.1, or on loopback. The first that does is believed.
 bool Roll::IsNewMachine(const Beacon& beacon) const {
   const bool known = beacon.machine == 0 || machines_.empty() || machines_.contains(beacon.machine);
   return !known && !KnowsLife({beacon.run, beacon.life()});

@@ -157,7 +157,8 @@ class SenderNode final : public Node {
   void Announce() {
     // In this order, so that a pause in between cannot date a beacon after its lease.
     const WallTime wall = WallNow();
-    duty_ ? duty_->Announce(Now(), wall, ThisBoot()) : sender_->Announce(Now(), wall, ThisBoot());
+    const BootInfo boot = BootOfSender(config_.to);
+    duty_ ? duty_->Announce(Now(), wall, boot) : sender_->Announce(Now(), wall, boot);
     const Result<> way = outflow_.WayOut();
     sender_->troubles().Note("link", way ? outflow_.Outcome() : way);
     if (duty_) duty_->NoteWayOut(way);
