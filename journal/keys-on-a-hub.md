@@ -17,7 +17,14 @@ A mirror is sent a subquery in each table's place, which has no key. So the colu
 That splits a key's group if two of its rows differ, where the plant gives one group with either row's values. So no key is shown that some rows need not obey:
 that of a parent with inheritance children, other than TimescaleDB's chunks, or of a table that another plant has as a partition.
 At first, prepared statements and temporary views went on splitting groups after a plant had dropped the key. They now fail once the hub has followed.
-To fail before that, each grouped query would have to check the key on the mirror. That is not built.
+Until it had, which took up to 10 s, any such query still split them. So a statement whose `GROUP BY` rests on a key now has each mirror check that key.
+
+| Where to check | Verdict |
+|---|---|
+| With the digests of the plants' definitions | They are checked before the scan has its lock. A scan that waits for the very commit that drops the key would pass |
+| Have the mirror's parser accept the same `GROUP BY` | It needs no right to a catalog, but passes a new inheritance child, and goes by the present catalog where the rows are of a snapshot |
+| Take any row's value, and assume no key | PostgreSQL 14 and 15 have no aggregate for that, and the plant itself refuses the query once the key is gone |
+| **A query of `pg_constraint` and `pg_inherits` after the scan, in its transaction** | Chosen. Only such statements pay for it. A role that may not read `pg_constraint` must name all columns |
 
 ## Comments
 

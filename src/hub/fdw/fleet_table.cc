@@ -329,6 +329,7 @@ Question FleetTable::QuestionOfColumns(const Historian* historian, const AlikeMe
         "SELECT c, 'has another collation' FROM CAST(CASE %s END AS pg_catalog.name) c WHERE c IS NOT NULL",
         collations.sql()));
   }
+  if (use_.key != NIL) news.Add(LostKeySql());
   if (!absent.empty()) {
     if (members == nullptr) news.Add(AbsenceSql(absent.sql()));
     question.lacks = psprintf("%s of %s", absent.sql(), table_sql);
@@ -357,6 +358,27 @@ const char* FleetTable::OtherCollationSql(const Column& column, const Historian&
       "WHEN NOT ARRAY[%s] OPERATOR(pg_catalog.&&) pg_catalog.parse_ident(pg_catalog.pg_collation_for("
       "pg_catalog.concat((NULL::%s).%s))) THEN %s",
       expected.sql(), table_sql, Quoted(column.plant_name), quote_literal_cstr(column.plant_name));
+}
+
+// Finds the table unless all its rows obey the key, by the rule of notes_sql() in survey.sql. It runs under
+// the scan's lock, and by the scan's snapshot if that is kept.
+const char* FleetTable::LostKeySql() const {
+  SqlList names;
+  for (int i = 0; i < list_length(use_.key); ++i) {
+    const auto number = static_cast<AttrNumber>(list_nth_int(use_.key, i));
+    names.Add(quote_literal_cstr(TextOption(GetForeignColumnOptions(use_.table, number), "column_name")));
+  }
+  return psprintf(
+      R"(SELECT relname, 'no longer has the primary key that the GROUP BY rests on' FROM pg_catalog.pg_class c
+         WHERE oid %1$s %2$s::pg_catalog.regclass::pg_catalog.oid AND (NOT EXISTS (
+           SELECT FROM pg_catalog.pg_constraint
+           WHERE conrelid %1$s c.oid AND contype %1$s 'p' AND NOT condeferrable AND conkey OPERATOR(pg_catalog.<@) ARRAY(
+             SELECT attnum FROM pg_catalog.pg_attribute
+             WHERE attrelid %1$s c.oid AND attname %1$s ANY (ARRAY[%3$s]::pg_catalog.name[]))
+         ) OR relkind %1$s 'r' AND EXISTS (
+           SELECT FROM pg_catalog.pg_inherits, pg_catalog.pg_class heir WHERE inhparent %1$s c.oid AND
+             heir.oid %1$s inhrelid AND heir.relname OPERATOR(pg_catalog.!~) '_[0-9]+_chunk$')))",
+      "OPERATOR(pg_catalog.=)", quote_literal_cstr(name_sql_), names.sql());
 }
 
 // Finds the table's columns of those names or, given null, the table itself.

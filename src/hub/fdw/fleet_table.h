@@ -24,6 +24,7 @@ struct TableUse {
   List* columns = NIL;
   bool names_historian = false;
   bool is_readers_query = false;  // It is pgdiode.plants, in whose place pgdiode.each() has a query.
+  List* key = NIL;  // The numbers of the plants' columns in the primary key, if a GROUP BY rests on that.
 };
 
 // Stands in a statement's text for a query of the table that is used at that place among its uses. That query
@@ -85,6 +86,7 @@ class FleetTable {
   const char* NoRowsSql() const;
   const char* OtherCollationSql(const Column& column, const Historian& historian,
                                 const char* table_sql) const;
+  const char* LostKeySql() const;
   const char* AbsenceSql(const char* column_literals) const;
 
   TableUse use_;

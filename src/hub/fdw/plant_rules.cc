@@ -5,11 +5,13 @@
 #include "hub/fdw/assumptions.h"
 #include "hub/fdw/constants.h"
 #include "hub/fdw/each.h"
+#include "hub/fdw/fleet_table.h"
 #include "hub/fdw/halves.h"
 #include "hub/fdw/mixed_reals.h"
 #include "hub/fdw/oid_check.h"
 #include "hub/fdw/opaque_check.h"
 #include "hub/fdw/parts.h"
+#include "hub/fdw/plant_views.h"
 #include "hub/fdw/setting_check.h"
 #include "hub/fdw/settings.h"
 #include "hub/fdw/stub_check.h"
@@ -17,6 +19,7 @@
 #include "hub/fdw/ties.h"
 
 extern "C" {
+#include <catalog/pg_constraint.h>
 #include <catalog/pg_language.h>
 #include <catalog/pg_proc.h>
 #include <optimizer/planner.h>
@@ -32,10 +35,17 @@ planner_hook_type planner_after_rules = nullptr;
 int running_code = 0;
 SettingSet settings_of_code = 0;  // Of all that the session has planned, since code keeps its plans.
 
+// A primary key that lets a query use columns which are not in its GROUP BY.
+struct GroupKey {
+  Oid table;  // InvalidOid for a local one.
+  List* columns = NIL;
+};
+
 // What the checks have found of a query.
 struct Findings {
   bool reads_plants = false;
   SettingSet settings = 0;  // Those that it may depend on.
+  List* keys = NIL;         // Of GroupKey.
   Assumptions assumptions;
 };
 Findings planned_query;
@@ -62,29 +72,42 @@ bool MustWatch(Oid function) {
 }
 
 // A reader's view outlasts the key that it was grouped by. See notes.sql.
-void RequireKeysOfGroups(const Query& query) {
+void AddKeysOfGroups(const Query& query, List*& keys) {
   for (int i = 0; i < list_length(query.constraintDeps); ++i) {
-    if (SearchSysCacheExists1(CONSTROID, ObjectIdGetDatum(list_nth_oid(query.constraintDeps, i)))) continue;
-    ereport(ERROR, errcode(ERRCODE_GROUPING_ERROR),
-            errmsg("the GROUP BY of a view or a function rests on a primary key that has changed"),
-            errhint("Make it again, with all its columns in the GROUP BY."));
+    HeapTuple row = SearchSysCacheCopy1(CONSTROID, ObjectIdGetDatum(list_nth_oid(query.constraintDeps, i)));
+    if (row == nullptr) {
+      ereport(ERROR, errcode(ERRCODE_GROUPING_ERROR),
+              errmsg("the GROUP BY of a view or a function rests on a primary key that has changed"),
+              errhint("Make it again, with all its columns in the GROUP BY."));
+    }
+    const auto* const constraint = As<FormData_pg_constraint>(GETSTRUCT(row));
+    if (constraint->contype != CONSTRAINT_PRIMARY) continue;
+    bool is_null = false;
+    ArrayType* const numbers =
+        DatumGetArrayTypeP(SysCacheGetAttr(CONSTROID, row, Anum_pg_constraint_conkey, &is_null));
+    auto* const key = New<GroupKey>(GroupKey{TableShownBy(constraint->conrelid)});
+    for (const int16 column : std::span(As<int16>(ARR_DATA_PTR(numbers)), ARR_DIMS(numbers)[0])) {
+      if (column != kHistorianColumn) key->columns = lappend_int(key->columns, column);
+    }
+    keys = lappend(keys, key);
   }
 }
 
 Findings CheckRules(Query* query) {
   List* tables = NIL;
+  List* keys = NIL;
   bool has_code = running_code > 0;
   bool reads_plants = false;
   VisitQuery(query, [&](Node* node, const QueryScope& /*scope*/) {
     if (IsA(node, RangeTblEntry) && IsPlantTable(*As<RangeTblEntry>(node)))
       tables = list_append_unique_oid(tables, As<RangeTblEntry>(node)->relid);
-    if (IsA(node, Query)) RequireKeysOfGroups(*As<Query>(node));
+    if (IsA(node, Query)) AddKeysOfGroups(*As<Query>(node), keys);
     reads_plants = reads_plants || tables != NIL || IsCallOfEach(node);
     has_code = has_code || CodeOf(FunctionUse::Of(node).function) != nullptr;
   });
   if (!reads_plants && !(has_code && IsReadersSession())) return {};
   if (!reads_plants) RequireStubsInPlace(query, false);
-  Findings found{.reads_plants = reads_plants, .settings = SettingsOfValues(query)};
+  Findings found{.reads_plants = reads_plants, .settings = SettingsOfValues(query), .keys = keys};
   RequireChosenSettings(found.settings);
   if (has_code) settings_of_code |= found.settings;
   if (!reads_plants) return found;
@@ -144,6 +167,13 @@ void CheckCodeOfCommand(const Node& command, Callback<> run) {
 bool PlannedQueryReadsPlants() { return planned_query.reads_plants; }
 
 SettingSet SettingsOfPlannedQuery() { return planned_query.settings; }
+
+List* KeyOfPlannedQuery(Oid table) {
+  for (const GroupKey* key : Each<GroupKey>(planned_query.keys)) {
+    if (key->table == table) return key->columns;
+  }
+  return NIL;
+}
 
 const char* ObjectionsToPlannedScanSql(const List* tables) {
   return planned_query.assumptions.ObjectionsSql(tables);

@@ -15,10 +15,12 @@ void InstallPlantRules();
 // Calls `run`, which runs a utility command. The queries of a DO are checked as those of a function.
 void CheckCodeOfCommand(const Node& command, Callback<> run);
 
-// These three are about the query that is being planned.
+// These four are about the query that is being planned.
 bool PlannedQueryReadsPlants();
 // The settings that it may depend on.
 SettingSet SettingsOfPlannedQuery();
+// As TableUse::key.
+List* KeyOfPlannedQuery(Oid table);
 // As Assumptions::ObjectionsSql().
 const char* ObjectionsToPlannedScanSql(const List* tables);
 

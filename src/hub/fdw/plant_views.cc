@@ -21,19 +21,6 @@ namespace {
 
 post_parse_analyze_hook_type next_analysis_hook = nullptr;
 
-// The foreign table that `relation` shows, or InvalidOid. Only the hub itself makes views as a superuser.
-Oid TableShownBy(Oid relation) {
-  if (relation < FirstNormalObjectId || get_rel_relkind(relation) != RELKIND_VIEW) return InvalidOid;
-  Relation view = relation_open(relation, AccessShareLock);
-  Oid table = InvalidOid;
-  for (const RangeTblEntry* entry : Each<RangeTblEntry>(get_view_query(view)->rtable)) {
-    if (entry->relkind == RELKIND_FOREIGN_TABLE) table = entry->relid;
-  }
-  if (!superuser_arg(view->rd_rel->relowner)) table = InvalidOid;
-  relation_close(view, AccessShareLock);
-  return table;
-}
-
 // Puts the foreign table in place of its view, which has the same columns. The planner clears `inh` of every
 // table that has no children on the hub, so ONLY is marked by a security condition that is always true.
 void PassOnOnly([[maybe_unused]] const Query& query, RangeTblEntry& entry) {
@@ -133,6 +120,19 @@ void AfterAnalysis(ParseState* parser, Query* query, Rest... rest) {
 }
 
 }  // namespace
+
+// Only the hub itself makes views as a superuser.
+Oid TableShownBy(Oid relation) {
+  if (relation < FirstNormalObjectId || get_rel_relkind(relation) != RELKIND_VIEW) return InvalidOid;
+  Relation view = relation_open(relation, AccessShareLock);
+  Oid table = InvalidOid;
+  for (const RangeTblEntry* entry : Each<RangeTblEntry>(get_view_query(view)->rtable)) {
+    if (entry->relkind == RELKIND_FOREIGN_TABLE) table = entry->relid;
+  }
+  if (!superuser_arg(view->rd_rel->relowner)) table = InvalidOid;
+  relation_close(view, AccessShareLock);
+  return table;
+}
 
 void InstallPlantViews() {
   next_analysis_hook = post_parse_analyze_hook;

@@ -9,6 +9,9 @@ namespace pgdiode::hub {
 // Looks at each query that has been parsed, before its views are expanded.
 void InstallPlantViews();
 
+// The foreign table that `relation` shows, or InvalidOid.
+Oid TableShownBy(Oid relation);
+
 // Whether the query has ONLY before this foreign table.
 bool ExcludesChildren(const RangeTblEntry& entry);
 

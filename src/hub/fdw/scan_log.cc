@@ -27,6 +27,7 @@ Question DeepCopy(const Question& question) {
     auto* const own = New<TableUse>(*use);
     CopyStrings({&own->call_sql});
     own->columns = list_copy(use->columns);
+    own->key = list_copy(use->key);
     copy.uses = lappend(copy.uses, own);
   }
   copy.enums = NIL;

@@ -52,9 +52,10 @@ const char* ScanDeparser::ReferenceSql(Node* node) {
 List* Statement::ToNodes() const {
   List* tables = NIL;
   for (const TableUse* use : Each<TableUse>(needs.tables)) {
-    tables = lappend(tables, ListOf({lappend_oid(NIL, use->table), makeBoolean(use->only),
-                                     makeString(pstrdup(use->call_sql)), use->columns,
-                                     makeBoolean(use->names_historian), makeBoolean(use->is_readers_query)}));
+    tables = lappend(
+        tables, ListOf({lappend_oid(NIL, use->table), makeBoolean(use->only),
+                        makeString(pstrdup(use->call_sql)), use->columns, makeBoolean(use->names_historian),
+                        makeBoolean(use->is_readers_query), use->key}));
   }
   List* local_rows = NIL;
   for (const LocalRowsUse* use : Each<LocalRowsUse>(needs.local_rows)) {
@@ -74,7 +75,7 @@ Statement Statement::FromNodes(const List* nodes) {
     needs.tables = lappend(
         needs.tables,
         New<TableUse>(TableUse{table, boolVal(lsecond(use)), strVal(lthird(use)), As<List>(lfourth(use)),
-                               boolVal(list_nth(use, 4)), boolVal(llast(use))}));
+                               boolVal(list_nth(use, 4)), boolVal(list_nth(use, 5)), As<List>(llast(use))}));
     needs.encodings.Add(table);
   }
   for (const List* use : Each<List>(list(3))) {
@@ -176,6 +177,7 @@ PlannedStatement* StatementWriter::Finish() {
   if (statement_.sql == nullptr) return nullptr;
   if (list_length(statement_.targets) >= MaxTupleAttributeNumber) return nullptr;  // RowStore adds a column.
   const Needs& needs = statement_.needs = deparser_.needs();
+  for (TableUse* use : Each<TableUse>(needs.tables)) use->key = KeyOfPlannedQuery(use->table);
   statement_.settings = SettingsOfPlannedQuery();
   statement_.objections_sql = ObjectionsToPlannedScanSql(needs.tables);
   SqlList functions(" UNION ALL ");

@@ -122,6 +122,32 @@ def test_nothing_goes_on_grouping_by_a_key_that_a_plant_has_dropped(hub, labs, a
             alice.execute(stale)
 
 
+@pytest.mark.parametrize(
+    "lose_key",
+    [
+        "ALTER TABLE tags DROP CONSTRAINT tags_pkey CASCADE; INSERT INTO tags VALUES ('A', 1)",
+        """ALTER TABLE tags DROP CONSTRAINT tags_pkey CASCADE, ADD PRIMARY KEY (id, name);
+           INSERT INTO tags VALUES ('A', 1)""",
+        "CREATE TABLE old_tags () INHERITS (tags); INSERT INTO old_tags VALUES ('A', 1)",
+    ],
+    ids=["dropped", "widened", "child"],
+)
+def test_no_group_is_split_before_the_hub_has_followed_a_lost_key(hub, labs, alice, lose_key):
+    grouped = "SELECT historian, id, name FROM tags GROUP BY 1, 2"
+    alice.execute(
+        f"""PREPARE grouped AS {grouped}; EXECUTE grouped;
+            CREATE FUNCTION pg_temp.grouped() RETURNS TABLE (h text, i int, n text) STABLE LANGUAGE sql
+              AS '{grouped}'"""
+    )
+    with hub.frozen(children=False):
+        change(labs["south"], lose_key)
+        for query in grouped, "EXECUTE grouped", "SELECT * FROM pg_temp.grouped()", _GROUPED.format("name"):
+            with fails("HV021", '"south".*no longer has the primary key'):
+                alice.execute(query)
+        assert len(rows(alice, f"SELECT * FROM ({grouped}) g WHERE historian = 'north'")) == 2
+        assert len(rows(alice, f"{grouped}, 3")) == 5
+
+
 def test_comments_come_only_from_plants_that_everybody_may_read_them_on(hub, labs, alice):
     change(labs["south"], "COMMENT ON TABLE notes IS 'Only in the south'")
     comments = "SELECT obj_description('tags'::regclass), obj_description('notes'::regclass)"
