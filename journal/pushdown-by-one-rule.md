@@ -158,3 +158,6 @@ DBeaver opens a table with no `LIMIT`, and limits the rows through its driver. T
 | **A cursor on each mirror, read in three batches** | Chosen. Each batch is a later scan of the statement, so a new transaction can take over if it gives the same rows |
 
 `FETCH 200` of that table then took 65 ms in a new session, with its login at the mirror, against 12 ms on the mirror. That is one run, on a loaded machine.
+
+Batches made a cursor fail if its mirror stopped, where 0.5.1 had already pulled every row. A sibling now takes over by the same test as a new transaction: it is no older, and gives the same rows for each earlier batch.
+Mirrors have the same pages, so it does unless those rows have changed. With only one mirror, the cursor still fails. Pulling the rest in the background would cure that, but each click on a table would then cost a whole scan again.

@@ -89,7 +89,8 @@ class Inquiry {
     Answer failure;
   };
 
-  // A historian that the statement has left out stays out. Otherwise only one mirror has its snapshot.
+  // A historian that the statement has left out stays out. Otherwise only one mirror has its snapshot, and
+  // a sibling must first give the same rows for the earlier scans.
   void Continue(const Answer& earlier) {
     if (!earlier.HasRows()) return End(earlier);
     const Historian& historian = *question_->historian;
@@ -99,11 +100,16 @@ class Inquiry {
                     .reason = reason,
                     .mirror = earlier.mirror};
     };
-    for (const MirrorAddress* mirror :
-         Each<MirrorAddress>(list_concat_copy(historian.mirrors, historian.audit_mirrors))) {
-      if (strcmp(mirror->label, earlier.mirror) != 0) continue;
-      candidates_ = NewArray<Candidate>(1);
-      candidates_[0] = {.mirror = mirror, .failure = lost("this statement's transaction there has ended")};
+    for (const List* mirrors : {historian.mirrors, historian.audit_mirrors}) {
+      candidates_ = NewArray<Candidate>(list_length(mirrors));
+      size_t place = 0;
+      for (const MirrorAddress* mirror : Each<MirrorAddress>(mirrors)) {
+        candidates_[place] = {.mirror = mirror, .unhealthy = IsUnhealthy(*mirror)};
+        if (strcmp(mirror->label, earlier.mirror) == 0) holder_ = &candidates_[place];
+        ++place;
+      }
+      if (holder_ == nullptr) continue;
+      holder_->failure = lost("this statement's transaction there has ended");
       return Proceed();
     }
     End(lost("the hub no longer lists it"));
@@ -132,6 +138,10 @@ class Inquiry {
     if (question_->EarlierAnswer() != nullptr) return NoteEndOfLaterScan(answer);
     if (answer.HasRows() || answer.outcome >= Outcome::kChanged) return End(answer);
     asked_->failure = answer;
+    LeaveAsked(answer);
+  }
+
+  void LeaveAsked(const Answer& answer) {
     asked_->worth_asking = MayPass(answer);
     if (answer.outcome == Outcome::kBehind && asked_->attempts > 1) {
       resume_at_ms_ = MonotonicMs() + pause_ms_;
@@ -144,18 +154,24 @@ class Inquiry {
   void NoteEndOfLaterScan(const Answer& answer) {
     Reading& reading = *question_->reading;
     const Question* const repeated = reading.scans.Unconfirmed();
-    if (repeated == nullptr) asked_->failure = answer;
-    if (MayPass(answer) && reading.scans.Rewind()) {
-      asked_ = nullptr;
+    if (repeated == nullptr) holder_->failure = answer;
+    const bool has_lost_mirror = answer.outcome == Outcome::kUnreachable ||
+                                 (answer.outcome == Outcome::kInterrupted && !answer.IsOverLimit());
+    const bool may_ask_again =
+        has_lost_mirror || (repeated != nullptr && !answer.HasRows() && asked_ != holder_) || MayPass(answer);
+    if (may_ask_again && reading.scans.Rewind()) {
+      LeaveAsked(answer);
     } else if (repeated == nullptr) {
       End(answer);
     } else if (answer.HasRows() && reading.scans.Confirm(answer.digest)) {
+      if (strcmp(reading.first->mirror, answer.mirror) != 0)
+        reading.first->mirror = MemoryContextStrdup(GetMemoryChunkContext(reading.first), answer.mirror);
       reading.first->position = answer.position;
       reading.first->data_from = answer.data_from;
       StartLaterScan();
     } else {
       reading.EndTransaction();
-      End(asked_->failure);
+      End(holder_->failure);
     }
   }
 
@@ -192,6 +208,13 @@ class Inquiry {
       if (each.failure.outcome < most_telling->failure.outcome) most_telling = &each;
     }
 
+    if (holder_ != nullptr) {
+      if (next == nullptr) return End(holder_->failure);
+      asked_ = holder_->worth_asking ? holder_ : next;
+      ++asked_->attempts;
+      return StartLaterScan();
+    }
+
     uint64 stale_from = Attempt::kOnlyLive;
     if (allow_stale_ && worth_asking == 1)
       stale_from = freshest_stale == nullptr ? 0 : freshest_stale->failure.position;
@@ -202,7 +225,6 @@ class Inquiry {
     if (next == nullptr) return End(most_telling->failure);
     asked_ = next;
     ++next->attempts;
-    if (question_->EarlierAnswer() != nullptr) return StartLaterScan();
     Ask(*question_, stale_from);
   }
 
@@ -223,6 +245,7 @@ class Inquiry {
   bool allow_stale_ = false;
   std::span<Candidate> candidates_;
   Candidate* asked_ = nullptr;
+  Candidate* holder_ = nullptr;  // For a later scan, the mirror with the statement's transaction.
   Attempt attempt_;
   int batch_ = 0;
   int64 behind_since_ms_ = 0;

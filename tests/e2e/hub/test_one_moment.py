@@ -30,6 +30,7 @@ CREATE TABLE events_5 PARTITION OF events FOR VALUES IN (5);
 INSERT INTO events VALUES (1), (2), (5);
 CREATE TABLE swapped AS SELECT 1 AS n;
 CREATE TABLE heat AS SELECT tag, 0 AS c FROM generate_series(1, 100) tag;
+CREATE TABLE samples AS SELECT generate_series(0, 19999) AS n;
 CREATE VIEW shown AS SELECT 1 AS n;
 CREATE SCHEMA live; CREATE SCHEMA staging;
 CREATE TABLE live.loads AS SELECT 1 AS n;
@@ -184,21 +185,38 @@ def test_no_transaction_stays_on_a_mirror_that_no_scan_can_need(lab, alice):
     assert last_query(alice, "attempts") == {"north": 2}
 
 
-def test_no_sibling_answers_the_rest_of_a_statement(hub, lab):
+@contextlib.contextmanager
+def without_its_mirror(lab, session):
     mirrors = {mirror.address(2): mirror for mirror in lab.historian.mirrors}
+    used = mirrors[last_query(session, "mirror")["north"]]
+    end(used.processes())
+    try:
+        yield
+    finally:
+        used.start()
+        wait_until_live(used)
+
+
+def test_no_sibling_answers_the_rest_of_a_statement_from_other_rows(hub, lab):
     with hub.session() as session:
         session.execute("SET pgdiode.allow_partial = on")
         session.execute(f"BEGIN; DECLARE counts CURSOR FOR {_RESCANS}; FETCH counts")
-        used = mirrors[last_query(session, "mirror")["north"]]
-        end(used.processes())
-        try:
+        change(lab, _ADD)
+        with without_its_mirror(lab, session):
             with fails("40001", 'historian "north" could not finish.*cannot be left out'):
                 session.execute("FETCH counts")
             session.execute("ROLLBACK")
             assert rows(session, _ALARMS) == [(lab.historian.primary.value(_ALARMS),)]
-        finally:
-            used.start()
-            wait_until_live(used)
+
+
+def test_a_cursor_goes_on_at_a_sibling_that_gives_the_same_rows(hub, lab):
+    with hub.session() as session:
+        session.execute("BEGIN; DECLARE export CURSOR FOR SELECT n FROM samples")
+        found = rows(session, "FETCH 400 export")
+        assert last_query(session, "rows") == {"north": 400}
+        with without_its_mirror(lab, session):
+            found += rows(session, "FETCH ALL export")  # These are two batches.
+    assert found == [(n,) for n in range(20000)]
 
 
 def test_a_change_of_the_catalog_that_has_not_committed_fails_nothing(hub, lab, alice):
