@@ -28,3 +28,18 @@ A table that is free is still changed in place, so readers' temporary views outl
 
 A view is made again from its own command, and gets the rights and comments that it had. If its names then find other objects, or it fails, all the files run.
 A query now locks the functions that it calls, so a full run waits for it as for a reader of a table.
+
+## A function that is made again unchanged
+
+A query can lock a function only after it has found it by name. One that began while a run of the files was open found the former function, waited for the commit, and failed with 40001.
+A plant's change of a setting runs the files, so that hit readers who had changed nothing, and it failed a test in CI. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| One lock, taken before parsing | PostgreSQL has no hook there, and every reader would wait for every run |
+| Lock after parsing, and parse again | A prepared statement is not parsed, and the hook is not told how a PL/pgSQL expression was |
+| Set the former function aside, as a view | Its body may depend on tables that must go. It would also keep rights that the run has taken away |
+| **Leave a copy of the new function under the former OID** | Chosen. The OID is never missing, so it serves the parser, the planner and the executor alike |
+
+A statement may have inlined another function before the commit. So there are no copies if any function has changed, and that statement still fails. So does one whose function takes or returns a type of the files.
+A `STABLE` function then met a local table that was newer than its snapshot. A client's query now runs again with a new snapshot, by the loop that serves a lost moment.

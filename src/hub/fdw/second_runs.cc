@@ -20,6 +20,7 @@ constexpr int kMostRuns = 4;
 
 bool is_trying = false;
 bool has_lasting_effects = false;  // The try may have done what a rollback does not undo.
+bool needs_new_snapshot = false;
 
 // Tells the client nothing, not even the columns, until there is a row or the query has ended.
 struct LateReceiver {
@@ -45,7 +46,7 @@ struct LateReceiver {
 
 // The copy of the snapshot makes it a statement of its own.
 [[gnu::noinline]] void RunCopy(QueryDesc& query, LateReceiver& receiver) {
-  PushCopiedSnapshot(query.snapshot);
+  PushCopiedSnapshot(std::exchange(needs_new_snapshot, false) ? GetTransactionSnapshot() : query.snapshot);
   QueryDesc* const copy =
       CreateQueryDesc(query.plannedstmt, query.sourceText, GetActiveSnapshot(), InvalidSnapshot,
                       &receiver.methods, query.params, query.queryEnv, 0);
@@ -106,13 +107,16 @@ void NoteCallForSecondRun(Oid function) {
                          func_parallel(function) == PROPARALLEL_UNSAFE;
 }
 
+void NoteOldSnapshotForSecondRun() { needs_new_snapshot = true; }
+
 void RunUntilItKeepsItsMoment(QueryDesc& query) {
+  needs_new_snapshot = false;
   LateReceiver receiver{.query = &query};
   for (int run = 1;; ++run) {
     ErrorData* const error = TryCopy(query, receiver);
     if (error == nullptr) break;
     if (receiver.started || has_lasting_effects || run == kMostRuns ||
-        error->sqlerrcode != ERRCODE_T_R_SERIALIZATION_FAILURE || !ForgetLostMoment())
+        error->sqlerrcode != ERRCODE_T_R_SERIALIZATION_FAILURE || !(ForgetLostMoment() || needs_new_snapshot))
       ReThrowError(error);
   }
   receiver.Pass(nullptr);

@@ -16,6 +16,9 @@ bool MayRunAgain(const QueryDesc& query, ScanDirection direction, uint64 count);
 // Call it for each function that a query sets up. One whose effects may outlast a rollback ends the tries.
 void NoteCallForSecondRun(Oid function);
 
+// Call it before failing because a local table is newer than the snapshot. The next try takes a new one.
+void NoteOldSnapshotForSecondRun();
+
 // Takes the place of the run. Each try is a copy of the query, in a subtransaction.
 void RunUntilItKeepsItsMoment(QueryDesc& query);
 

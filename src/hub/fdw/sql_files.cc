@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "hub/fdw/second_runs.h"
 #include "hub/fdw/stubs.h"
 
 extern "C" {
@@ -75,6 +76,7 @@ void RefuseOlderSnapshot(HeapTuple class_row) {
   if (TransactionIdIsCurrentTransactionId(maker) || !ActiveSnapshotSet() ||
       !XidInMVCCSnapshot(maker, GetActiveSnapshot()))
     return;
+  NoteOldSnapshotForSecondRun();
   ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
           errmsg("the hub has made table \"%s\" again during this statement", NameStr(table->relname)),
           errhint("Try again."));
@@ -95,7 +97,8 @@ bool CheckRelations(List* range_table, Rest... rest) {
   return next_relations_hook == nullptr || next_relations_hook(range_table, rest...);
 }
 
-// PostgreSQL locks a function only to drop it, so the files could drop one under a running query.
+// PostgreSQL locks a function only to drop it, so the files could drop one under a running query. If they
+// have made it again unchanged, keep_former_functions() in node/sql_files.sql has kept its OID in use.
 void LockFunction(ObjectAccessType access, Oid catalog, Oid object, int part, void* argument) {
   if (access == OAT_FUNCTION_EXECUTE && object >= FirstNormalObjectId && !IsParallelWorker()) {
     LOCKTAG tag;
@@ -103,7 +106,7 @@ void LockFunction(ObjectAccessType access, Oid catalog, Oid object, int part, vo
     if (LockAcquire(&tag, AccessShareLock, false, false) == LOCKACQUIRE_OK) AcceptInvalidationMessages();
     if (!SearchSysCacheExists1(PROCOID, ObjectIdGetDatum(object))) {
       ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
-              errmsg("the hub has made a function again during this statement"), errhint("Try again."));
+              errmsg("the hub has changed a function during this statement"), errhint("Try again."));
     }
   }
   if (next_access_hook != nullptr) next_access_hook(access, catalog, object, part, argument);

@@ -46,7 +46,7 @@ CREATE FUNCTION pgdiode.stubs_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
     WHERE builtin.oid < 10000 AND own.oid >= 16384 AND own.typrelid = 0 AND typname !~ '^_'
   ), wanted AS MATERIALIZED (
     SELECT defined.*, nspname FROM defined JOIN pg_namespace n ON n.oid = namespace
-    WHERE nspname !~ '^(pg_temp_|pg_toast|_timescaledb_|information_schema$|pgdiode(_supervisor)?$)'
+    WHERE nspname !~ '^(pg_temp_|pg_toast|_timescaledb_|information_schema$|pgdiode(_supervisor|_former_functions)?$)'
       AND (10000 > ALL (arguments) OR NOT EXISTS (SELECT FROM types WHERE oid = ANY (arguments) AND NOT shown))
   ), overloaded AS MATERIALIZED (
     SELECT oid, described FROM types WHERE is_domain AND oid IN (SELECT unnest(arguments) FROM wanted WHERE is_overload)

@@ -104,7 +104,7 @@ BEGIN
     outcome := CASE WHEN present IS NULL THEN 'replaced' ELSE outcome END;
   END IF;
 
-  IF schema_name IN ('pgdiode', 'pgdiode_supervisor') THEN
+  IF schema_name IN ('pgdiode', 'pgdiode_supervisor', 'pgdiode_former_functions') THEN
     RAISE 'the schema % is the hub''s own', schema_name;
   ELSIF EXISTS (SELECT FROM unnest(ARRAY[schema_name, table_name] || ARRAY(SELECT name FROM unnest(wanted.columns))) n
                 WHERE n <> n::name::text) THEN

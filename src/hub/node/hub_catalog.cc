@@ -332,6 +332,7 @@ Result<> HubCatalog::RunSqlFiles(Applied& next) {
     TRY(Query(drop_all));
     break;
   }
+  TRY(Query("CALL pgdiode_supervisor.keep_former_functions()"));
   return {};
 }
 

@@ -27,6 +27,7 @@ BEGIN
   FOREACH schema_name IN ARRAY plant_schemas LOOP  -- A file may have made one before a plant did.
     EXECUTE format('ALTER SCHEMA %1$I OWNER TO CURRENT_USER; GRANT USAGE ON SCHEMA %1$I TO PUBLIC', schema_name);
   END LOOP;
+  DROP SCHEMA IF EXISTS pgdiode_former_functions CASCADE;
   DROP OWNED BY pgdiode_sql_files CASCADE;
   FOR schema_name IN  -- The plants no longer have these, so a file may make them again.
     SELECT nspname FROM pg_namespace n WHERE nspname <> ALL (plant_schemas) AND NOT starts_with(nspname, 'pg_')
@@ -128,5 +129,39 @@ BEGIN
     EXECUTE format(CASE r.relkind WHEN 'v' THEN 'ALTER VIEW %s SET (security_invoker)' ELSE 'ANALYZE %s' END,
                    r.relation);
   END LOOP;
+END
+$$;
+
+-- A definition names its types, so `types` tells whether those have been made again.
+CREATE VIEW pgdiode_supervisor.file_functions AS
+  SELECT oid, pg_get_functiondef(oid) AS definition, (proargtypes, proallargtypes, prorettype)::text AS types
+  FROM pg_proc WHERE proowner = to_regrole('pgdiode_sql_files') AND prokind <> 'a';
+CREATE TABLE pgdiode_supervisor.last_file_functions (LIKE pgdiode_supervisor.file_functions);
+
+-- A statement finds a function by its name before it can lock it, so the files may drop it in between. Until their next
+-- run, its OID therefore stands for a copy of its successor, in a schema that nobody may use. If any function has
+-- changed, there are no copies, since such a statement may have inlined the former one.
+CREATE PROCEDURE pgdiode_supervisor.keep_former_functions() LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  made pgdiode_supervisor.file_functions[] := ARRAY(SELECT f FROM pgdiode_supervisor.file_functions f);
+BEGIN
+  IF (SELECT every(definition IN (SELECT definition FROM unnest(made)) AND oid NOT IN (SELECT oid FROM pg_proc))
+      FROM pgdiode_supervisor.last_file_functions) THEN
+    CREATE SCHEMA pgdiode_former_functions;
+    WITH copies AS (
+      INSERT INTO pg_proc
+        SELECT copied.*
+        FROM (SELECT former.oid AS former_oid, p AS successor, row_number() OVER (PARTITION BY proname, proargtypes) AS namesake
+              FROM pgdiode_supervisor.last_file_functions former JOIN unnest(made) f USING (definition, types)
+                   JOIN pg_proc p ON p.oid = f.oid) pairs,
+             jsonb_populate_record(successor, jsonb_build_object(
+               'oid', former_oid, 'pronamespace', to_regnamespace('pgdiode_former_functions')::oid,
+               -- A body may qualify its arguments by the function's name.
+               'proname', CASE namesake WHEN 1 THEN (successor).proname ELSE 'former_' || former_oid END)) copied
+      RETURNING oid, pronamespace)
+    INSERT INTO pg_depend SELECT 'pg_proc'::regclass, oid, 0, 'pg_namespace'::regclass, pronamespace, 0, 'n' FROM copies;
+  END IF;
+  DELETE FROM pgdiode_supervisor.last_file_functions;
+  INSERT INTO pgdiode_supervisor.last_file_functions SELECT * FROM unnest(made);
 END
 $$;

@@ -5,12 +5,16 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from hub_tools import HUB_SERVERS, change, fails, hub_over, needs_hub, refused_reload, rows
+from hub_tools import HUB_SERVERS, change, fails, hub_over, needs_hub, outcome, refused_reload, rows
 
 from lab import wait_for
 from lab.hub import major_of
 
 pytestmark = needs_hub
+
+_UNTIL_A_QUERY_WAITS = """DO $$ BEGIN
+  WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted) LOOP PERFORM pg_sleep(0.01); END LOOP;
+END $$"""
 
 
 @pytest.fixture(scope="module")
@@ -57,11 +61,7 @@ def export(session, source):
 def test_an_export_that_waits_for_the_files_is_never_empty(hub, source):
     file = "CREATE TABLE assets AS SELECT generate_series(1, 100) AS id; CREATE VIEW shown AS TABLE assets;"
     use_files(hub, file)
-    (hub.sql_dir / "2.sql").write_text(
-        """DO $$ BEGIN
-          WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted) LOOP PERFORM pg_sleep(0.01); END LOOP;
-        END $$"""
-    )
+    (hub.sql_dir / "2.sql").write_text(_UNTIL_A_QUERY_WAITS)
     sleeping = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
     with hub.session() as alice, ThreadPoolExecutor(1) as pool:
         reloading = pool.submit(hub.reload)
@@ -70,6 +70,52 @@ def test_an_export_that_waits_for_the_files_is_never_empty(hub, source):
             export(alice, source)
         reloading.result()
         assert export(alice, source) == 100
+
+
+_FUNCTIONS = """CREATE SCHEMA corporate; CREATE TABLE corporate.rates AS SELECT 3 AS rate;
+CREATE FUNCTION corporate.cost(kwh int) RETURNS int STABLE LANGUAGE plpgsql
+  AS 'BEGIN RETURN cost.kwh * (SELECT rate FROM corporate.rates); END';
+CREATE FUNCTION vat(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n + 1; END';
+CREATE FUNCTION corporate.vat(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n + 2; END';"""
+
+
+def outcome_beside_a_run(hub, session, query, file):
+    """The query begins after the former functions have been dropped, and before that is committed."""
+    sleeping = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+    with ThreadPoolExecutor(1) as pool:
+        reloading = pool.submit(use_files, hub, f"{file}; {_UNTIL_A_QUERY_WAITS}")
+        wait_for(lambda: hub.admin.sql(sleeping), "the files to run", interval=0.05)
+        answer = outcome(session, query)
+        reloading.result()
+    return answer
+
+
+@pytest.mark.parametrize(
+    "query, answer",
+    [("SELECT vat(1), corporate.vat(1)", (2, 3)), ("EXECUTE vat", (2,)), ("SELECT corporate.cost(2)", (6,))],
+)
+def test_a_query_outlasts_a_run_that_makes_its_functions_again(hub, query, answer):
+    use_files(hub, _FUNCTIONS)
+    with hub.session() as alice:
+        alice.execute("PREPARE vat AS SELECT vat(1); EXECUTE vat")
+        assert outcome_beside_a_run(hub, alice, query, _FUNCTIONS) == [answer]
+        with fails("42501", "permission denied for schema"):
+            alice.execute("SELECT pgdiode_former_functions.cost(2)")
+
+
+@pytest.mark.parametrize(
+    "file, sqlstate",
+    [
+        (_FUNCTIONS.replace("n + 2", "n + 5"), "40001"),
+        (f"{_FUNCTIONS} REVOKE ALL ON FUNCTION vat FROM PUBLIC", "42501"),
+    ],
+    ids=["changed", "revoked"],
+)
+def test_a_query_keeps_no_function_that_the_files_have_taken_away(hub, file, sqlstate):
+    use_files(hub, _FUNCTIONS)
+    with hub.session() as alice:
+        answer = outcome_beside_a_run(hub, alice, "SELECT corporate.vat(1), vat(1)", file)
+    assert getattr(answer, "sqlstate", answer) == sqlstate
 
 
 def test_the_files_run_again_for_a_new_table_person_or_historian(hub, lab, follow):

@@ -90,7 +90,6 @@ def test_a_shared_function_does_not_fall_back_to_utc(site, zone):
     wait_for(
         lambda: bool(hub.value("SHOW pgdiode.unchosen_settings")) == differ, "the hub to follow", 120, 0.2
     )
-    hub.reload()  # The setting shows before the hub has finished making its files' functions again.
     with hub.session() as alice, labs["north"].historian.primary.connect() as on_plant:
         for query in _REPORTS:
             got, right = report(alice, query), report(on_plant, query)
