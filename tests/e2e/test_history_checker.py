@@ -10,10 +10,11 @@ import pytest
 from history import faults, tables
 from history.clients import Reader
 from history.events import History, Write, now
-from history.judge import COMMIT_LIMIT, LIVE_LIMIT, Judge
+from history.judge import COMMIT_LIMIT, Judge
 from history.plan import Step
 from history.recorder import WRITERS, Recorder
 from history.service import PORT_LIMIT, SILENCE_LIMIT
+from history.truth import LIVE_LIMIT
 from lab import wait_for
 
 

@@ -5,7 +5,9 @@ import signal
 import sys
 from pathlib import Path
 
+from history.copies import DAY_SECONDS
 from history.events import History
+from history.guests import HubSetting
 from history.judge import Judge
 from history.recorder import Recorder
 from history.report import pronounce
@@ -28,6 +30,10 @@ def main() -> int:
     add("--strict", metavar="DSN", help="a reader on HAProxy's strict port")
     add("--ordinary", metavar="DSN", help="a reader on HAProxy's ordinary port")
     add("--status", type=_named, action="append", default=[], metavar="NAME:URL", help="a node's /status")
+    add("--hub", metavar="DSN", help="a person with routes, on a hub that is set up as for scripts/chaos")
+    add("--historian", default="h1", metavar="NAME", help="what that hub calls this plant (h1)")
+    add("--day-seconds", type=int, default=DAY_SECONDS, metavar="N", help="the mirrors' (%(default)s)")
+    add("--crowd", type=int, default=0, metavar="N", help="more sessions there, which read every 5 s (0)")
     add("--seed", type=int, default=1, help="decides the transactions (1)")
     add("--patience", type=float, default=120, help="seconds to wait for the mirrors at the end (120)")
     add("--out", type=Path, required=True, metavar="FILE", help="the record")
@@ -42,7 +48,8 @@ def main() -> int:
             parser.error(str(error))
     endings = {signal.SIGTERM, signal.SIGINT}
     signal.pthread_sigmask(signal.SIG_BLOCK, endings)
-    extras = (args.audit, args.strict, args.ordinary, dict(args.status))
+    hub = HubSetting(args.hub, args.historian, args.day_seconds, args.crowd) if args.hub else None
+    extras = (args.audit, args.strict, args.ordinary, dict(args.status), hub)
     with Recorder(args.primary, dict(args.mirror), args.out, args.seed, *extras) as recorder:
         print(f"recording in {recorder.schema}", flush=True)
         signal.sigwait(endings)

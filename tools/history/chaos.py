@@ -12,8 +12,9 @@ from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from history import faults, first_copy, usage
-from history.events import Fault, History, Log, Mishap, Role, Topology, now
+from history import faults, first_copy, hub_lab, usage
+from history.copies import DAY_SECONDS
+from history.events import Fault, History, Log, Mishap, Role, ShutOut, Topology, now
 from history.judge import Judge
 from history.plan import ONE_OF_TWO, Step, Storm, draw_plan, draw_twin_storm, draw_upheavals, interleave
 from history.recording import noting, recording
@@ -24,6 +25,7 @@ from history.upheavals import UPHEAVALS
 from lab import Historian, Lab, LabError, Load, Options, arguments, compare, wait_for
 from lab.daemon import Daemon
 from lab.front import SPREADS, Balancer
+from lab.hub import Hub
 from lab.node import Json
 from lab.plant import Spare, with_port
 
@@ -68,6 +70,7 @@ class Chaos:
         }
         self.roles.update({receiver.name: "receiver" for receiver in h.receivers})
         self.roles.update({mirror.name: "mirror" for mirror in h.mirrors})
+        self.roles.update({hub.name: "hub" for hub in lab.hubs[:1]})
         self.twins: dict[str, Role] = {sender.name: "sender" for sender in h.senders if h.senders[1:]}
         self.twins.update({proxy.name: "link" for proxy in h.proxies if h.proxies[1:]})
         self._log = Log(lab.directory / "faults.jsonl")
@@ -79,6 +82,8 @@ class Chaos:
         self._spares = [Spare(lab, 1), Spare(lab, 2)] if spares else []
         for spare in self._spares:
             self._primaries[h] = with_port(self._primaries[h], spare.port) + " target_session_attrs=primary"
+        for hub in lab.hubs[:1]:
+            hub.reload(hub_lab.people(hub))
         for sender in h.senders if spares else ():
             sender.stop()
             sender.start()
@@ -99,28 +104,36 @@ class Chaos:
             self._recover()
             for h in lab.historians:
                 front = stack.enter_context(Balancer(h, self._spread)) if self._spread else None
-                recorder = recording(h, self._primaries[h], self._record(h), lab.options.seed, front)
+                more = hub_lab.recorder_arguments(lab, h)
+                recorder = recording(h, self._primaries[h], self._record(h), lab.options.seed, front, more)
                 self._schemas[h] = stack.enter_context(recorder)
             h = self._historian
             stack.enter_context(usage.sampling([*h.senders, *h.receivers, *h.mirrors], self._log))
             for number, storm in enumerate(storms, 1):
                 if not self._weather(number, storm):
                     break
+            for mirror in hub_lab.keepers(h):
+                with self._noting(mirror.name):
+                    hub_lab.settle_forks(mirror, History.load([self._log.path]).all(Fault))
             for load in loads:
                 load.finish()
         for h in lab.historians:
             with self._noting("mirrors"):
                 for difference in compare.differences(h):
                     self._log.add(Mishap(now(), "mirrors", difference))
+            for mirror in hub_lab.keepers(h):
+                with self._noting(mirror.name):
+                    hub_lab.audit(mirror)
         return History.load([self._record(self._historian), self._log.path])
 
     def neighbour_history(self, neighbour: Historian) -> History:
         """Only faults of the fibre and of the processes that it shares can excuse a neighbour."""
         log = History.load([self._log.path])
-        felt = [fault for fault in log.all(Fault) if fault.role in ("sender", "link", "receiver")]
+        felt = [fault for fault in log.all(Fault) if fault.role in ("sender", "link", "receiver", "hub")]
         # To a neighbour, a clone is only more traffic.
         felt = [dataclasses.replace(f, kind="flood") if f.kind == "clone" else f for f in felt]
-        return History([*History.load([self._record(neighbour)]).events, *log.all(Topology), *felt])
+        own = History.load([self._record(neighbour)])
+        return History([*own.events, *log.all(Topology), *log.all(ShutOut), *felt])
 
     def _record(self, historian: Historian) -> Path:
         prefix = "" if historian is self._historian else f"{historian.name}-"
@@ -216,7 +229,11 @@ class Chaos:
     def _inflict(self, node: Daemon, step: Step) -> None:
         start, detail = now(), ""
         with self._noting(node.name):
-            detail = faults.inflict(node, step, self._historian.proxies[1:] if step.role == "link" else ())
+            if isinstance(node, Hub) and step.kind == "removal":
+                self._log.add(hub_lab.shut_out(node, step.seconds))
+            else:
+                beside = self._historian.proxies[1:] if step.role == "link" else ()
+                detail = faults.inflict(node, step, beside)
         end = now()
         if (
             step.role == "link"
@@ -267,6 +284,8 @@ def _storms(args: argparse.Namespace, chaos: Chaos) -> Iterable[Storm]:
 def _run(args: argparse.Namespace) -> int:
     fibre = {"historians": 1 + args.neighbours, "shared_link": args.neighbours > 0}
     options = dataclasses.replace(stressed(arguments.lab_options(args)), **fibre)
+    if options.hubs:
+        options = hub_lab.equipped(options, args.day_seconds)
     with arguments.lab_directory(args.dir) as directory, Lab.up(directory, options) as lab:
         spread = SPREADS[lab.options.seed % 2] if args.mirrors <= 3 and args.audit_mirrors <= 1 else None
         chaos = Chaos(lab, spread, rotate_keys=True, spares=bool(args.upheavals and not args.soak))
@@ -322,6 +341,13 @@ def main() -> int:
     add("--soak", type=arguments.at_least(1), metavar="MINUTES", help="go on this long, whatever --faults is")
     lasting = ["sender", "receiver", "mirror"]
     add("--survivors", nargs="*", choices=lasting, default=lasting, help="a soak ends no first one of these")
+    add(
+        "--day-seconds",
+        type=arguments.at_least(1),
+        default=DAY_SECONDS,
+        metavar="N",
+        help="with --hubs 1, the length of a day in history (%(default)s)",
+    )
     add("--dir", help="keep the lab, its logs and the record here")
     arguments.add_lab_options(parser)
     if parser.parse_args().first_copies:

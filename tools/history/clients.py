@@ -20,7 +20,7 @@ _RETRY_SECONDS = 0.02  # Short, since a mirror that opens too early is behind on
 _AUDIT_SECONDS = 4  # Twenty times what a live mirror would wait.
 
 
-def _text(error: psycopg.Error) -> str:
+def describe(error: psycopg.Error) -> str:
     return " ".join(str(error).split())[:300] or type(error).__name__
 
 
@@ -32,7 +32,7 @@ class Client(threading.Thread):
         self.stopping = threading.Event()
         self.schema = schema
         self.log = log
-        self._dsn = dsn
+        self.dsn = dsn
         self._pause = pause
         self.connected = 0.0  # When the present connection was asked for.
 
@@ -40,7 +40,7 @@ class Client(threading.Thread):
         while not self.stopping.is_set():
             self.connected = now()
             try:
-                with tables.connect(self._dsn) as connection:
+                with tables.connect(self.dsn) as connection:
                     self.prepare(connection)
                     while not connection.closed and not self.stopping.is_set():
                         self.step(connection)
@@ -65,12 +65,13 @@ class Writer(Client):
     def __init__(self, dsn: str, schema: str, log: Log, pause: float, writer: int, seed: int) -> None:
         super().__init__(dsn, schema, log, pause)
         self._writer = writer
-        self._numbers = itertools.count(1)
+        self.began: list[float] = []  # For each of its transactions.
         self._random = random.Random(f"{seed} {writer}")
 
     def step(self, connection: Connection) -> None:
         draw = self._random
-        number = next(self._numbers)
+        self.began.append(now())
+        number = len(self.began)
         most = 200 if draw.random() < 0.01 else 4
         values = [[draw.getrandbits(32) for _ in range(draw.randint(1, most))] for _ in tables.TABLES]
         fate = draw.choices(["commit", "roll back", "hang up"], [90, 8, 2])[0]
@@ -95,7 +96,7 @@ class Writer(Client):
                 connection.execute("COMMIT")
                 outcome = "committed"
         except psycopg.Error as failure:
-            error = _text(failure)
+            error = describe(failure)
             connection.close()
         rows, totals = [len(each) for each in values], [sum(each) for each in values]
         times = (began, commit_sent, now())
@@ -109,6 +110,10 @@ class Writer(Client):
                 connection.execute(insert, (self._writer, number, [1] * 6))
                 connection.execute("ROLLBACK TO undone")
             connection.execute(insert, (self._writer, number, its_values))
+        self.also(connection, self._writer, number)
+
+    def also(self, connection: Connection, writer: int, number: int) -> None:
+        """Runs in each transaction, once it has its rows."""
 
 
 class Reader(Client):
@@ -146,8 +151,8 @@ class Reader(Client):
     def failed(self, error: psycopg.Error) -> None:
         # Not the present time, by which another reader may have found the tables that this one did not.
         sent, self._sent = self._sent or now(), None
-        if _text(error) != self._last_error:
-            self._last_error = _text(error)
+        if describe(error) != self._last_error:
+            self._last_error = describe(error)
             self.log.add(FailedRead(self._mirror, sent, error.sqlstate or "", self._last_error))
 
 

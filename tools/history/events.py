@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Literal, NamedTuple, TypeVar
 
 # A twin is one of two senders or fibres while the other is sound. Its faults excuse nothing.
-Role = Literal["primary", "sender", "link", "receiver", "mirror", "twin"]
+Role = Literal["primary", "sender", "link", "receiver", "mirror", "hub", "twin"]
 
 _EPOCH = time.time() - time.monotonic()
 
@@ -36,6 +36,7 @@ class Start:
     strict_ports: list[str] = field(default_factory=list)  # These lead to any mirror that is fresh.
     ordinary_ports: list[str] = field(default_factory=list)  # These lead to the freshest that answer.
     meaning: str = ""  # The plant's value of a custom setting, such as a row-security policy might read.
+    hub: bool = False  # Whether there were clients of a hub.
 
 
 @dataclass(frozen=True)
@@ -75,6 +76,52 @@ class Read:
     @property
     def position(self) -> list[int]:
         return [number for number, _ in self.heads]
+
+
+@dataclass(frozen=True)
+class Visit(Read):
+    """A read through a hub. Its `mirror` is the name of a way in `history.ways`."""
+
+    session: float = 0  # When its session was asked for.
+    query: str = ""  # Its shape and its tables.
+    rows_from: float = 0  # With history, it asked for rows from this time on.
+    moment: float = 0  # The past moment that it named.
+    clock: float = 0  # What now() gave at that moment.
+
+
+@dataclass(frozen=True)
+class FailedVisit:
+    way: str
+    sent: float
+    query: str
+    sqlstate: str  # Empty if there was no session.
+    error: str
+    moment: float = 0
+    last_try: bool = False  # All faults were over, and it had been tried for the recorder's whole patience.
+
+
+@dataclass(frozen=True)
+class Change:
+    """The plant's caretaker changed a table, which makes writers wait."""
+
+    kind: str
+    start: float
+    end: float
+    removed_until: float = 0  # For retention: the plant no longer has the kept rows before this time.
+
+
+@dataclass(frozen=True)
+class Clocks:
+    at: float
+    apart: float  # The most by which the plant's clock then differed from the recorder's.
+
+
+@dataclass(frozen=True)
+class ShutOut:
+    """The leaver had been removed from the hub by `start`, and was not put back before `end`."""
+
+    start: float
+    end: float
 
 
 @dataclass(frozen=True)
@@ -189,7 +236,8 @@ class Usage:
 
 
 Recorded = Start | Write | Read | FailedRead | Audit | WriteAttempt | Claim | End
-Event = Recorded | Fault | Branch | Topology | Mishap | Alarm | KeyChange | Usage
+AtAHub = Visit | FailedVisit | Change | Clocks
+Event = Recorded | AtAHub | Fault | Branch | Topology | Mishap | Alarm | KeyChange | Usage | ShutOut
 E = TypeVar("E", bound=Event)
 
 _TYPES = {kind.__name__: kind for kind in Event.__args__}  # type: ignore[attr-defined]

@@ -6,19 +6,19 @@ import math
 import re
 from collections.abc import Iterator
 
-from history import drift
+from history import drift, ways
 from history.claims import Claims
-from history.events import Audit, FailedRead, History, Mishap, Read, Start, Tally, Usage, Write, WriteAttempt
+from history.events import Audit, Change, FailedRead, History, Mishap, Read, Start, Tally, Usage, Write
+from history.events import WriteAttempt
 from history.excuses import DAMAGED, LOST_DISK, Excuses
 from history.service import Service
 from history.spread import percentile
-from history.truth import CLOCK_LIMIT, Commits, Truth, covers
+from history.truth import CLOCK_LIMIT, LIVE_LIMIT, STRICT_LIMIT, Commits, Truth, covers
 from history.verdict import Verdict, Violation
+from history.visits import Visits
 
 LAG_LIMIT = 3.0  # At p99.
-LIVE_LIMIT = 2.5  # A live mirror holds every commit that is this old.
 STALE_LIMIT = 3.0  # From a cut of the fibre until every mirror says so.
-STRICT_LIMIT = 5.0  # The age of any answer through HAProxy's strict port.
 WAKING_LIMIT = 0.25  # A machine that was suspended may take a moment to notice a silence.
 COMMIT_LIMIT = 2.0  # Far above a commit's usual time, and below most faults' length.
 SHUTDOWN_LIMIT = 30.0
@@ -87,6 +87,7 @@ class Judge:
         self.reads_of = {name: [r for r in self.reads if r.mirror == name] for name in self.start.mirrors}
         self.direct_reads = [read for read in self.reads if read.mirror in self.reads_of]
         self.service = Service(history, self.truth, self.excuses, self.reads)
+        self.visits = Visits(history, self.truth, self.excuses)
         self.trends = list(drift.of_usage(history.all(Usage)))
         # By mirror: the lag of every acknowledged commit, and of those that no fault excuses.
         self.all_lags: dict[str, list[float]] = {}
@@ -107,9 +108,12 @@ class Judge:
         silent = list(self._reads_in_silence())
         strict = [read for read in self.reads if read.mirror in self.start.strict_ports]
         due = sum(map(len, self.due_lags.values()))
+        meant = [read for read in self.reads if read.mirror not in ways.ON_THE_HUB]
         return [
             Verdict("prefix", reads, "reads", [*self._prefix(), *self._one_order(), *self._errors()]),
-            Verdict("same meaning", reads if self.start.meaning else 0, "reads", list(self._meaning())),
+            Verdict(
+                "same meaning", len(meant) if self.start.meaning else 0, "reads", [*self._meaning(meant)]
+            ),
             Verdict("never back", direct, "reads", list(self._never_back())),
             Verdict("honest live", live, "reads that said live", list(self._honest_live())),
             Verdict("honest time", timed, "reads that gave a time", list(self._honest_time())),
@@ -117,6 +121,7 @@ class Judge:
             Verdict("strict port", len(strict), "reads", list(self._strict(strict))),
             *Claims(self.history, self.truth, self.excuses, self.reads_of).verdicts(),
             *self.service.verdicts(),
+            *(self.visits.verdicts() if self.start.hub else ()),
             Verdict("audits", len(audits), "long transactions", list(self._audits(audits))),
             Verdict("lag", due, "commits that were due", list(self._lag())),
             Verdict("read-only", attempts, "attempts to write", list(self._read_only())),
@@ -155,8 +160,8 @@ class Judge:
             if not _HARMLESS_ERROR.match(failure.sqlstate) and failure.sqlstate not in _NO_SUCH_TABLE:
                 yield Violation("error", failure.mirror, failure.sent, f"{failure.sqlstate}: {failure.error}")
 
-    def _meaning(self) -> Iterator[Violation]:
-        for read in (read for read in self.reads if read.meaning != self.start.meaning):
+    def _meaning(self, reads: list[Read]) -> Iterator[Violation]:
+        for read in (read for read in reads if read.meaning != self.start.meaning):
             yield Violation(
                 "other setting", read.mirror, read.sent, f"{read.meaning!r}, not {self.start.meaning!r}"
             )
@@ -263,8 +268,11 @@ class Judge:
             text = f"writer {write.writer}'s transaction {write.number} was {write.outcome}, and then was not"
             yield Violation("contradicted", "primary", write.returned, text)
         own = [fault for fault in self.excuses.faults if fault.role == "primary"]
+        changes = self.history.all(Change)
         for write in self.writes:
             took = write.returned - write.began
+            if took > COMMIT_LIMIT:  # Less the time for which the plant's own caretaker held a lock.
+                took -= sum(max(0, min(c.end, write.returned) - max(c.start, write.began)) for c in changes)
             # A writer learns only at its next try that its connection died.
             excused = any(f.start <= write.returned and write.began <= f.end + COMMIT_LIMIT for f in own)
             if (took > COMMIT_LIMIT or write.error) and not excused:

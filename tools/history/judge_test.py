@@ -202,7 +202,7 @@ def test_a_history_survives_the_disk(tmp_path):
 
 def test_a_plan_is_seeded_and_uses_every_fault_and_keeps_a_receivers_disk():
     receivers = {"r1", "r2", "r3"}
-    nodes = {"p": "primary", "s": "sender", "l": "link", "m1": "mirror", "m2": "mirror"}
+    nodes = {"p": "primary", "s": "sender", "l": "link", "m1": "mirror", "m2": "mirror", "h": "hub"}
     nodes.update(dict.fromkeys(sorted(receivers), "receiver"))
     storms = draw_plan(1, nodes, 2010, 25, 2)
     assert storms == draw_plan(1, nodes, 2010, 25, 2) != draw_plan(2, nodes, 2010, 25, 2)

@@ -18,6 +18,7 @@ KINDS: dict[Role, tuple[str, ...]] = {
     "link": ("cut",),
     "receiver": _NODE,
     "mirror": (*_NODE, "kill_postgres", "freeze_supervisor"),
+    "hub": ("kill", "restart", "freeze", "crash_loop", "empty_disk", "kill_postgres", *["removal"] * 3),
 }
 _LEAVE_IT_RUNNING = ("freeze", "freeze_supervisor", "cut")
 _OF_A_PROCESS = ["kill", "restart", "freeze", "crash_loop"]

@@ -8,9 +8,10 @@ from typing import Self
 
 import psycopg
 
-from history import tables
+from history import copies, tables
 from history.clients import Auditor, Client, Onlooker, Reader, Visitor, Writer, WriteTester
 from history.events import End, Log, Start, now
+from history.guests import Guests, HubSetting
 from lab.waiting import LabError, wait_for
 
 WRITERS = 4
@@ -39,21 +40,25 @@ class Recorder:
         strict: str | None = None,
         ordinary: str | None = None,
         statuses: Mapping[str, str] | None = None,
+        hub: HubSetting | None = None,
     ) -> None:
-        self.schema = f"history_{secrets.token_hex(4)}"
+        self.schema = copies.SCHEMA if hub else f"history_{secrets.token_hex(4)}"
         self._primary = primary
         with tables.connect(primary) as connection:
-            connection.execute(tables.CREATE.format(self.schema, WRITERS))
+            connection.execute(tables.CREATE.format(self.schema, WRITERS) + (copies.CREATE if hub else ""))
             meaning = connection.execute(tables.MEANING).fetchall()[0][0]
         self._log = log = Log(path)
         ports = ([_STRICT_PORT] if strict else [], [_ORDINARY_PORT] if ordinary else [])
-        log.add(Start(WRITERS, list(mirrors), list(audit), *ports, meaning))
+        log.add(Start(WRITERS, list(mirrors), list(audit), *ports, meaning, bool(hub)))
 
-        self._writers = [Writer(primary, self.schema, log, 0.04, i, seed) for i in range(WRITERS)]
+        kind = copies.CopyingWriter if hub else Writer
+        self._writers = [kind(primary, self.schema, log, 0.04, i, seed) for i in range(WRITERS)]
+        self._guests = Guests(hub, primary, log, self._writers, seed) if hub else None
         self.readers: dict[str, Reader] = {}
         self._whole_readers: list[Reader] = []
         others: list[Client | Onlooker] = [Onlooker(name, url, log) for name, url in (statuses or {}).items()]
         others += [Auditor(mirrors[name], self.schema, log, 12, name, WRITERS) for name in audit]
+        others += self._guests.clients if self._guests else []
         if strict:
             others.append(Reader(strict, self.schema, log, 0.02, _STRICT_PORT, WRITERS, whole=False))
         for name, port in ((_STRICT_PORT, strict), (_ORDINARY_PORT, ordinary)):
@@ -78,7 +83,7 @@ class Recorder:
 
     def finish(self, patience: float = 120) -> None:
         """Stops writing, and gives the mirrors `patience` seconds to be live and show everything."""
-        _stop(self._writers)
+        _stop([*self._writers, *([self._guests.caretaker] if self._guests else [])])
         end = wait_for(self._ask_primary, "the primary to say what was committed", 120)
         self._log.add(end)
         goal = [max(numbers, default=0) for numbers in end.committed]
@@ -94,6 +99,8 @@ class Recorder:
         with contextlib.suppress(LabError):  # The judge will say which did not.
             wait_for(lambda: all(condition() for condition in conditions), "the mirrors", patience)
         _stop(self._clients)
+        if self._guests:
+            self._guests.ask_last(patience)
 
     def _ask_primary(self) -> End | None:
         with contextlib.suppress(psycopg.OperationalError), tables.connect(self._primary) as connection:

@@ -4,7 +4,7 @@ import contextlib
 import os
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import psycopg
@@ -16,11 +16,16 @@ from lab.front import Balancer
 
 @contextlib.contextmanager
 def recording(
-    historian: Historian, primary: str, path: Path, seed: int, front: Balancer | None = None
+    historian: Historian,
+    primary: str,
+    path: Path,
+    seed: int,
+    front: Balancer | None = None,
+    more: Sequence[str] = (),
 ) -> Iterator[str]:
     """Gives its schema. In a process of its own, so that making faults cannot disturb its timing."""
     command = ["setpriv", "--pdeathsig=KILL", sys.executable, "-P", "-m", "history", "record"]
-    command += [f"--primary={primary}", f"--out={path}", f"--seed={seed}"]
+    command += [f"--primary={primary}", f"--out={path}", f"--seed={seed}", *more]
     command += [f"--mirror={mirror.name}:{mirror.dsn}" for mirror in historian.mirrors]
     command += [f"--audit={mirror.name}" for mirror in historian.mirrors if mirror.role != "mirror"]
     command += [

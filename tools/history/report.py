@@ -5,7 +5,7 @@ import itertools
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
-from history.events import FailedRead, KeyChange
+from history.events import Change, FailedRead, FailedVisit, KeyChange, Visit
 from history.judge import Judge
 from history.spread import percentile
 from history.verdict import Verdict, Violation
@@ -70,6 +70,13 @@ def render(judge: Judge, verdicts: list[Verdict]) -> str:
         f"reads         {_counted(read.state or 'no state' for read in judge.reads)}",
         f"  failures    {_counted(f.sqlstate or 'no connection' for f in judge.history.all(FailedRead))}",
     ]
+    if judge.start.hub:
+        failures = judge.history.all(FailedVisit)
+        lines += [
+            f"changes       {_counted(change.kind for change in judge.history.all(Change))}",
+            f"through a hub {_counted(visit.mirror for visit in judge.history.all(Visit))}",
+            f"  failures    {_counted(f.sqlstate or 'no session' for f in failures)}",
+        ]
     for mirror, lags in judge.all_lags.items():
         lines.append(f"lag of {mirror}")
         lines.append(f"  when due    {_spread(judge.due_lags.get(mirror, []))}")

@@ -5,6 +5,7 @@ import itertools
 import math
 from collections.abc import Iterator
 
+from history import ways
 from history.events import History, Read, Start, Write
 from history.excuses import KEEPS_ANSWERING, RECOVERY_SECONDS, Excuses
 from history.truth import Truth
@@ -13,10 +14,18 @@ from history.verdict import Verdict, Violation
 SILENCE_LIMIT = 3.0  # No commit can show within the promised lag on a mirror that is silent for longer.
 CHECK_LIMIT = 2.0  # HAProxy takes up to 1.9 s to learn how a mirror is.
 PORT_LIMIT = CHECK_LIMIT + 3  # And a client that reached a dead mirror meanwhile gives up after 3 s.
+HUB_LIMIT = 10.0 + 1  # A hub waits for a mirror's login, or for a changed table, for up to 10 s.
 BEHIND_LIMIT = 5.0  # "A few seconds": as for the strict port.
 _STEADY_GAP = 1.0  # A mirror that pauses for longer is no witness against the balancer.
 
 Span = tuple[float, float]
+
+
+def _dead(port: str, since: float, until: float, fit: dict[str, list[Span]], limit: float) -> list[Violation]:
+    overlaps = [(min(b, until) - max(a, since), name) for name in fit for a, b in fit[name]]
+    seconds, mirror = max(overlaps, default=(0, ""))
+    text = f"no answer for {until - since:.1f} s, though {mirror} was fit for {seconds:.1f} s"
+    return [Violation("dead port", port, since, text)] if seconds > limit else []
 
 
 class Service:
@@ -27,19 +36,20 @@ class Service:
         self._excuses = excuses
         self._began = min((write.began for write in history.all(Write)), default=truth.end.at)
         self._ports = [*start.strict_ports, *start.ordinary_ports]
-        self._reads = {
-            name: [r for r in reads if r.mirror == name] for name in (*start.mirrors, *self._ports)
-        }
+        self._ways = [ways.HUB, ways.ROUTE, ways.STRICT_ROUTE] if start.hub else []
+        names = (*start.mirrors, *self._ports, *self._ways)
+        self._reads = {name: [read for read in reads if read.mirror == name] for name in names}
         behind_balancer = [name for name in start.mirrors if name not in start.audit_mirrors]
         self._open = {name: self._steady(name, live=False) for name in behind_balancer}
         self._live = {name: self._steady(name, live=True) for name in behind_balancer}
 
     def verdicts(self) -> list[Verdict]:
         direct = sum(len(self._reads[name]) for name in self._start.mirrors)
-        sessions = [read for port in self._ports for read in self._reads[port] if read.connected]
+        entrances = [*self._ports, *self._ways]
+        sessions = [read for port in entrances for read in self._reads[port] if read.connected]
         return [
             Verdict("answers", direct, "reads", list(self._answers())),
-            Verdict("ports answer", len(self._ports), "ports", list(self._ports_answer())),
+            Verdict("ports answer", len(entrances), "ports", [*self._ports_answer(), *self._hub_answers()]),
             Verdict("freshest", len(sessions), "new sessions", list(self._freshest(sessions))),
         ]
 
@@ -85,11 +95,17 @@ class Service:
         for port in self._ports:
             fit = self._live if port in self._start.strict_ports else self._open
             for since, until, _ in self._silences(port, PORT_LIMIT):
-                overlaps = [(min(b, until) - max(a, since), name) for name in fit for a, b in fit[name]]
-                seconds, mirror = max(overlaps, default=(0, ""))
-                if seconds > PORT_LIMIT:
-                    text = f"no answer for {until - since:.1f} s, though {mirror} was fit for {seconds:.1f} s"
-                    yield Violation("dead port", port, since, text)
+                yield from _dead(port, since, until, fit, PORT_LIMIT)
+
+    def _hub_answers(self) -> Iterator[Violation]:
+        own = [fault for fault in self._excuses.faults if fault.role == "hub" and fault.kind != "removal"]
+        for way in self._ways:
+            fit = self._open if way == ways.ROUTE else self._live
+            for since, until, _ in self._silences(way, HUB_LIMIT):
+                for fault in sorted((f for f in own if f.start < until), key=lambda fault: fault.start):
+                    yield from _dead(way, since, fault.start, fit, HUB_LIMIT)
+                    since = max(since, fault.end + RECOVERY_SECONDS - HUB_LIMIT)
+                yield from _dead(way, since, until, fit, HUB_LIMIT)
 
     def _freshest(self, sessions: list[Read]) -> Iterator[Violation]:
         for session in sessions:

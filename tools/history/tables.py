@@ -1,5 +1,6 @@
 """All the SQL. `{0}` stands for a schema that is new for each recording."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import psycopg
@@ -49,20 +50,25 @@ AS_OF = "SELECT coalesce(extract(epoch FROM pg_last_xact_replay_timestamp()), 0)
 
 _TALLY = """(
   SELECT ARRAY[count(*) FILTER (WHERE part = 1), count(*), coalesce(max(number), 0), coalesce(sum(value), 0)]
-  FROM {{0}}.{0} WHERE writer = place - 1 AND number >= since)"""
+  FROM {{0}}.{0} WHERE writer = place - 1 AND number >= since{1})"""
 
 MEANING = "SELECT coalesce(current_setting('history.meaning', true), '')"
 
-# One statement, so one snapshot. current_setting() is SHOW as a function.
-READ = f"""
+
+def reading(sources: Sequence[str], condition: str = "") -> str:
+    """One statement, so one snapshot. current_setting() is SHOW as a function."""
+    return f"""
 SELECT coalesce(current_setting('pgdiode.state', true), ''),
        coalesce(current_setting('pgdiode.reason', true), ''),
        coalesce((SELECT max(number) FROM {{0}}.branch), -1),
        ({MEANING}),
        json_agg(ARRAY[coalesce(heads.number, 0), coalesce(heads.total, 0)] ORDER BY place),
-       json_agg(ARRAY[{", ".join(_TALLY.format(table) for table in TABLES)}] ORDER BY place)
+       json_agg(ARRAY[{", ".join(_TALLY.format(table, condition) for table in sources)}] ORDER BY place)
 FROM unnest(%s::bigint[]) WITH ORDINALITY AS asked(since, place)
 LEFT JOIN {{0}}.heads ON writer = place - 1"""
+
+
+READ = reading(TABLES)
 
 # None does any harm if it is obeyed.
 WRITE_ATTEMPTS = (

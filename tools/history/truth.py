@@ -8,6 +8,8 @@ from history.events import Branch, End, History, Read, Tally, Write
 from history.tables import TABLES
 
 CLOCK_LIMIT = 0.25  # The most that the primary's clock may differ from the recorder's.
+LIVE_LIMIT = 2.5  # A live mirror holds every commit that is this old.
+STRICT_LIMIT = 5.0  # The age of any answer through a strict port or route.
 
 
 class Commits:

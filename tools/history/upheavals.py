@@ -224,7 +224,7 @@ def _running_backup(scene: Scene) -> None:
 
 def _frozen_postmaster(scene: Scene) -> None:
     """Replay and the open sessions go on, but no new reader gets in."""
-    postmaster = scene.victim.process_titled("/postgres -D")
+    postmaster = psutil.Process(int((damage.pgdata(scene.victim) / "postmaster.pid").read_text().split()[0]))
     with scene.storm(), scene.fault("freeze_postmaster", scene.victim):
         postmaster.suspend()
         time.sleep(12)
