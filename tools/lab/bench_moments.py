@@ -19,7 +19,7 @@ from psycopg.conninfo import make_conninfo
 
 from lab import arguments, bench_restore
 from lab.backrest import tree_bytes
-from lab.bench_past import PEAK_MB_S, take_snapshot, write_wal
+from lab.bench_past import PEAK_MB_S, add_old_tables, take_snapshot, write_wal
 from lab.daemon import Daemon
 from lab.installation import Lab
 from lab.load import Load
@@ -157,6 +157,7 @@ def measure_first_answer(args: argparse.Namespace) -> None:
     with plant(args, {"past.keep_days": 35, "past.servers": 1, **on_request}) as lab:
         h = lab.historian
         Load(h, fill_mb=args.megabytes, writers=4, seed=args.seed).wait()
+        add_old_tables(h, args.old_tables)
         start(lab)
         h.mirrors[0].wait_until(lambda status: status["past"]["signed_copy_lsn"], "store the copy", _PATIENCE)
         h.primary.sql("CHECKPOINT")
@@ -292,6 +293,7 @@ def main() -> int:
     parser.add_argument("--parts", nargs="+", choices=parts, default=list(parts))
     parser.add_argument("--sessions", type=int, default=2000, help="which take about 3.5 MB each")
     parser.add_argument("--megabytes", type=int, default=2500, help="of the database at first")
+    parser.add_argument("--old-tables", type=int, default=0, help="of that size too, which no WAL changes")
     parser.add_argument("--replay-megabytes", type=int, default=600, help="of WAL after the snapshot")
     parser.add_argument("--max-wal-mb", type=int, default=2048, help="the plant's max_wal_size")
     parser.add_argument("--spool-mb", type=int, default=1024)

@@ -8,6 +8,7 @@ import statistics
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
@@ -68,16 +69,25 @@ def vault_sizes(keeper: Mirror) -> tuple[int, int]:
     return backrest.tree_bytes(vault) - wal, wal
 
 
+def add_old_tables(historian: Historian, count: int) -> None:
+    """Each is as large as the readings, and no later WAL changes it."""
+
+    def add(day: int) -> None:
+        columns = f"tag, ts - interval '{day} days' AS ts, value, quality"
+        historian.primary.sql(f"CREATE TABLE old_{day} AS SELECT {columns} FROM readings")
+        historian.primary.sql(f"VACUUM FREEZE old_{day}")
+        historian.primary.sql(f"CREATE INDEX ON old_{day} (tag, ts)")
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(add, range(1, count + 1)))
+
+
 def back_up(lab: Lab, args: argparse.Namespace, levels: list[int]) -> list[backrest.Repository]:
     """Fills the database, starts the lab, and returns once each tool has a whole backup."""
     h = lab.historian
     Load(h, fill_mb=args.megabytes, writers=4, seed=args.seed).wait()
     h.primary.sql("VACUUM readings")
-    for day in range(1, args.old_tables + 1):
-        columns = f"tag, ts - interval '{day} days' AS ts, value, quality"
-        h.primary.sql(f"CREATE TABLE old_{day} AS SELECT {columns} FROM readings")
-        h.primary.sql(f"VACUUM FREEZE old_{day}")
-        h.primary.sql(f"CREATE INDEX ON old_{day} (tag, ts)")
+    add_old_tables(h, args.old_tables)
     repositories = [backrest.Repository(h.primary, level) for level in levels]
     backrest.begin_archiving(h.primary, repositories)
     for repository in repositories:
