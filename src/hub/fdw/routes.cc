@@ -16,6 +16,7 @@ extern "C" {
 #include <access/xact.h>
 #include <catalog/pg_db_role_setting.h>
 #include <commands/dbcommands.h>
+#include <executor/spi.h>
 #include <libpq/auth.h>
 #include <libpq/libpq.h>
 #include <utils/backend_status.h>
@@ -201,7 +202,8 @@ bool HasRoute(const char* historian) {
   const char* routes = nullptr;
   if (HeapTuple row = systable_getnext(scan)) {
     bool is_null = false;
-    const Datum all = heap_getattr(row, Anum_pg_db_role_setting_setconfig, catalog->rd_att, &is_null);
+    // heap_getattr() is inline, and calls functions that older minor releases lack.
+    const Datum all = SPI_getbinval(row, catalog->rd_att, Anum_pg_db_role_setting_setconfig, &is_null);
     if (!is_null) routes = TextOption(untransformRelOptions(all), "pgdiode.routes");
   }
   systable_endscan(scan);
