@@ -279,6 +279,7 @@ Result<> MakeFixtures(const Path& directory) {
   TRY(GatherForPlant(diode, mirroring.keys, site.path() / "for-plant.export"));
   TRY(WriteSamples(site.path() / "samples", sending, mirroring));
   TRY(WriteSamplesOfV6(site.path() / "samples/since-v6", sending));
+  TRY(WriteSamplesOfV7(site.path() / "samples/since-v7", sending));
   TRY(PackRealWal(site, expected));
   site.Write("link.capture", AsText(EncodeCapture(Thinned(diode.capture(), *receiving.keys.link))));
   site.Write("expected.json", Dump(expected, 2));

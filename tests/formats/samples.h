@@ -9,7 +9,8 @@ namespace pgdiode {
 
 // The two configurations lend their keys.
 Result<> WriteSamples(const Path& directory, const SenderConfig& sender, const MirrorConfig& mirror);
-// `directory` is inside that of WriteSamples().
+// For these, `directory` is inside that of WriteSamples().
 Result<> WriteSamplesOfV6(const Path& directory, const SenderConfig& sender);
+Result<> WriteSamplesOfV7(const Path& directory, const SenderConfig& sender);
 
 }  // namespace pgdiode

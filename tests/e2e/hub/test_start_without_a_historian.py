@@ -44,3 +44,11 @@ def test_a_hub_reads_the_list_of_tables_that_an_earlier_one_kept(create_plant):
         hub.start()
         hub.wait_until(lambda status: status["cause"] == "no_historian", "run without a historian", 120)
         assert hub.sql("SELECT note, tag, level, n FROM notes LIMIT 0") == []
+
+        hub.stop()
+        kept = CHECKOUT / "tests/formats/v7/samples/since-v7/last-survey.json"
+        (hub.data_dir / kept.name).write_bytes(kept.read_bytes())
+        hub.start()
+        hub.wait_until(lambda status: status["cause"] == "no_historian", "run without a historian", 120)
+        # Only the primary key that it kept lets `note` stand there.
+        assert hub.sql("SELECT n + 1, length(note) FROM ledger GROUP BY historian, n LIMIT 0") == []

@@ -1,0 +1,1 @@
+route,strict,past,logged 00000369 61 62 63 -c jit=off
