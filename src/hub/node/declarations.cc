@@ -124,6 +124,19 @@ std::string MirrorsOption(const std::vector<Endpoint>& mirrors, const MirrorCont
   return fmt::format("{{{}}}", fmt::join(items, ","));
 }
 
+void WarnOfHiddenMappings(const HubConfig& config, std::vector<std::string>& warnings) {
+  std::vector<std::string> historians;
+  historians.reserve(config.historians.size());
+  for (const HubHistorian& historian : config.historians) historians.push_back(historian.name);
+  for (size_t place = 0; place < config.people.mappings.size(); ++place) {
+    if (!config.people.IsHidden(place, historians)) continue;
+    warnings.push_back(
+        fmt::format("mapping[{}], to the role {}, applies to nobody, since earlier ones fit all its people. "
+                    "Move it before them",
+                    place, Quoted(config.people.mappings[place].role)));
+  }
+}
+
 }  // namespace
 
 std::string LoginRole(LoginMethod method) { return fmt::format("pgdiode_login_{}", LoginMethodName(method)); }
@@ -182,6 +195,7 @@ Declarations Declare(const HubConfig& config, const DirectoryMembers& directory,
       grant(group, reader);
     for (const std::string& server : servers) map(group, server, mapping.role);
   }
+  WarnOfHiddenMappings(config, declared.warnings);
   for (const auto& [person, server] : unmapped) {  // A person's own mapping precedes their groups'.
     if (everybody.contains(person)) map(person, server, "");
   }

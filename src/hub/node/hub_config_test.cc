@@ -120,6 +120,29 @@ TEST_F(HubConfigTest, NobodyGainsARoleThatAnUnansweredGroupMightDeny) {
   EXPECT_THAT(now.at("e"), testing::ElementsAre(DirectoryEntry{"lars"}, DirectoryEntry{"mia"}));
 }
 
+TEST_F(HubConfigTest, AMappingThatEarlierOnesHideIsWarnedOf) {
+  using Names = std::vector<std::string>;
+  HubConfig config =
+      Load("[[group]]",
+           "[[historian]]\nname = 'h2'\nmirrors = '127.0.0.1:1'\n[[mapping]]\nrole = 'r'\n[[group]]")
+          .value();
+  const auto warnings = [&](const std::vector<RoleMapping>& mappings) {
+    config.people.mappings = mappings;
+    return Declare(config, {}, {}, {{"h1", "key"}, {"h2", "key"}}).warnings;
+  };
+  const RoleMapping all{"all"};
+  const RoleMapping crew{"crew", Names{"crew"}};
+  const RoleMapping alice{"own", Names{"alice"}};
+  const RoleMapping first{"first", std::nullopt, Names{"h1"}};
+  const RoleMapping second{"second", std::nullopt, Names{"h2"}};
+  EXPECT_THAT(warnings({all, crew}), testing::ElementsAre(HasSubstr("mapping[1], to the role \"crew\"")));
+  EXPECT_THAT(warnings({crew, alice}), testing::ElementsAre(HasSubstr("mapping[1]")));
+  EXPECT_THAT(warnings({first, second, all}), testing::ElementsAre(HasSubstr("mapping[2]")));
+  EXPECT_THAT(warnings({alice, first, crew, all}), testing::IsEmpty());
+  EXPECT_THAT(warnings({crew, {"both", Names{"alice", "bob"}}}), testing::IsEmpty());
+  EXPECT_THAT(warnings({all, {"for the catalogs", Names{}}}), testing::IsEmpty());
+}
+
 TEST_F(HubConfigTest, FilesMayBeSavedOnWindows) {
   create_directory(site_.path() / "sql");
   site_.Write("sql/VIEWS.SQL", "\uFEFFSELECT 1;\r\n");

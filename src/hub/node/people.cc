@@ -197,6 +197,24 @@ MappedRole People::RoleOf(const Person& person, const std::string& historian) co
   return {};
 }
 
+bool People::IsHidden(size_t place, const std::vector<std::string>& historians) const {
+  People earlier;
+  earlier.mappings = mappings;
+  earlier.mappings.resize(place);
+  bool fits_anybody = false;
+  // A group counts as a person of its name. Everybody counts as one whom no mapping can name.
+  for (const std::string& reader : mappings[place].readers.value_or(std::vector<std::string>{""})) {
+    const auto found = std::ranges::find(listed, reader, &Person::name);
+    for (const std::string& historian : historians) {
+      if (!mappings[place].Covers(historian)) continue;
+      if (earlier.RoleOf(found == listed.end() ? Person{reader} : *found, historian).role.empty())
+        return false;
+      fits_anybody = true;
+    }
+  }
+  return fits_anybody;
+}
+
 SessionSettings People::SettingsOf(const Person& person) const {
   SessionSettings settings = person.settings;
   for (const std::string& name : person.groups) {

@@ -88,6 +88,8 @@ struct People {
   // The role as which the hub reads that historian's catalog: that of the last mapping there. Empty if none.
   std::string CatalogRole(const std::string& historian) const;
   MappedRole RoleOf(const Person& person, const std::string& historian) const;
+  // Whether earlier mappings fit all whom the one at that place is for, at each of those that it covers.
+  bool IsHidden(size_t place, const std::vector<std::string>& historians) const;
   // The person's own, and then their groups'.
   SessionSettings SettingsOf(const Person& person) const;
   // Takes up from `next` only what ends sessions: removed people, memberships and directory groups, and new
