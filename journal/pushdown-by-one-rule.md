@@ -89,7 +89,7 @@ The first row is not one of the 26.
 | `extract_half_a_day` | 243 | 1,120 | 956 | 1,334 | 574,308 and 574,308 |
 
 **The extract misses its target of three times the floor.** One process decodes, stores and writes every row, at 1.05 µs each, while the floor has four. In a profile, 45% was PostgreSQL itself, with the output of floats and timestamps on top,
-30% was libpq and the C library, since libpq makes a result for each row, 12% the kernel, and 10% the wrapper. I made no attempt on it: only a relay of the mirrors' own output gets past the first share.
+30% was libpq and the C library, since libpq makes a result for each row, 12% the kernel, and 10% the wrapper. I made no attempt on it: only a relay of the mirrors' own output gets past the first share. [Later attempts](extracts-through-a-hub.md) have an entry of their own.
 The table makes the extract look slower than in 0.5.1, but there the hub always runs straight after the floor. When the two hubs changed places, it took 888 ms against 932, and 607 ms of processor time against 632.
 
 With the 4 historians listed 50 times each, the latest value of a named tag at all 200 took 35 to 45 ms as a median, of which the hub computed for 14 ms. That includes the mirrors' own time.

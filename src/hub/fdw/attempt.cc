@@ -83,7 +83,7 @@ void Attempt::Start(const Question& question, const MirrorAddress& mirror, uint6
   failure_ = nullptr;
   earlier_members_ = std::exchange(members_, 0);
   stale_from_ = stale_from;
-  batch_ = store.BeginBatch();
+  batch_ = store.BeginBatch(question.historian);
   answer_ = {.historian = question.historian, .mirror = pstrdup(mirror.label)};
   started_at_ms_ = MonotonicMs();
   liveness_.Heard();
@@ -560,7 +560,7 @@ void Attempt::Complete() {
   }
   if (Includes(Step::kRedefined)) connection_->session().has_check = true;
   if (failure_ == nullptr) {
-    store_->CompleteBatch(batch_, historian);
+    store_->CompleteBatch(batch_);
     answer_.lacks = question_->lacks;
     answer_.lacks_table = question_->lacks_table;
     answer_.warns_of_lack = question_->warns_of_lack;

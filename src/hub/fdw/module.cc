@@ -15,6 +15,7 @@
 #include "hub/fdw/report.h"
 #include "hub/fdw/result_types.h"
 #include "hub/fdw/routes.h"
+#include "hub/fdw/row_writer.h"
 #include "hub/fdw/scan.h"
 #include "hub/fdw/settings.h"
 #include "hub/fdw/sql_files.h"
@@ -173,7 +174,7 @@ void GuardConfiguration(PlannedStmt* statement, const char* text, bool read_only
     standard_ProcessUtility(statement, text, read_only_tree, context, parameters, environment, destination,
                             completion);
   };
-  RunCommand(*command, [&] { CheckCodeOfCommand(*command, run); });
+  RunCommand(*command, [&] { CheckCodeOfCommand(*command, [&] { WatchCopy(*command, completion, run); }); });
 }
 
 }  // namespace

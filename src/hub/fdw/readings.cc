@@ -212,6 +212,13 @@ bool AnyOpenQueryScans() {
   return false;
 }
 
+const QueryDesc* QueryThatTakesAllOf(const ScanState& scan) {
+  for (const OpenQuery* each = open_queries; each != nullptr; each = each->next) {
+    if (each->running && each->wanted == 0 && each->query->planstate == &scan.ps) return each->query;
+  }
+  return nullptr;
+}
+
 void InstallReadings() {
   next_function_hook = std::exchange(object_access_hook, NoteFunction);
   next_parse_hook = post_parse_analyze_hook;

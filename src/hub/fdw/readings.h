@@ -25,6 +25,9 @@ bool MightAskMirrors(Node* node, void* context);
 // Whether a query that has begun and has yet to finish reads a plant's table.
 bool AnyOpenQueryScans();
 
+// The query whose whole plan is that scan, if it is running to its end. Otherwise null.
+const QueryDesc* QueryThatTakesAllOf(const ScanState& scan);
+
 // What one statement has read of the historians.
 class Readings {
  public:

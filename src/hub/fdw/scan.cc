@@ -268,11 +268,11 @@ class FleetScan {
     return questions.first(count);
   }
 
-  RowStore* NewStore() const {
+  RowStore* NewStore(RowWriter* writer = nullptr) const {
     List* types = NIL;
     for (int i = 0; i < list_length(statement_.targets); ++i)
       types = lappend_oid(types, TupleDescAttr(slot()->tts_tupleDescriptor, target(i))->atttypid);
-    return New<RowStore>(types);
+    return New<RowStore>(types, writer);
   }
 
   // How many rows to take from each historian at first, or 0 for all. A mirror's cursor runs no parallel
@@ -321,9 +321,10 @@ class FleetScan {
   void Fetch() {
     MemoryContext caller = MemoryContextSwitchTo(memory_);
     const Tolerance tolerance{settings.allow_stale, settings.allow_partial};
-    RowStore* const rows = NewStore();
     Readings& readings = Readings::Of(*node_->ps.state);
     const std::span<Question> questions = WriteQuestions();
+    const QueryDesc* const query = QueryThatTakesAllOf(*node_);
+    RowStore* const rows = NewStore(query == nullptr ? nullptr : RowWriter::For(*query, statement_.targets));
     const int64 first_rows = FirstRows(readings, questions.size());
     for (Question& question : questions) question.first_rows = first_rows;
     bool of_catalogs = true;
