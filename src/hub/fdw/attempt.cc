@@ -217,10 +217,6 @@ bool Attempt::SendScan() {
 // A cursor that is lost must give the same rows again, so it starts at the table's first page.
 bool Attempt::SendRows() const {
   PGconn* const to = connection();
-  if (store_->RelayMode() != 0) {  // A prototype: only for CSV of `historian` and all columns, with no parameter.
-    return SendStatement(to, psprintf("COPY (SELECT '%s', * FROM (%s) t) TO STDOUT (FORMAT csv)",
-                                      question_->historian->name, question_->rows_sql));
-  }
   if (!Includes(Step::kDeclare)) return SendStatement(to, question_->rows_sql, question_->parameters);
   return SendStatement(to, "SET LOCAL synchronize_seqscans = off") &&
          SendStatement(to, psprintf("DECLARE scan NO SCROLL CURSOR FOR %s", question_->rows_sql),
@@ -280,21 +276,7 @@ void Attempt::Receive() {
   for (int fruitless_reads = 0; running() && fruitless_reads < 2; ++fruitless_reads) {
     const bool open = PQconsumeInput(connection()) == 1;
     while (running() && PQstatus(connection()) == CONNECTION_OK && PQisBusy(connection()) == 0) {
-      if (in_copy_) {
-        char* line = nullptr;
-        int length = 0;
-        while ((length = PQgetCopyData(connection(), &line, 1)) > 0) {
-          store_->AddLine(batch_, line, length);
-          PQfreemem(line);
-          ++answer_.rows;
-          fruitless_reads = -1;
-        }
-        if (length == 0) break;
-        in_copy_ = false;
-        continue;
-      }
       result_ = PQgetResult(connection());
-      in_copy_ = PQresultStatus(result_) == PGRES_COPY_OUT;
       result_ == nullptr ? EndStatement() : Take(result_);
       PQclear(result_);
       result_ = nullptr;
@@ -360,7 +342,7 @@ void Attempt::NextStep() {
   do {
     step_ = static_cast<Step>(static_cast<int>(step_) + 1);
   } while (!Includes(step_));
-  if (step_ == Step::kRows && store_->RelayMode() == 0 && PQsetSingleRowMode(connection()) != 1)
+  if (step_ == Step::kRows && PQsetSingleRowMode(connection()) != 1)
     elog(ERROR, "could not read a mirror's rows one by one");
 }
 

@@ -96,7 +96,6 @@ class Attempt {
   RowStore* store_ = nullptr;
   Connection* connection_ = nullptr;  // Null once the attempt has ended.
   bool unread_rollback_ = false;
-  bool in_copy_ = false;
   int keys_tried_ = 0;
   // Only these three steps have several statements.
   int preparations_left_ = 0;

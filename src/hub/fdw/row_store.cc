@@ -7,7 +7,6 @@
 
 extern "C" {
 #include <tcop/pquery.h>
-#include <utils/guc.h>
 }
 
 namespace pgdiode::hub {
@@ -83,25 +82,6 @@ void RowStore::Add(int batch, const PGresult* rows) {
     MemoryContextReset(row_memory_);
   }
   MemoryContextSwitchTo(caller);
-}
-
-int RowStore::RelayMode() const {
-  if (writer_ == nullptr || !writer_->is_copy()) return 0;
-  return IsOneOf(application_name, {"relay"}) ? 1 : IsOneOf(application_name, {"stream"}) ? 2 : 0;
-}
-
-void RowStore::AddLine(int batch, const char* line, int length) {
-  StringInfo written = &BatchAt(batch).written;
-  if (written->data == nullptr) {
-    initStringInfo(written);
-    appendStringInfoSpaces(written, VARHDRSZ);
-  }
-  appendBinaryStringInfoNT(written, reinterpret_cast<char*>(&length), 4);
-  appendBinaryStringInfoNT(written, line, length);
-  if (written->len < kWrittenRunBytes) return;
-  if (RelayMode() == 1) return StoreWritten(batch);
-  writer_->Send({written->data + VARHDRSZ, static_cast<size_t>(written->len - VARHDRSZ)});
-  written->len = VARHDRSZ;
 }
 
 bool RowStore::Write(int batch, const PGresult* rows, int row) {

@@ -24,8 +24,6 @@ class RowStore {
   explicit RowStore(const List* types, RowWriter* writer = nullptr);
 
   int BeginBatch(const Historian* historian);
-  int RelayMode() const;
-  void AddLine(int batch, const char* line, int length);
   int newest_batch() const { return list_length(batches_) - 1; }
   // Raises an error if the session would hold too much.
   void Add(int batch, const PGresult* rows);

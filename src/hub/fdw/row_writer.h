@@ -31,7 +31,6 @@ class RowWriter {
   // its columns. It may allocate in the current memory context.
   bool Write(const PGresult* rows, int row, std::span<Decoder> decoders, const Historian& historian,
              StringInfo written);
-  bool is_copy() const { return is_copy_; }
   // Sends what Write() has appended.
   void Send(std::string_view written) const;
 
