@@ -26,7 +26,7 @@ What remains is the result for each row, at about 37% in libpq and the C library
 
 ## Why the relay is not in the product
 
-**The target is missed.** Only the last way meets it. The prototype of both relays is commit PROTOTYPE, and serves only CSV with no parameter. A whole one needs all of this, which is reasoned and was not built:
+**The target is missed.** Only the last way meets it. The prototype of both relays is commit e59823ca, and serves only CSV with no parameter. A whole one needs all of this, which is reasoned and was not built:
 
 - **Lines that have left cannot be taken back.** Today a sibling takes over half way, a conflict with replay is retried, and `allow_partial` leaves a historian out whole. A relay that streams would fail instead, and a slow client would hold a live mirror's query open until replay cancels it.
 - **A mirror writes times by the plant's rules for a zone**, which need not be the hub's. So only a zone with a fixed offset could be relayed, and a hub's sessions have the plants' own zone.
