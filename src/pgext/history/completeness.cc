@@ -1,9 +1,9 @@
 #include "pgext/history/completeness.h"
 
+#include "pgext/history/live_rows.h"
+
 extern "C" {
-#include <executor/spi.h>
 #include <utils/array.h>
-#include <utils/rel.h>
 #include <utils/typcache.h>
 }
 
@@ -44,36 +44,6 @@ Tally CountDraft(const Table& table, const Entry& draft, std::span<const Bound> 
   return tally;
 }
 
-// As the table's owner, and without its policies, as PostgreSQL checks a foreign key. An error undoes all
-// this.
-void RunAsOwner(Oid table, Snapshot snapshot, const auto& work) {
-  Oid user = InvalidOid;
-  int security = 0;
-  GetUserIdAndSecContext(&user, &security);
-  Relation relation = table_open(table, AccessShareLock);
-  SetUserIdAndSecContext(relation->rd_rel->relowner,
-                         security | SECURITY_LOCAL_USERID_CHANGE | SECURITY_NOFORCE_RLS);
-  table_close(relation, NoLock);
-  PushActiveSnapshot(snapshot);
-  SPI_connect();
-  work();
-  SPI_finish();
-  PopActiveSnapshot();
-  SetUserIdAndSecContext(user, security);
-}
-
-// For FROM.
-const char* LiveRowsSql(const Table& table) {
-  return psprintf("%s %s",
-                  quote_qualified_identifier(get_namespace_name(get_rel_namespace(table.relid)),
-                                             get_rel_name(table.relid)),
-                  kLiveName);
-}
-
-const char* ColumnSql(const Table& table, AttrNumber number) {
-  return quote_identifier(get_attname(table.relid, number, false));
-}
-
 // The plant's rows that meet the bounds, from each of those times up to the next.
 std::span<Tally> CountLive(const Table& table, std::span<const int64> edges, std::span<const Bound> bounds,
                            Snapshot snapshot) {
@@ -97,7 +67,7 @@ std::span<Tally> CountLive(const Table& table, std::span<const int64> edges, std
       sql,
       "SELECT pg_catalog.width_bucket(%1$s, $3), pg_catalog.count(*), pg_catalog.min(%1$s) FROM %2$s "
       "WHERE %1$s OPERATOR(pg_catalog.>=) $1 AND %1$s OPERATOR(pg_catalog.<) $2",
-      time, LiveRowsSql(table));
+      time, TableSql(table));
   for (size_t i = kFixed; const Bound& bound : bounds) {
     types[i] = bound.any ? get_array_type(bound.value_type) : bound.value_type;
     values[i] = bound.value.value;
@@ -108,15 +78,9 @@ std::span<Tally> CountLive(const Table& table, std::span<const int64> edges, std
 
   const auto tallies = Allocate<Tally>(edges.size() - 1);
   std::ranges::fill(tallies, Tally());
-  RunAsOwner(table.relid, snapshot, [&] {
-    if (SPI_execute_with_args(sql->data, static_cast<int>(types.size()), types.data(), values.data(), nullptr,
-                              /*read_only=*/true, 0) != SPI_OK_SELECT)
-      elog(ERROR, "could not count the rows after the cut");
-    for (HeapTuple row : std::span(SPI_tuptable->vals, SPI_processed)) {
-      bool is_null = false;
-      const auto at = [&](int number) { return SPI_getbinval(row, SPI_tuptable->tupdesc, number, &is_null); };
-      tallies[DatumGetInt32(at(1)) - 1] = {DatumGetUInt64(at(2)), InFiles(at(3), table.time_type)};
-    }
+  LiveQuery{sql->data, types, values, snapshot}.ForEachRow(table, [&](const TupleTableSlot& row) {
+    const Datum* const at = row.tts_values;
+    tallies[DatumGetInt32(at[0]) - 1] = {DatumGetUInt64(at[1]), InFiles(at[2], table.time_type)};
   });
   return tallies;
 }
@@ -138,15 +102,11 @@ bool IsFilledBeforeCut(const Table& table, AttrNumber column) {
   std::array values{from->constvalue, table.ConstantAt(table.index().cut)->constvalue};
   const char* const sql = psprintf(
       "SELECT FROM %1$s WHERE %2$s OPERATOR(pg_catalog.>=) $1 AND %2$s OPERATOR(pg_catalog.<) $2 "
-      "AND pg_catalog.num_nonnulls(%3$s) OPERATOR(pg_catalog.>) 0",
-      LiveRowsSql(table), ColumnSql(table, table.time), ColumnSql(table, column));
+      "AND pg_catalog.num_nonnulls(%3$s) OPERATOR(pg_catalog.>) 0 LIMIT 1",
+      TableSql(table), ColumnSql(table, table.time), ColumnSql(table, column));
   bool filled = false;
-  RunAsOwner(table.relid, GetActiveSnapshot(), [&] {
-    if (SPI_execute_with_args(sql, 2, types.data(), values.data(), nullptr, /*read_only=*/true, 1) !=
-        SPI_OK_SELECT)
-      elog(ERROR, "could not read the rows before the cut");
-    filled = SPI_processed > 0;
-  });
+  LiveQuery{sql, types, values, GetActiveSnapshot()}.ForEachRow(table,
+                                                                [&](TupleTableSlot&) { filled = true; });
   return filled;
 }
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "pgext/history/live_rows.h"
 #include "pgext/history/paths.h"
 #include "pgext/history/rights.h"
 #include "pgext/history/scan.h"
@@ -24,6 +25,7 @@ struct {
   planner_hook_type plan;
   set_rel_pathlist_hook_type paths;
   ExecutorStart_hook_type start;
+  ExecutorRun_hook_type run;
   ProcessUtility_hook_type utility;
   needs_fmgr_hook_type needs_fmgr;
   fmgr_hook_type fmgr;
@@ -32,11 +34,43 @@ struct {
 // Each plan with history depends on a function of this hash, which is said to have changed whenever one runs.
 // So none is used twice, and the next has the list's latest cut and decisions.
 constexpr uint32 kListsHash = 0x68697374;
+// Another such hash, which marks a plan that was made without history and has a view or a policy.
+constexpr uint32 kUnjudgedHash = 0x68697375;
 
-void NameAsLive(RangeTblEntry& entry) {
-  entry.eref = makeAlias(kLiveName, entry.eref->colnames);
-  entry.alias = makeAlias(kLiveName, entry.alias != nullptr ? entry.alias->colnames : NIL);
+// How many of those are under way. Nothing has noted which of their functions decide on rows.
+int unjudged_queries = 0;
+
+void Mark(PlannedStmt& plan, uint32 hash) {
+  PlanInvalItem* const mark = makeNode(PlanInvalItem);
+  mark->cacheId = PROCOID;
+  mark->hashValue = hash;
+  plan.invalItems = lappend(plan.invalItems, mark);
 }
+
+bool IsMarked(const PlannedStmt& plan, uint32 hash) {
+  return std::ranges::count(Items<PlanInvalItem>(plan.invalItems), hash, &PlanInvalItem::hashValue) > 0;
+}
+
+void AsUnjudged(const auto& work) {
+  ++unjudged_queries;
+  PG_TRY();
+  { work(); }
+  PG_FINALLY();
+  { --unjudged_queries; }
+  PG_END_TRY();
+}
+
+void FailAsTurnedOnLate() {
+  ereport(
+      ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+      errmsg_internal("pgdiode.history was turned on during a query of a view or of a table with policies"),
+      errhint("Turn it on before that query begins."));
+}
+
+// For an entry of a kept table that is meant to have only today's rows. PostgreSQL uses that field only for a
+// CTE, so no SQL can set it here. Partitions inherit it.
+void MarkAsLive(RangeTblEntry& entry) { entry.self_reference = true; }
+bool IsLive(const RangeTblEntry& entry) { return entry.self_reference; }
 
 void FailAsUnsupported(Oid table, const char* use) {
   ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
@@ -145,7 +179,7 @@ void Substitute(const Query& query, RangeTblEntry& entry, int index, Const* tabl
   RangeTblEntry* const live = CopyOf(&entry);
   live->securityQuals = lcons(FromTheCutOn(TableIn(table), *TupleDescAttr(columns, TableIn(table).time - 1)),
                               live->securityQuals);
-  NameAsLive(*live);
+  MarkAsLive(*live);
   Query* const rest = SelectAll(list_make1(live), columns);
 #if PG_VERSION_NUM >= 160000
   live->perminfoindex = 1;
@@ -174,11 +208,7 @@ class Rewriter {
     for (const RangeTblEntry* entry : Items<RangeTblEntry>(plan.rtable)) {
       if (NeedsHistory(*entry)) FailAsUnsupported(entry->relid, "through its parent");
     }
-    if (!changed_) return;
-    PlanInvalItem* const lists = makeNode(PlanInvalItem);
-    lists->cacheId = PROCOID;
-    lists->hashValue = kListsHash;
-    plan.invalItems = lappend(plan.invalItems, lists);
+    if (changed_) Mark(plan, kListsHash);
   }
 
   bool calls_deciding() const { return calls_deciding_; }
@@ -187,48 +217,66 @@ class Rewriter {
   bool NeedsHistory(const RangeTblEntry& entry) const {
     // From version 16 on, a view's only entry is its subquery.
     const bool has_relid = entry.rtekind == RTE_RELATION || entry.rtekind == RTE_SUBQUERY;
-    return on_ && has_relid && strcmp(entry.eref->aliasname, kLiveName) != 0 && tables_.IsKept(entry.relid);
+    return has_relid && !IsLive(entry) && tables_.IsKept(entry.relid);
   }
 
   void VisitEntry(const Query& query, RangeTblEntry& entry, int index, const Surroundings& around) {
     List* const policies = std::exchange(entry.securityQuals, NIL);
     if (policies != NIL) Visit(As(policies), {.in_policy = true});
-    const Surroundings inside = on_ && entry.rtekind == RTE_SUBQUERY ? around.Within(entry) : around;
+    const Surroundings inside = entry.rtekind == RTE_SUBQUERY ? around.Within(entry) : around;
     Walk([&](auto callback, void* context) { return range_table_entry_walker(&entry, callback, context, 0); },
          [&](Node* child) { return Visit(child, inside), false; });
     entry.securityQuals = policies;
     if (!NeedsHistory(entry)) return;
-    if (around.in_policy) return NameAsLive(entry);
+    if (around.in_policy) return MarkAsLive(entry);
+    if (unjudged_queries > 0) FailAsTurnedOnLate();
     around.RefuseIfClosed(entry);
     Substitute(query, entry, index, tables_.Load(entry.relid));
     changed_ = true;
   }
 
-  bool on_ = IsHistoryOn();
-  Tables tables_ = on_ ? Tables::Find() : Tables();
+  Tables tables_ = Tables::Find();
   bool calls_deciding_ = false;
   bool changed_ = false;
 };
 
+// A reader can turn history on while it is planned or runs.
+PlannedStmt* PlanWithoutHistory(const Query& query, const auto& make) {
+  const bool has_policies = query.hasRowSecurity;
+  PlannedStmt* plan = nullptr;
+  AsUnjudged([&] { plan = make(); });
+  if (has_policies || plan->dependsOnRole ||
+      std::ranges::count(Items<RangeTblEntry>(plan->rtable), RELKIND_VIEW, &RangeTblEntry::relkind) > 0)
+    Mark(*plan, kUnjudgedHash);
+  return plan;
+}
+
 template <typename... Rest>
 PlannedStmt* RewriteAndPlan(Query* query, const char* text, int options, Rest... rest) {
-  // A reader can turn history on while a query runs, so the functions of policies are noted in any case.
-  if (!IsHistoryOn() && !(query->hasRowSecurity && KeepsHistory()))
-    return earlier.plan(query, text, options, rest...);
+  const auto make = [&] { return earlier.plan(query, text, options, rest...); };
+  if (IsLiveQuery(text)) return make();
+  if (!IsHistoryOn()) return KeepsHistory() ? PlanWithoutHistory(*query, make) : make();
   Rewriter rewriter;
   rewriter.Visit(As(query), {});
   // A parallel worker would not know which functions are closed.
-  if (IsHistoryOn() && (rewriter.calls_deciding() || IsInNotedFunction())) options &= ~CURSOR_OPT_PARALLEL_OK;
-  PlannedStmt* const plan = earlier.plan(query, text, options, rest...);
+  if (rewriter.calls_deciding() || IsInNotedFunction()) options &= ~CURSOR_OPT_PARALLEL_OK;
+  PlannedStmt* const plan = make();
   rewriter.Finish(*plan);
   return plan;
 }
 
 void StartAndForgetPlan(QueryDesc* query, int flags) {
-  const auto is_lists = [](const PlanInvalItem* item) { return item->hashValue == kListsHash; };
-  if (std::ranges::any_of(Items<PlanInvalItem>(query->plannedstmt->invalItems), is_lists))
-    CallSyscacheCallbacks(PROCOID, kListsHash);
-  earlier.start(query, flags);
+  if (IsMarked(*query->plannedstmt, kListsHash)) CallSyscacheCallbacks(PROCOID, kListsHash);
+  if (!IsMarked(*query->plannedstmt, kUnjudgedHash)) return earlier.start(query, flags);
+  AsUnjudged([&] { earlier.start(query, flags); });
+}
+
+template <typename... Rest>
+void RunPlan(QueryDesc* query, Rest... rest) {
+  if (!IsMarked(*query->plannedstmt, kUnjudgedHash)) return earlier.run(query, rest...);
+  // Its workers would not know.
+  if (IsHistoryOn() && query->plannedstmt->parallelModeNeeded) FailAsTurnedOnLate();
+  AsUnjudged([&] { earlier.run(query, rest...); });
 }
 
 // COPY of a table has no plan.
@@ -256,6 +304,7 @@ void InstallHistory() {
   earlier = {planner_hook != nullptr ? planner_hook : standard_planner,
              set_rel_pathlist_hook,
              ExecutorStart_hook != nullptr ? ExecutorStart_hook : standard_ExecutorStart,
+             ExecutorRun_hook != nullptr ? ExecutorRun_hook : standard_ExecutorRun,
              ProcessUtility_hook != nullptr ? ProcessUtility_hook : standard_ProcessUtility,
              needs_fmgr_hook,
              fmgr_hook};
@@ -265,6 +314,7 @@ void InstallHistory() {
     AddPaths(root, rel, *entry);
   };
   ExecutorStart_hook = StartAndForgetPlan;
+  ExecutorRun_hook = RunPlan;
   ProcessUtility_hook = RefuseCopy;
   needs_fmgr_hook = [](Oid function) {
     return (earlier.needs_fmgr != nullptr && earlier.needs_fmgr(function)) || DecidesOnRows(function) ||

@@ -9,8 +9,6 @@ namespace pgdiode::kept {
 void DefineHistorySettings(GucShowHook show);
 bool IsHistoryOn();
 bool KeepsHistory();
-// The name of each entry of a kept table that is meant to have only today's rows. Its partitions inherit it.
-inline constexpr const char* kLiveName = "pgdiode_live";
 // Whether history.open names it.
 bool IsOpened(Oid schema, const char* name);
 

@@ -88,6 +88,7 @@ QUERIES = {
 ON_A_MIRROR = [
     "SELECT r::text, to_json(r)::text FROM readings r",
     "SELECT count(*) FROM trend(3)",
+    "SELECT count(*) FROM readings pgdiode_live",
     "SELECT id, count(r) FROM tags LEFT JOIN readings r ON tag = id AND value > 98 GROUP BY 1",
     "SELECT count(*) FROM readings a JOIN readings b USING (tag, ts) WHERE a.tag = 2",
     "SELECT count(*) FROM tags, LATERAL (SELECT id, ts FROM readings WHERE tag = id LIMIT 7) r",

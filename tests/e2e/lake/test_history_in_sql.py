@@ -99,6 +99,10 @@ def check_what_is_closed(site):
         """CREATE FUNCTION lent() RETURNS bigint SECURITY DEFINER RETURN (SELECT count(*) FROM readings);
            CREATE FUNCTION has_old(int) RETURNS bool STABLE
              RETURN (SELECT count(*) > 99 FROM readings WHERE tag = $1);
+           CREATE FUNCTION count_of(int) RETURNS bigint STABLE
+             RETURN (SELECT count(ts) + $1 FROM readings);
+           CREATE VIEW busy AS SELECT id FROM tags WHERE count_of(id) > 99; GRANT SELECT ON busy TO clerk;
+           CREATE FUNCTION busy_tags() RETURNS SETOF int STABLE LANGUAGE sql AS 'TABLE busy';
            CREATE VIEW nested AS SELECT * FROM peaks;
            CREATE TABLE secrets AS SELECT 1 tag; ALTER TABLE secrets ENABLE ROW LEVEL SECURITY;
            CREATE POLICY direct ON secrets TO reader
@@ -117,9 +121,17 @@ def check_what_is_closed(site):
     site.refuses("SELECT * FROM nested", "history of view nested", "clerk")
     site.refuses("SELECT * FROM kinds", "history of table kinds", "crew")
     site.refuses("SELECT lent()", "history of function lent")
-    site.refuses("SELECT * FROM secrets", "history of function has_old", "crew")
-    with site.mirror.connect(user="crew") as session, pytest.raises(psycopg.Error, match="function has_old"):
-        session.execute("BEGIN; DECLARE c CURSOR FOR TABLE secrets; SET pgdiode.history = on; FETCH c")
+    turn_on = "set_config('pgdiode.history', 'on', false)"
+    for role, source in ("crew", "secrets"), ("clerk", "busy"), ("clerk", "busy_tags()"):
+        site.refuses(f"SELECT * FROM {source}", "history of function (has_old|count_of)", role)
+        for query in (
+            f"BEGIN; DECLARE c CURSOR FOR SELECT * FROM {source}; SET pgdiode.history = on; FETCH c",
+            f"SELECT * FROM {source} WHERE (SELECT {turn_on}) = 'on'",
+        ):
+            with site.mirror.connect(user=role) as session, pytest.raises(psycopg.Error, match="on during"):
+                session.execute(query)
+    with site.mirror.connect(user="reader") as session:
+        assert session.execute(f"SELECT {turn_on}, has_old(id) FROM tags WHERE id = 1").fetchone()[1]
     with site.session() as session:
         assert session.execute("SELECT count(*) FROM readings WHERE tag = 1").fetchone()[0] > 99
         assert session.execute("TABLE secrets").fetchall() == []
