@@ -25,6 +25,8 @@ struct Options {
   std::string table;
   std::string from;
   std::string until;
+  std::string column;
+  std::string expression;
   Path other;
   bool all = false;
   bool keep = false;
@@ -102,8 +104,14 @@ Result<> ListHistory(const Options& options) {
       awaited |= slice.AwaitsOperator();
       if (options.all || slice.AwaitsOperator()) fmt::print("{}\n", Describe(slice));
     }
+    for (const size_t number : list.UnsettledRewrites()) {
+      awaited = true;
+      const history::Rewrite& rewrite = list.rewrites()[number];
+      fmt::print("  column {}. REWRITTEN: the days that were read before {} may have other values\n",
+                 list.ColumnOf(rewrite)->column.name, NameOfTime(rewrite.seen - rewrite.seen % 1'000'000));
+    }
   }
-  if (awaited) fmt::print("Decide on disputed days and late rows with `pgdiode history settle`.\n");
+  if (awaited) fmt::print("Decide on those with `pgdiode history settle`.\n");
   return {};
 }
 
@@ -219,10 +227,38 @@ Result<> Change(const Options& options, const std::function<Result<std::string>(
     TRY(NoteInLogbook(*logbook, name, shelf.list(), *what));
     fmt::print("{} {}\n", name, *what);
   }
-  return changed ? Result<>() : Fail("there was nothing to do for those days", "see `pgdiode history list`");
+  return changed ? Result<>() : Fail("there was nothing to do", "see `pgdiode history list`");
+}
+
+// It decides on the column's first rewrite that has no decision, or else anew on its last.
+Result<std::string> SettleColumn(const Options& options, history::Shelf& shelf) {
+  const List& list = shelf.list();
+  const std::vector<size_t> unsettled = list.UnsettledRewrites();
+  std::optional<size_t> chosen;
+  for (size_t number = 0; number < list.rewrites().size(); ++number) {
+    const List::KnownColumn* const known = list.ColumnOf(list.rewrites()[number]);
+    if (known == nullptr || known->column.name != options.column) continue;
+    if (!options.keep &&
+        known->column.attnum == list.table().value_or(history::TableIdentity()).attnums.back())
+      return Fail("its days are cut by that column",
+                  "give --keep, or keep the table anew under another name");
+    chosen = number;
+    if (std::ranges::count(unsettled, number) > 0) break;
+  }
+  if (!chosen) return "";
+  TRY(shelf.Decide(*chosen, options.expression));
+  return fmt::format(
+      "had column {} settled by an operator, who {}", options.column,
+      options.keep ? "kept its older values" : "converted its older values by " + options.expression);
 }
 
 Result<> SettleHistory(const Options& options) {
+  if (!options.column.empty()) {
+    constexpr size_t kLongest = sizeof HistoryIndex::Rewrite().expression - 1;
+    if (!options.keep && (options.expression.empty() || options.expression.size() > kLongest))
+      return Fail(fmt::format("--using needs an expression of up to {} bytes", kLongest));
+    return Change(options, std::bind_front(SettleColumn, options));
+  }
   const Micros from = TRY(ParseDay(options.from));
   const Micros last = options.until.empty() ? from : TRY(ParseDay(options.until));
   return Change(options, [&](history::Shelf& shelf) -> Result<std::string> {
@@ -310,12 +346,28 @@ Action DeclareHistory(CLI::App& app) {
   compare->add_option("other", options->other, "The other history. Only its lists are needed")
       ->type_name("DIR")
       ->required();
-  CLI::App* settle = add("settle", "Decide on the vanished or late rows of some days", true);
-  settle->add_option("--day", options->from, "The day, in UTC")->type_name("DATE")->required();
-  settle->add_option("--to", options->until, "The last day, if there are several")->type_name("DATE");
+  CLI::App* settle =
+      add("settle", "Decide on the vanished or late rows of some days, or on a rewritten column", true);
+  CLI::Option_group* subject = settle->add_option_group("Subject");
+  CLI::Option* day = subject->add_option("--day", options->from, "The day, in UTC")->type_name("DATE");
+  CLI::Option* column = subject->add_option("--column", options->column, "The column, as `list` names it")
+                            ->type_name("NAME")
+                            ->needs(settle->get_option("--table"));
+  subject->require_option(1);
+  settle->add_option("--to", options->until, "The last day, if there are several")
+      ->type_name("DATE")
+      ->needs(day);
   CLI::Option_group* decision = settle->add_option_group("Decision");
-  decision->add_flag("--keep", options->keep, "Those rows belong to history");
-  decision->add_flag("--leave-out")->description("They do not. Their files stay among the records");
+  decision->add_flag("--keep", options->keep,
+                     "Those rows belong to history, or that column's older values are right");
+  decision->add_flag("--leave-out")
+      ->description("Those rows do not. Their files stay among the records")
+      ->needs(day);
+  decision
+      ->add_option("--using", options->expression,
+                   "The SQL that makes today's value of `old`, as in 'old * 1000'")
+      ->type_name("SQL")
+      ->needs(column);
   decision->require_option(1);
   CLI::App* expire = add("expire", "Delete the oldest days for good", true);
   expire->add_option("--before", options->until, "The first day to keep, in UTC")

@@ -174,6 +174,9 @@ Result<> PackHistory(const Path& config_file, bool now) {
   // Sorts spill there, and must not fill the mirror's disk.
   setup.server.work_dir = config.directory / history::kRecords / "_work";
   TRY(RealDisk().MakeDirectories(setup.server.work_dir));
+  // It compares the files with the rows of a table that was rewritten.
+  setup.server.standby.settings.merge(config.StandbySettings());
+  setup.server.standby.history = absolute(config.directory).lexically_normal();
   setup.server.standby.shared_buffers_mb =
       std::min<uint64_t>(setup.server.standby.shared_buffers_mb, kBuffersMb);
   return Packer(config, std::move(setup), stop).Run(now);

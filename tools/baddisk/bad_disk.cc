@@ -66,6 +66,7 @@ ssize_t ReadAt(int fd, void* out, size_t size, off_t offset) {
 
 ssize_t WriteAt(int fd, const void* bytes, size_t size, off_t offset) {
   Stall(fd);
+  if (Hits("wrong_write", fd)) return syscall(SYS_pwrite64, fd, std::string(size, 'x').data(), size, offset);
   struct stat file {};
   const bool grows = fstat(fd, &file) == 0 && offset + static_cast<off_t>(size) > file.st_size;
   return grows && Hits("full", fd) ? FailWith(ENOSPC) : syscall(SYS_pwrite64, fd, bytes, size, offset);

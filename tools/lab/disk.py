@@ -29,7 +29,7 @@ class BadDisk:
     @contextlib.contextmanager
     def suffering(
         self,
-        fault: Literal["stall", "full", "small", "failed_sync"],
+        fault: Literal["stall", "full", "small", "failed_sync", "wrong_write"],
         then: Callable[[], object] = lambda: None,
     ) -> Iterator[None]:
         """The block is entered once the fault has hit a call, and the fault ends with it.

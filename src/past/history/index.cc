@@ -31,7 +31,7 @@ std::vector<Entry> EntriesOf(const Slice& slice) {
       if (file.role != role) continue;
       entries.push_back({slice.from, slice.to, role == Role::kRows ? Entry::Kind::kRows : Entry::Kind::kAdded,
                          file.table, file.bytes, file.rows, slice.moment.lsn, slice.moment.time,
-                         Padded<sizeof entry.sha256>(file.sha256)});
+                         file.rewrites, Padded<sizeof entry.sha256>(file.sha256)});
     }
   }
   return entries;
@@ -49,13 +49,27 @@ std::string IndexOf(const List& list) {
                      .table = table.oid,
                      .key = table.attnums.size() > 1 ? table.attnums.front() : 0,
                      .time = table.attnums.empty() ? 0 : table.attnums.back(),
-                     .column_count = static_cast<uint32_t>(list.columns().size())};
+                     .column_count = static_cast<uint32_t>(list.columns().size()),
+                     .rewrite_count = list.rewrites().size(),
+                     .anchor = table.anchor[0],
+                     .anchor_file = table.anchor[1]};
   std::string rest;
   for (const auto& [oid, id, column] : list.columns()) {
     constexpr size_t kText = sizeof HistoryIndex::Column().value;
-    Append(rest, HistoryIndex::Column{
-                     oid, column.attnum, id, column.value.size() < kText ? column.older : Older::kUnknown,
-                     column.type, column.typmod, Padded<kText>(column.name), Padded<kText>(column.value)});
+    Append(rest, HistoryIndex::Column{oid, column.attnum, id,
+                                      column.value.size() < kText ? column.older : Older::kUnknown,
+                                      column.type, column.typmod, column.version, Padded<kText>(column.name),
+                                      Padded<kText>(column.value)});
+  }
+  for (size_t number = 0; const auto& [id, seen, before, after, expression] : list.rewrites()) {
+    using enum HistoryIndex::Rewrite::Decision;
+    Append(rest,
+           HistoryIndex::Rewrite{number++, id,
+                                 !expression           ? kNone
+                                 : expression->empty() ? kKeep
+                                                       : kConvert,
+                                 before.first, before.second, after.first, after.second,
+                                 Padded<sizeof HistoryIndex::Rewrite().expression>(expression.value_or(""))});
   }
   for (const auto& slice : list.slices()) {
     for (const Entry& entry : EntriesOf(slice.second)) {

@@ -77,6 +77,7 @@ Micros Keeper::ReadLists() {
       const List list = ReadList(config_.directory, series.name).value_or(List());
       summary = {changed_at, list.step()};
       summary.has_index = HasIndexOf(config_.directory, series.name, list);
+      summary.rewritten = !list.UnsettledRewrites().empty();
       for (const auto& [from, slice] : list.slices()) {
         for (const RowFile& file : slice.files) summary.bytes += file.bytes;
         summary.disputed += !slice.dispute.empty();
@@ -140,6 +141,9 @@ void Keeper::Describe(Json& status) const {
     all.late_rows += summary.late_rows;
     closed_until = std::min(closed_until, summary.step ? summary.step->closed_until : 0);
     drafted_until = std::min(drafted_until, summary.step ? summary.step->drafted_until : 0);
+    if (summary.rewritten)
+      warn(fmt::format("history: the plant has rewritten a column of {}. Hint: see `pgdiode history list`",
+                       name));
     if (summary.step && !summary.step->table)
       warn(fmt::format(
           "history: the plant no longer has the table of {}. Hint: change or remove its settings", name));

@@ -31,6 +31,7 @@ class Keeper {
     uint64_t disputed = 0;
     uint64_t late_rows = 0;
     bool has_index = true;
+    bool rewritten = false;
   };
 
   // Returns when the next step is due.

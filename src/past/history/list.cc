@@ -61,16 +61,21 @@ Slice ReadSlice(const Json& json, uint32_t last_table) {
             sha256.find_first_not_of("0123456789abcdef") == std::string::npos);
     slice.files.push_back({static_cast<RowFile::Role>(role - kRoles.begin()), sha256, file.at("bytes"),
                            file.at("rows"), std::stoull(file.at("digest").get<std::string>(), nullptr, 16),
-                           file.at("order"), file.value("table_oid", last_table)});
+                           file.at("order"), file.value("table_oid", last_table),
+                           file.value("rewrites", size_t{0})});
   }
   return slice;
 }
 
 Json ToJson(const TableIdentity& table) {
   Json columns = Json::array();
-  for (const auto& [attnum, name, type, typmod, older, value] : table.columns)
-    columns.push_back({attnum, name, type, typmod, kOlder.at(static_cast<size_t>(older)), value});
-  return {{"oid", table.oid}, {"attnums", table.attnums}, {"names", table.names}, {"columns", columns}};
+  for (const auto& [attnum, name, type, typmod, older, value, version] : table.columns)
+    columns.push_back({attnum, name, type, typmod, kOlder.at(static_cast<size_t>(older)), value, version});
+  return {{"oid", table.oid},
+          {"attnums", table.attnums},
+          {"names", table.names},
+          {"columns", columns},
+          {"anchor", table.anchor}};
 }
 
 TableIdentity ReadTable(const Json& json) {
@@ -79,8 +84,10 @@ TableIdentity ReadTable(const Json& json) {
     const auto* const older = std::ranges::find(kOlder, column.at(4).get<std::string>());
     Require(older != kOlder.end());
     table.columns.push_back({column.at(0), column.at(1), column.at(2), column.at(3),
-                             static_cast<Older>(older - kOlder.begin()), column.at(5)});
+                             static_cast<Older>(older - kOlder.begin()), column.at(5),
+                             column.size() > 6 ? column.at(6).get<uint64_t>() : 0});
   }
+  table.anchor = json.value("anchor", table.anchor);
   return table;
 }
 
@@ -150,7 +157,8 @@ std::string List::Put(const Slice& slice) {
                      {"rows", file.rows},
                      {"digest", fmt::format("{:016x}", file.digest)},
                      {"order", file.order},
-                     {"table_oid", file.table}});
+                     {"table_oid", file.table},
+                     {"rewrites", file.rewrites}});
   }
   return Append({{"slice",
                   {{"from_us", slice.from},
@@ -169,6 +177,42 @@ std::string List::Put(const Step& step) {
                    {"closed_until_us", step.closed_until},
                    {"drafted_until_us", step.drafted_until},
                    {"table", step.table ? ToJson(*step.table) : Json()}}}});
+}
+
+std::string List::Put(const TableIdentity& table, const std::vector<Rewrite>& rewrites) {
+  Json noted = Json::array();
+  for (const Rewrite& rewrite : rewrites) {
+    noted.push_back({{"column", rewrite.id},
+                     {"seen_us", rewrite.seen},
+                     {"type_before", rewrite.type_before},
+                     {"type_after", rewrite.type_after}});
+  }
+  return Append({{"alter", {{"table", ToJson(table)}, {"rewrites", noted}}}});
+}
+
+std::string List::Decide(size_t rewrite, const std::string& expression) {
+  return Append({{"decide", {{"rewrite", rewrite}, {"using", expression}}}});
+}
+
+const List::KnownColumn* List::ColumnOf(const Rewrite& rewrite) const {
+  const auto found = std::ranges::find_if(columns_, [&](const KnownColumn& known) {
+    return table_ && known.table == table_->oid && known.id == rewrite.id && !known.column.name.empty();
+  });
+  return found == columns_.end() ? nullptr : &*found;
+}
+
+std::vector<size_t> List::UnsettledRewrites() const {
+  size_t number = rewrites_.size();
+  for (const auto& slice : slices_) {
+    for (const RowFile& file : slice.second.files) {
+      if (file.role <= RowFile::Role::kLate) number = std::min(number, file.rewrites);
+    }
+  }
+  std::vector<size_t> unsettled;
+  for (; number < rewrites_.size(); ++number) {
+    if (!rewrites_[number].expression && ColumnOf(rewrites_[number])) unsettled.push_back(number);
+  }
+  return unsettled;
 }
 
 std::string List::Expire(Micros until) { return Append({{"expire", {{"until_us", until}}}}); }
@@ -197,6 +241,7 @@ void List::Apply(const Json& entry) {
     Require((day_ = TimeAt(rules_, "day_us")) > 0);
   } else if (entry.contains("slice")) {
     const Slice slice = ReadSlice(entry["slice"], table_ ? table_->oid : 0);
+    for (const RowFile& file : slice.files) Require(file.rewrites <= rewrites_.size());
     Drop(slices_[slice.from]);
     for (const auto& visible : slice.Visible()) dropped_.names.erase(visible.first);
     for (const RowFile& file : slice.files) dropped_.files.erase(file.sha256);
@@ -207,6 +252,13 @@ void List::Apply(const Json& entry) {
              TimeAt(step, "drafted_until_us")};
     if (const Json& table = step.at("table"); !table.is_null())
       Follow(step_->table.emplace(ReadTable(table)));
+  } else if (entry.contains("alter")) {
+    Follow(ReadTable(entry["alter"].at("table")));
+    for (const Json& each : entry["alter"].at("rewrites"))
+      rewrites_.push_back(
+          {each.at("column"), TimeAt(each, "seen_us"), each.at("type_before"), each.at("type_after")});
+  } else if (entry.contains("decide")) {
+    rewrites_.at(entry["decide"].at("rewrite")).expression = entry["decide"].at("using");
   } else {
     expired_until_ = TimeAt(entry.at("expire"), "until_us");
     while (!slices_.empty() && slices_.begin()->second.to <= expired_until_)
@@ -230,6 +282,7 @@ void List::Follow(const TableIdentity& table) {
     };
     if (const auto known = std::ranges::find_if(columns_, is_it); known != columns_.end()) {
       known->column.name = column.name;
+      known->column.version = column.version;
       continue;
     }
     KnownColumn fresh{0, static_cast<uint32_t>(columns_.size()), column};
@@ -237,6 +290,7 @@ void List::Follow(const TableIdentity& table) {
     KnownColumn& added = columns_.emplace_back(before.try_emplace(column.name, fresh).first->second);
     added.table = table.oid;
     added.column.attnum = column.attnum;
+    added.column.version = column.version;
   }
   table_ = table;
 }

@@ -37,6 +37,7 @@ struct RowFile {
   uint64_t digest = 0;        // The sum of the rows' hashes, so neither order nor compression changes it.
   std::vector<size_t> order;  // The positions of the columns by which it is sorted: the keys, then the time.
   uint32_t table = 0;         // The OID of the table whose attnums it has. 0 for a pattern.
+  size_t rewrites = 0;        // How many of List::rewrites() there had been when its rows were read.
 
   bool visible() const { return role <= Role::kAdded; }
   bool operator==(const RowFile&) const = default;
@@ -69,6 +70,7 @@ struct TableColumn {
   int32_t typmod = -1;
   Older older = Older::kNull;  // What it would be in the rows from before it, if it were new.
   std::string value;
+  uint64_t version = 0;  // It changes with any ALTER COLUMN, and when the table is made again.
 
   bool operator==(const TableColumn&) const = default;
 };
@@ -79,8 +81,21 @@ struct TableIdentity {
   std::vector<int32_t> attnums;      // Of the keys and the time.
   std::vector<std::string> names;    // Theirs, for when the table is made again.
   std::vector<TableColumn> columns;  // None of a pattern or a small table.
+  // The OIDs of the table or of its newest partition, and of that one's file, which any rewrite replaces.
+  std::array<uint32_t, 2> anchor{};
 
   bool operator==(const TableIdentity&) const = default;
+};
+
+// The plant has changed a column's values in all its rows, as by ALTER COLUMN ... TYPE ... USING, or nothing
+// proves that it has not.
+struct Rewrite {
+  uint32_t id = 0;  // See List::KnownColumn.
+  Micros seen = 0;
+  std::pair<uint32_t, int32_t> type_before;  // With its typmod.
+  std::pair<uint32_t, int32_t> type_after;
+  // An operator's decision: the SQL that makes today's value of `old`, or nothing if that stays.
+  std::optional<std::string> expression;
 };
 
 // All that was due at a moment has been done.
@@ -105,6 +120,9 @@ class List {
   std::string Begin(const Series& series);
   std::string Put(const Slice& slice);
   std::string Put(const Step& step);
+  // It comes before any file of the table in that shape.
+  std::string Put(const TableIdentity& table, const std::vector<Rewrite>& rewrites);
+  std::string Decide(size_t rewrite, const std::string& expression);
   std::string Expire(Micros until);
 
   // Fails if the list was begun with other columns, or days of another length.
@@ -120,13 +138,20 @@ class List {
   const std::optional<TableIdentity>& table() const { return table_; }
   Micros expired_until() const { return expired_until_; }
 
-  // Each column that the table has had, as when it was first seen, but with its last name or none.
+  // Each column that the table has had, as when it was first seen, but with its last version and name, or
+  // none.
   struct KnownColumn {
     uint32_t table = 0;
     uint32_t id = 0;  // A table that is made again takes it over with the column's name.
     TableColumn column;
   };
   const std::vector<KnownColumn>& columns() const { return columns_; }
+
+  // Null if the table no longer has it.
+  const KnownColumn* ColumnOf(const Rewrite& rewrite) const;
+  const std::vector<Rewrite>& rewrites() const { return rewrites_; }
+  // The numbers of those that still concern a column and a file, and have no decision.
+  std::vector<size_t> UnsettledRewrites() const;
 
   // What the list once named and no longer does, since the last call or its start.
   struct Dropped {
@@ -150,6 +175,7 @@ class List {
   std::optional<Step> step_;
   std::optional<TableIdentity> table_;
   std::vector<KnownColumn> columns_;
+  std::vector<Rewrite> rewrites_;
   Micros expired_until_ = 0;
   Dropped dropped_;
 };

@@ -55,10 +55,11 @@ Result<uint64_t> PackSlices(std::optional<PlantTable>& table, Shelf& shelf, cons
     const auto batch = FirstBatch(left, plan, census, day);
     left = left.subspan(batch.size());
     progress(done, all_rows);
-    const std::vector<RowFile> read =
+    std::vector<RowFile> read =
         batch[0].tally.rows == 0
             ? std::vector<RowFile>(1)
             : TRY(table->Read(batch, shelf.files(), [&](uint64_t rows) { progress(done + rows, all_rows); }));
+    for (RowFile& file : read) file.rewrites = shelf.list().rewrites().size();
     for (size_t index = 0; index < batch.size(); ++index) {
       const Reading& reading = batch[index];
       const auto listed = shelf.list().slices().find(reading.from);
@@ -93,6 +94,8 @@ Result<uint64_t> PackStep(Connection& session, const Series& series, Shelf& shel
   }
   TRY(shelf.Begin(series));
   if (table) TRY(table->NoteFilledColumns(shelf.list()));
+  if (table && table->identity().columns != shelf.list().table().value_or(TableIdentity()).columns)
+    TRY(shelf.Put(table->identity(), TRY(table->FindRewrites(shelf.list(), moment.time))));
   const StepPlan plan(series, shelf.list(), moment, breaks_off);
   Step step = plan.step();
   step.table = table ? std::optional(table->identity()) : std::nullopt;

@@ -98,7 +98,8 @@ constexpr const char* kColumns = R"(
   SELECT attname, attnum, type, typmod, attnotnull
   FROM typed JOIN pg_type t ON t.oid = type WHERE typtype <> 'd' ORDER BY attnum)";
 // ADD COLUMN notes a constant default in the table, or in its partitions, until they are rewritten. Each row
-// has an attnum, whether the column needs a value, and such a constant after a letter if it is safe to read.
+// has an attnum, whether the column needs a value, and such a constant after a letter if it is safe to read,
+// and the transaction that last altered the column.
 constexpr const char* kOlderValues = R"(
   WITH RECURSIVE members (oid) AS (
     SELECT $1::oid UNION SELECT inhrelid FROM pg_inherits JOIN members ON inhparent = members.oid),
@@ -107,9 +108,13 @@ constexpr const char* kOlderValues = R"(
     FROM pg_attribute JOIN members ON attrelid = members.oid WHERE atthasmissing)
   SELECT attnum, atthasdef OR attnotnull OR typdefaultbin IS NOT NULL OR attname IN (SELECT attname FROM noted),
     (SELECT 'v' || min(value) FROM noted WHERE attname = a.attname HAVING count(*) = 1
-       AND (getdatabaseencoding() = 'UTF8' OR min(value) !~ '[^\x01-\x7f]'))
+       AND (getdatabaseencoding() = 'UTF8' OR min(value) !~ '[^\x01-\x7f]')), a.xmin
   FROM pg_attribute a JOIN pg_type t ON t.oid = atttypid
   WHERE attrelid = $1::oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)";
+constexpr const char* kAnchor = R"(
+  WITH RECURSIVE members (oid) AS (
+    SELECT $1::oid UNION SELECT inhrelid FROM pg_inherits JOIN members ON inhparent = members.oid)
+  SELECT oid, relfilenode FROM pg_class JOIN members USING (oid) WHERE relkind = 'r' ORDER BY oid DESC LIMIT 1)";
 // Without its library, a hypertable would be read without its compressed rows.
 constexpr const char* kLacksTimescale = R"(
   SELECT EXISTS (SELECT FROM pg_extension WHERE extname = 'timescaledb')
@@ -187,8 +192,12 @@ Result<> PlantTable::DescribeColumns() {
     const Row& row = rows.at(place++);
     const Older older = !row[2].empty() ? Older::kValue : row[1] == "t" ? Older::kUnknown : Older::kNull;
     identity_.columns.push_back({column.attnum, column.name, column.type, column.typmod, older,
-                                 row[2].substr(row[2].empty() ? 0 : 1)});
+                                 row[2].substr(row[2].empty() ? 0 : 1),
+                                 uint64_t{identity_.oid} << 32 | TRY(ParseInteger(row[3]))});
   }
+  for (const Row& row : TRY(session_->Query(kAnchor, {std::to_string(identity_.oid)})))
+    identity_.anchor = {static_cast<uint32_t>(TRY(ParseInteger(row[0]))),
+                        static_cast<uint32_t>(TRY(ParseInteger(row[1])))};
   return {};
 }
 
@@ -323,6 +332,28 @@ Result<> PlantTable::NoteFilledColumns(const List& list) {
     if (TRY(session_->QueryValue(filled)) == "t") column.older = Older::kUnknown;
   }
   return {};
+}
+
+Result<std::vector<Rewrite>> PlantTable::FindRewrites(const List& list, Micros now) {
+  constexpr std::string_view kFilesCannotTell = "55000";
+  std::vector<Rewrite> rewrites;
+  const TableIdentity last = list.table().value_or(TableIdentity());
+  for (const List::KnownColumn& known : list.columns()) {
+    const auto before = std::ranges::find(last.columns, known.column.attnum, &TableColumn::attnum);
+    if (known.table != last.oid || before == last.columns.end() || list.slices().empty()) continue;
+    const auto after = std::ranges::find_if(identity_.columns, [&](const TableColumn& column) {
+      return last.oid == identity_.oid ? column.attnum == before->attnum : column.name == before->name;
+    });
+    if (after == identity_.columns.end() || after->version == before->version) continue;
+    // See pgext/history/rewritten.h.
+    const Result<std::string> rewritten =
+        session_->QueryValue("SELECT set_config('pgdiode.history_rewritten', $1, true)",
+                             {fmt::format("{} {}", identity_.oid, after->attnum)});
+    if (!rewritten && rewritten.error().code != kFilesCannotTell) return Fail(rewritten.error());
+    if (rewritten != "no")
+      rewrites.push_back({known.id, now, {before->type, before->typmod}, {after->type, after->typmod}});
+  }
+  return rewrites;
 }
 
 Result<> PlantTable::CheckTimeUnit(Micros now) {

@@ -29,6 +29,8 @@ class PlantTable {
   Result<bool> HasRows(Micros from, Micros to);
   // A column that `list` lacks is not null in older days if the plant has filled it in the last closed one.
   Result<> NoteFilledColumns(const List& list);
+  // Of the columns that `list` has. The server must have the mirror's settings of history.
+  Result<std::vector<Rewrite>> FindRewrites(const List& list, Micros now);
   // Fails if its times are whole numbers, and only another unit makes sense of them.
   Result<> CheckTimeUnit(Micros now);
 

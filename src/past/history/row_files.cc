@@ -226,6 +226,7 @@ Result<RowFiles::Rest> RowFiles::Subtract(const RowFile& all, const RowFile& tak
   Rest rest{TRY(draft->Finish()), first_left < first_taken};
   rest.file.role = all.role;
   rest.file.table = all.table;
+  rest.file.rewrites = all.rewrites;
   return rest;
 }
 

@@ -39,7 +39,7 @@ class RowFiles {
   // The rows of `all` whose keys and time no row of `taken` has. Each row there takes one, and of
   // several it takes one with the same values if it can.
   struct Rest {
-    RowFile file;  // With the role and the table of `all`.
+    RowFile file;  // With the role, the table and the rewrites of `all`.
     // Whether the earliest of them is before all that were taken, as when retention has begun on a slice.
     bool comes_first = false;
   };

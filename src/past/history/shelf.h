@@ -28,6 +28,12 @@ class Shelf {
   Result<> Begin(const Series& series);
   Result<> Put(const Slice& slice);
   Result<> Put(const Step& step) { return Write(list_.Put(step)); }
+  Result<> Put(const TableIdentity& table, const std::vector<Rewrite>& rewrites) {
+    return Write(list_.Put(table, rewrites));
+  }
+  Result<> Decide(size_t rewrite, const std::string& expression) {
+    return Write(list_.Decide(rewrite, expression));
+  }
   Result<> Expire(Micros until);
 
   const List& list() const { return list_; }

@@ -51,7 +51,9 @@ void OpenFile::Open(const HistoryIndex::Entry& entry, std::span<const Bound> bou
   bounded_ = Allocate<const parquet::Field*>(bounds.size());
   for (size_t i = 0; i < bounds.size(); ++i) {
     const parquet::Field* const field = FieldOf(bounds[i].column);
-    bounded_[i] = field != nullptr && bounds[i].Fits(*field) ? field : nullptr;
+    bounded_[i] = field != nullptr && bounds[i].Fits(*field) && !table_->Converts(entry, bounds[i].column)
+                      ? field
+                      : nullptr;
   }
   values_ = Allocate<parquet::Column>(footer_.fields.size());
   next_group_ = 0;

@@ -23,6 +23,7 @@ class OpenFile {
   // It is valid until the next group.
   const parquet::Column& ValuesOf(const parquet::Field& field);
 
+  const HistoryIndex::Entry& entry() const { return *entry_; }
   int64 files_read() const { return files_read_; }
   int64 groups_read() const { return groups_read_; }
 

@@ -4,6 +4,7 @@
 
 #include "pgext/history/live_rows.h"
 #include "pgext/history/paths.h"
+#include "pgext/history/rewritten.h"
 #include "pgext/history/rights.h"
 #include "pgext/history/scan.h"
 #include "pgext/history/tables.h"
@@ -300,6 +301,7 @@ bool MayBeInlinedAsTable(Oid function) {
 }  // namespace
 
 void InstallHistory() {
+  DefineRewrittenSetting();
   RegisterCustomScanMethods(&ScanMethods());
   earlier = {planner_hook != nullptr ? planner_hook : standard_planner,
              set_rel_pathlist_hook,

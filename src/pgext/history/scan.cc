@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "pgext/history/completeness.h"
+#include "pgext/history/rewritten.h"
 #include "pgext/history/values.h"
 
 extern "C" {
@@ -33,6 +34,10 @@ class FileScan {
     for (size_t i = 0; i < bounds_.size(); ++i)
       bounds_[i] =
           Bound::Prepare(descriptions[i], ExecInitExpr(Items<Expr>(plan.custom_exprs)[i], &node_.ss.ps));
+    if (MayBeRewritten(*table_, table_->time)) doubted_ = list_make1_int(table_->time);
+    for (const Output& output : outputs_) {
+      if (MayBeRewritten(*table_, output.column)) doubted_ = list_append_unique_int(doubted_, output.column);
+    }
     casts_ = CreateExprContext(node_.ss.ps.state);
     pass_memory_ =
         AllocSetContextCreateInternal(CurrentMemoryContext, "history scan", ALLOCSET_DEFAULT_SIZES);
@@ -89,6 +94,10 @@ class FileScan {
       MemoryContextReset(pass_memory_);
       for (Bound& bound : bounds_) bound.Evaluate(node_.ss.ps.ps_ExprContext);
       RefuseHoles(*table_, bounds_);
+      for (int i = 0; i < list_length(doubted_); ++i) {
+        RefuseRewritten(*table_, static_cast<AttrNumber>(list_nth_int(doubted_, i)), bounds_,
+                        node_.ss.ps.state->es_snapshot);
+      }
     }
     while ((!in_file_ || (rows_ = file_.NextGroup()).empty()) && NextFile()) continue;
     const bool first_of_file = !rows_.empty() && std::exchange(unprepared_, false);
@@ -104,7 +113,6 @@ class FileScan {
   }
 
   bool NextFile() {
-    using Kind = HistoryIndex::Entry::Kind;
     const auto entries = table_->index().entries();
     for (in_file_ = false;;) {
       const uint64 ticket = pg_atomic_fetch_add_u64(tickets_, 1);
@@ -113,9 +121,7 @@ class FileScan {
         RefuseVanishedRows(*table_, bounds_, node_.ss.ps.state->es_snapshot, file_);
       if (ticket >= entries.size()) return false;
       const HistoryIndex::Entry& entry = entries[ticket];
-      // The plant lacks the rows that an operator has kept, on either side of the cut.
-      if ((entry.kind == Kind::kAdded || (entry.kind == Kind::kRows && entry.from < table_->index().cut)) &&
-          MayTouch(*table_, bounds_, entry.from, entry.to)) {
+      if (table_->Gives(entry) && MayTouch(*table_, bounds_, entry.from, entry.to)) {
         file_.Open(entry, bounds_);
         return in_file_ = unprepared_ = true;
       }
@@ -126,6 +132,7 @@ class FileScan {
   const Table* table_;
   std::span<Output> outputs_;
   std::span<Bound> bounds_;
+  List* doubted_;  // The columns that the plant may have rewritten.
   ExprContext* casts_;
   MemoryContext pass_memory_;  // From one rescan to the next.
   pg_atomic_uint64 own_tickets_;

@@ -162,6 +162,12 @@ void Refuse(const char* message, const char* hint) {
   pg_unreachable();
 }
 
+// Its chunks inherit from it.
+bool IsHypertable(Oid relation) {
+  return get_extension_oid("timescaledb", true) != InvalidOid &&
+         get_rel_relkind(relation) == RELKIND_RELATION && has_subclass(relation);
+}
+
 const char* TimeText(int64 micros) { return pstrdup(timestamptz_to_str(micros - kEpochMicros)); }
 
 void DefineHistorySettings(GucShowHook show) {
@@ -236,6 +242,17 @@ const HistoryIndex::Column* Table::Follow(AttrNumber column) const {
   return nullptr;
 }
 
+bool Table::Concerns(const HistoryIndex::Rewrite& rewrite, AttrNumber column) const {
+  const HistoryIndex::Column* const known = Follow(column);
+  return known != nullptr && known->id == rewrite.id;
+}
+
+bool Table::Converts(const HistoryIndex::Entry& entry, AttrNumber column) const {
+  return std::ranges::any_of(index().rewrites().subspan(entry.rewrites), [&](const auto& rewrite) {
+    return rewrite.decision == HistoryIndex::Rewrite::Decision::kConvert && Concerns(rewrite, column);
+  });
+}
+
 const char* Table::PathOf(const char* file) const { return PathIn(NameStr(series), file); }
 
 Tables Tables::Find() {
@@ -288,9 +305,7 @@ bool Tables::IsKept(Oid relation) const {
 Const* Tables::Load(Oid relation) const {
   const Series& series = *std::ranges::find(series_, relation, &Series::named);
   const char* const name = get_rel_name(relation);
-  // Its chunks inherit from it.
-  if (get_extension_oid("timescaledb", true) != InvalidOid && get_rel_relkind(relation) == RELKIND_RELATION &&
-      has_subclass(relation))
+  if (IsHypertable(relation))
     Refuse(psprintf("%s is a TimescaleDB hypertable, whose history SQL cannot read", name),
            "Read its files.");
   auto* const table = As<Table>(ReadIndex(series.name, sizeof(Table), /*whole=*/true));

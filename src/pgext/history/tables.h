@@ -34,6 +34,15 @@ struct Table {
   const HistoryIndex::Column* Follow(AttrNumber column) const;
   // The column of today's table that had this number when the keeper last saw it, or 0.
   AttrNumber Successor(AttrNumber attnum) const;
+  bool Concerns(const HistoryIndex::Rewrite& rewrite, AttrNumber column) const;
+  // Whether an operator has said how this file's values of that column are to be converted.
+  bool Converts(const HistoryIndex::Entry& entry, AttrNumber column) const;
+  // Whether a scan gives its rows. The plant lacks those that an operator has kept, on either side of the
+  // cut.
+  bool Gives(const HistoryIndex::Entry& entry) const {
+    using enum HistoryIndex::Entry::Kind;
+    return entry.kind == kAdded || (entry.kind == kRows && entry.from < index().cut);
+  }
   const char* PathOf(const char* file) const;
 };
 
@@ -67,6 +76,7 @@ class Tables {
   std::span<Series> series_;
 };
 
+bool IsHypertable(Oid relation);
 const char* TimeText(int64 micros);
 
 }  // namespace pgdiode::kept

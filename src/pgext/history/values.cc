@@ -8,6 +8,8 @@ extern "C" {
 #include <catalog/pg_inherits.h>
 #include <parser/parse_coerce.h>
 #include <parser/parse_collate.h>
+#include <parser/parse_expr.h>
+#include <parser/parser.h>
 #include <utils/array.h>
 #include <utils/date.h>
 #include <utils/numeric.h>
@@ -58,16 +60,19 @@ void Converter::Prepare(const Table& table, AttrNumber column, const OpenFile& f
   table_ = &table;
   column_ = column;
   context_ = context;
-  if (const parquet::Field* const field = file.FieldOf(column)) return PrepareFor(*field);
+  if (const parquet::Field* const field = file.FieldOf(column)) return PrepareFor(*field, file.entry());
   // The plant may or may not have copied the values of the column that had this name.
   if (file.HasNameOf(column)) Fail("was another column");
-  if (!std::exchange(has_older_, true)) older_ = FindOlderValue();
+  if (!std::exchange(has_older_, true)) older_ = FindOlderValue(file.entry());
 }
 
-void Converter::PrepareFor(const parquet::Field& field) {
+void Converter::PrepareFor(const parquet::Field& field, const HistoryIndex::Entry& entry) {
   parquet::Field shape = field;
   shape.name = {};
-  if (shape == std::exchange(field_, shape)) return;
+  if (shape == field_ && entry.rewrites == rewrites_) return;
+  field_ = shape;
+  rewrites_ = entry.rewrites;
+  converts_ = table_->Converts(entry, column_);
   Oid type = InvalidOid;
   int32 typmod = -1;
   Oid collation = InvalidOid;
@@ -87,17 +92,21 @@ void Converter::PrepareFor(const parquet::Field& field) {
     fmgr_info(input, &input_);
   }
   cast_ = nullptr;
-  if (stored != type || (typmod != field.typmod && typmod >= 0)) {
+  if (converts_ || stored != type || (typmod != field.typmod && typmod >= 0)) {
     CaseTestExpr* const value = makeNode(CaseTestExpr);
     value->typeId = stored;
     value->typeMod = field.typmod;
     value->collation = get_typcollation(stored);
-    Node* const cast = coerce_to_target_type(nullptr, As(value), stored, type, typmod, COERCION_IMPLICIT,
-                                             COERCE_IMPLICIT_CAST, -1);
+    Node* cast = As(value);
+    for (const HistoryIndex::Rewrite& rewrite : table_->index().rewrites().subspan(rewrites_)) {
+      if (rewrite.decision == HistoryIndex::Rewrite::Decision::kConvert && table_->Concerns(rewrite, column_))
+        cast = Converted(cast, rewrite);
+    }
+    cast = Widened(cast, type, typmod);
     // A time that is rounded can move to another day.
     const bool rounds = (field.type == Type::kTimestamp || field.type == Type::kTimestampTz) && typmod >= 0 &&
                         typmod < (field.typmod < 0 ? MAX_TIMESTAMP_PRECISION : field.typmod);
-    if (cast == nullptr || rounds || contain_mutable_functions(cast)) Fail("had another type");
+    if (rounds && !converts_) Fail("had another type");
     assign_expr_collations(nullptr, cast);
     cast_ = ExecInitExpr(expression_planner(As<Expr>(cast)), nullptr);
   }
@@ -105,17 +114,60 @@ void Converter::PrepareFor(const parquet::Field& field) {
               (field.type <= Type::kInt64 || field.type == Type::kFloat || field.type == Type::kDouble);
 }
 
-NullableDatum Converter::FindOlderValue() {
+Node* Converter::Widened(Node* value, Oid type, int32 typmod) const {
+  Node* const cast = coerce_to_target_type(nullptr, value, exprType(value), type, typmod, COERCION_IMPLICIT,
+                                           COERCE_IMPLICIT_CAST, -1);
+  if (cast == nullptr || contain_mutable_functions(cast)) Fail("had another type");
+  return cast;
+}
+
+// As ALTER TABLE takes its USING, but that no reader's search_path chooses its functions.
+Node* Converter::Converted(Node* value, const HistoryIndex::Rewrite& rewrite) const {
+  ErrorContextCallback where{
+      error_context_stack,
+      [](void* text) { errcontext("the expression of pgdiode history settle --using: %s", As<char>(text)); },
+      pg_any_to_server(rewrite.expression.data(), static_cast<int>(strlen(rewrite.expression.data())),
+                       PG_UTF8)};
+  error_context_stack = &where;
+  const int level = NewGUCNestLevel();
+  set_config_option("search_path", "pg_catalog, pg_temp", PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true,
+                    0, false);
+  ParseState* const state = make_parsestate(nullptr);
+  state->p_ref_hook_state = Widened(value, rewrite.type_before, rewrite.typmod_before);
+  state->p_pre_columnref_hook = [](ParseState* parsing, ColumnRef* name) -> Node* {
+    const bool is_value = list_length(name->fields) == 1 && IsA(linitial(name->fields), String) &&
+                          strcmp(strVal(linitial(name->fields)), "old") == 0;
+    return is_value ? CopyOf(As(parsing->p_ref_hook_state)) : nullptr;
+  };
+  const List* const parsed = raw_parser(psprintf("(%s)", As<char>(where.arg)), RAW_PARSE_PLPGSQL_EXPR);
+  const auto* const select = As<SelectStmt>(linitial_node(RawStmt, parsed)->stmt);
+  Node* result = list_length(select->targetList) != 1
+                     ? nullptr
+                     : transformExpr(state, linitial_node(ResTarget, select->targetList)->val,
+                                     EXPR_KIND_ALTER_COL_TRANSFORM);
+  if (result != nullptr) {
+    result = coerce_to_target_type(state, result, exprType(result), rewrite.type_after, rewrite.typmod_after,
+                                   COERCION_ASSIGNMENT, COERCE_IMPLICIT_CAST, -1);
+  }
+  if (result == nullptr || contain_mutable_functions(result))
+    Fail("is converted by an expression that is not immutable, or of another type");
+  AtEOXact_GUC(true, level);
+  error_context_stack = where.previous;
+  return result;
+}
+
+NullableDatum Converter::FindOlderValue(const HistoryIndex::Entry& entry) {
   using Older = HistoryIndex::Column::Older;
   const HistoryIndex::Column* const known = table_->Follow(column_);
-  if (known != nullptr ? known->older == Older::kNull
+  if (known != nullptr ? known->older == Older::kNull && !table_->Converts(entry, column_)
                        : WasAddedAsNull(table_->relid, column_) &&
                              (table_->relid == table_->index().table || HasAllEarlierColumns(*table_)) &&
                              !IsFilledBeforeCut(*table_, column_))
     return {0, true};
-  if (known == nullptr || known->older != Older::kValue) Fail("is not known");
-  PrepareFor({.type = Type::kText, .type_oid = known->type, .typmod = known->typmod});
-  return {Convert(parquet::Value::Of(known->value.data())), false};
+  if (known == nullptr || known->older == Older::kUnknown) Fail("is not known");
+  PrepareFor({.type = Type::kText, .type_oid = known->type, .typmod = known->typmod}, entry);
+  if (known->older == Older::kNull) return Cast({0, true});
+  return Cast({Stored(parquet::Value::Of(known->value.data())), false});
 }
 
 Datum Converter::Stored(const parquet::Value& value) {
@@ -152,14 +204,13 @@ Datum Converter::Stored(const parquet::Value& value) {
   }
 }
 
-Datum Converter::Convert(const parquet::Value& value) {
-  const Datum stored = Stored(value);
+NullableDatum Converter::Cast(NullableDatum stored) {
   if (cast_ == nullptr) return stored;
-  bool is_null = false;
-  context_->caseValue_datum = stored;
-  context_->caseValue_isNull = false;
-  const Datum cast = ExecEvalExpr(cast_, context_, &is_null);
-  if (is_null) Fail("had another type");
+  context_->caseValue_datum = stored.value;
+  context_->caseValue_isNull = stored.isnull;
+  NullableDatum cast;
+  cast.value = ExecEvalExpr(cast_, context_, &cast.isnull);
+  if (cast.isnull && !converts_) Fail("had another type");
   return cast;
 }
 

@@ -14,16 +14,18 @@ class Converter {
   // `values` is null if the file is older than the column. The result may be in the current memory context.
   NullableDatum At(const parquet::Column* values, uint32 row) {
     if (values == nullptr) return older_;
-    if (values->present[row] == 0) return {0, true};
+    if (values->present[row] == 0) return converts_ ? Cast({0, true}) : NullableDatum{0, true};
     if (verbatim_) return {static_cast<Datum>(values->numbers[row]), false};
-    return {Convert((*values)[row]), false};
+    return Cast({Stored((*values)[row]), false});
   }
 
  private:
-  void PrepareFor(const parquet::Field& field);
-  NullableDatum FindOlderValue();
+  void PrepareFor(const parquet::Field& field, const HistoryIndex::Entry& entry);
+  Node* Widened(Node* value, Oid type, int32 typmod) const;
+  Node* Converted(Node* value, const HistoryIndex::Rewrite& rewrite) const;
+  NullableDatum FindOlderValue(const HistoryIndex::Entry& entry);
   Datum Stored(const parquet::Value& value);
-  Datum Convert(const parquet::Value& value);
+  NullableDatum Cast(NullableDatum stored);
   [[noreturn]] void Fail(const char* why) const;
 
   const Table* table_;
@@ -32,6 +34,8 @@ class Converter {
   bool has_older_;
   NullableDatum older_;
   parquet::Field field_;  // Without its name.
+  uint64 rewrites_;
+  bool converts_;  // By an operator's expression.
   bool verbatim_;
   FmgrInfo input_;  // For a type that is kept as its text.
   Oid input_parameter_;

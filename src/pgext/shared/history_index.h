@@ -9,10 +9,10 @@
 
 namespace pgdiode {
 
-// Times are in microseconds since 1970. The columns follow it in the file, and then the entries.
+// Times are in microseconds since 1970. The columns follow it in the file, then the rewrites and the entries.
 struct HistoryIndex {
   static constexpr const char* kFileName = "index";
-  static constexpr uint32_t kVersion = 1;
+  static constexpr uint32_t kVersion = 2;
   using Hash = std::array<char, 72>;  // Each text ends with a zero byte.
 
   // A column of the table, or of an earlier one of its name.
@@ -25,8 +25,23 @@ struct HistoryIndex {
     Older older;  // What it is in the rows from before it was added.
     uint32_t type;
     int32_t typmod;
+    uint64_t version;             // As of the keeper's last look. It changes with any ALTER COLUMN.
     std::array<char, 256> name;   // Empty once it is dropped.
     std::array<char, 256> value;  // As that type's text. Both are in UTF-8.
+  };
+
+  // The plant has changed a column's values in all its rows. They are in the order of their numbers.
+  struct Rewrite {
+    enum class Decision : uint32_t { kNone, kKeep, kConvert };
+
+    uint64_t number;  // From 0.
+    uint32_t id;
+    Decision decision;
+    uint32_t type_before;
+    int32_t typmod_before;
+    uint32_t type_after;
+    int32_t typmod_after;
+    std::array<char, 256> expression;  // As after USING, in UTF-8.
   };
 
   // They are in the order of time.
@@ -41,6 +56,7 @@ struct HistoryIndex {
     uint64_t rows;
     uint64_t moment_lsn;
     int64_t moment_time;
+    uint64_t rewrites;  // How many there had been when its rows were read.
     Hash sha256;
   };
 
@@ -60,16 +76,23 @@ struct HistoryIndex {
   int32_t key;  // The attnums of its first key, or 0, and of its time.
   int32_t time;
   uint32_t column_count;
+  uint64_t rewrite_count;
   uint64_t entry_count;
+  uint32_t anchor;  // The OIDs of the table or of one of its partitions, and of that one's file.
+  uint32_t anchor_file;
 
   uint64_t bytes() const {
-    return sizeof *this + column_count * sizeof(Column) + entry_count * sizeof(Entry);
+    return sizeof *this + column_count * sizeof(Column) + rewrite_count * sizeof(Rewrite) +
+           entry_count * sizeof(Entry);
   }
   std::span<const Column> columns() const {
     return {reinterpret_cast<const Column*>(this + 1), column_count};
   }
+  std::span<const Rewrite> rewrites() const {
+    return {reinterpret_cast<const Rewrite*>(columns().data() + column_count), rewrite_count};
+  }
   std::span<const Entry> entries() const {
-    return {reinterpret_cast<const Entry*>(columns().data() + column_count), entry_count};
+    return {reinterpret_cast<const Entry*>(rewrites().data() + rewrite_count), entry_count};
   }
 };
 

@@ -64,10 +64,10 @@ class Calendar:
         history(mirror, "pack")
 
 
-def history(mirror, *arguments, check=True):
+def history(mirror, *arguments, check=True, variables=()):
     config = mirror.home / mirror.config_file.name
     command = [mirror.site.program("pgdiode"), "history", arguments[0], f"--config={config}", *arguments[1:]]
-    return mirror.site.run(command, check)
+    return mirror.site.run(["env", *variables, *command], check)
 
 
 @contextlib.contextmanager

@@ -1,8 +1,11 @@
 """Kept tables with twins that never run retention, and queries that compare them on a mirror and a hub."""
 
 import contextlib
+import hashlib
 import itertools
+import json
 import random
+import shutil
 from collections import Counter, defaultdict
 
 import psycopg
@@ -96,7 +99,7 @@ ON_A_MIRROR = [
 
 
 class Site:
-    def __init__(self, create_lab, cleanup, seed, mirrors=1, **options):
+    def __init__(self, create_lab, cleanup, seed, mirrors=1, settings=None, **options):
         self.lab = create_lab(
             diode_args=LOSSLESS,
             receivers=1,
@@ -122,6 +125,9 @@ class Site:
         )
         self.removed_until = -KEEPS
         self.outcomes = Counter()
+        self.records = self.mirror.data_dir / "history/_records"
+        self.files_seen = {}
+        self.cleanup = cleanup
         password = psycopg.conninfo.conninfo_to_dict(self.mirror.dsn)["password"]
         self.h.primary.sql(
             f"""CREATE USER crew PASSWORD '{password}' IN ROLE pgdiode_readers;
@@ -139,7 +145,7 @@ class Site:
         self.lab.wait_until_ready()
         self.days.store(self.mirror)
         self.mirror.stop()
-        self.mirror.configure(SETTINGS)
+        self.mirror.configure(SETTINGS | (settings or {}))
         self.mirror.start()
         self.days.pack(self.mirror)
         self.hub = cleanup.enter_context(Hub.over(self.lab.site, {"north": self.h}, self.lab.options.pg_bin))
@@ -253,6 +259,46 @@ class Site:
         with self.session() as session:
             for query in ON_A_MIRROR:
                 self.judge(session, query, self.twins("reader", query), self.doubts["readings"])
+        self.check_records()
+
+    def check_records(self):
+        """What no query shows: each line of the lists, and the files that no longer have a name."""
+        for table in RULES:
+            slices = {}
+            for line in (self.records / table / "list.jsonl").read_text().split("\n")[:-1]:
+                ((kind, entry),) = json.loads(line)["entry"].items()
+                if kind == "slice":
+                    drafted = slices.get(entry["from_us"], {"files": []})["files"]
+                    assert rows_of(entry["files"]) >= rows_of(drafted, "rows"), entry
+                    slices[entry["from_us"]] = entry
+                if kind == "step":
+                    cut = entry["closed_until_us"]
+                    assert all(each["closed"] for each in slices.values() if each["from_us"] < cut), entry
+            for path in (self.records / table).glob("*.parquet"):
+                with contextlib.suppress(FileNotFoundError):
+                    if path not in self.files_seen:
+                        self.files_seen[path] = self.cleanup.enter_context(path.open("rb", buffering=0))
+        for path, file in self.files_seen.items():
+            if file is not None:
+                file.seek(0)
+                assert hashlib.sha256(file.read()).hexdigest() == path.stem
+
+    def pack_on_a_bad_disk(self, fault):
+        """The mirror must be down, and a day of readings due."""
+        orders = self.records.resolve() / "readings/bad-disk"
+        orders.mkdir()
+        (orders / fault).touch()
+        self.lab.site.hand_over(orders)
+        library = self.lab.site.program("pgdiode-bad-disk")
+        listed = (self.records / "readings/list.jsonl").read_text()
+        done = history(
+            self.mirror,
+            "pack",
+            check=False,
+            variables=[f"LD_PRELOAD={library}", f"PGDIODE_BAD_DISK={orders}"],
+        )
+        shutil.rmtree(orders)
+        assert done.returncode != 0 and (self.records / "readings/list.jsonl").read_text() == listed
 
     def judge(self, session, query, wanted, in_doubt):
         try:
@@ -261,6 +307,11 @@ class Site:
         except psycopg.errors.ObjectNotInPrerequisiteState as error:
             assert in_doubt, f"{query}: {error} {history(self.mirror, 'list').stdout}"
             self.outcomes["refused"] += 1
+
+    def equals(self, query):
+        self.h.sync(PATIENCE)
+        with self.session() as session:
+            self.judge(session, query, self.twins("reader", query), False)
 
     def refuses(self, query, words, role="reader"):
         self.h.sync(PATIENCE)
@@ -274,6 +325,10 @@ class Site:
     def doubt(self, tables, first, last):
         for table in tables:
             self.doubts[table] |= set(range(first, last + 1))
+
+
+def rows_of(files, role=None):
+    return sum(file["rows"] for file in files if role in (None, file["role"]))
 
 
 def as_text(cursor):

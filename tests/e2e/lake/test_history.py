@@ -210,7 +210,7 @@ def test_it_keeps_what_the_plant_drops_through_corrections_crashes_and_decisions
         "settle it first"
         in history(first, "expire", "--table=readings", f"--before={name(ahead)}", check=False).stderr
     )
-    assert "kept 1 rows" in manuals(first, "settle", **{"2027-01-05": name(old + DAY)})
+    assert "kept 1 rows" in manuals(first, "--day", **{"2027-01-05": name(old + DAY)})
     assert_as_twin(first, plant)
 
     (notebook,) = (text for kind, text in MANUAL if kind == "python")

@@ -4,13 +4,14 @@ It may fail only if it touches a day that the test has put in doubt.
 """
 
 import re
+import shlex
 from datetime import UTC, datetime
 
 import psycopg
 import pytest
 from kits.history_days import PATIENCE, history, keeper_held
 from kits.history_twins import KEEPS, RULES, SETTINGS, Site, as_text
-from kits.vaults import fork_and_reseed
+from kits.vaults import fork_and_reseed, take_snapshot
 from machine import code_blocks
 from story import wait_for_cause
 
@@ -61,7 +62,9 @@ def test_it_equals_the_twin_through_retention_and_changes_of_columns(create_lab,
     assert site.outcomes["refused"] == 0
     site.refuses("SET array_nulls = off; SELECT list FROM kinds", "while array_nulls is off")
     check_pruning(site)
+    check_rewritten_columns(site)
     check_columns_that_were_filled(site)
+    check_rewritten_keys_and_times(site)
     check_what_is_closed(site)
 
 
@@ -75,6 +78,75 @@ def check_pruning(site):
     assert read(f"SELECT * FROM readings WHERE {one_day}") == (1, 1)
     assert read("SELECT * FROM readings WHERE tag = 77")[1] == 0
     assert read("SELECT * FROM events WHERE path = ANY ('{a, b}')")[1] == 0
+
+
+def check_rewritten_columns(site):
+    """Only the rows can tell these from the plain widenings beside them, and from those of earlier days."""
+    assert "REWRITTEN" not in history(site.mirror, "list").stdout
+    changed = {
+        ("readings", "kv"): ("numeric(12, 3)", "{} * 1000"),
+        ("readings", "source"): ("int", "{} + 1"),
+        ("readings", "note"): ("text", "coalesce({}, 'é')"),
+        ("kinds", "small"): ("int", "{} * 1000"),
+        ("kinds", "huge"): ("float8", "CASE WHEN {0} = -1e300 THEN {0} / 2 ELSE {0} END"),
+    }
+    site.both(
+        "".join(
+            f"ALTER TABLE {table} ALTER {column} TYPE {kind} USING {using.format(column)};"
+            for (table, column), (kind, using) in changed.items()
+        )
+        + "ALTER TABLE kinds ALTER odd TYPE numeric(9, 2), ALTER more TYPE int8"
+    )
+    large = "SELECT day FROM kinds WHERE small < -1000"
+    cut = site.days.today - KEEPS + 3
+    for seen_by_the_keeper in False, True:
+        if seen_by_the_keeper:
+            site.live_a_day()
+            site.days.pack(site.mirror)
+        for table, column in changed:
+            site.refuses(f"SELECT {column} FROM {table}", f"rewritten column {column} of {table}")
+        site.refuses(large, "rewritten column small")
+        site.equals("SELECT odd, more, id FROM kinds")
+        site.equals(f"SELECT * FROM readings WHERE ts >= {site.days.time(cut)}")
+    listed = re.findall(r"column (\w+). REWRITTEN", history(site.mirror, "list").stdout)
+    assert sorted(listed) == sorted(column for _, column in changed)
+    site.mirror.wait_until(lambda status: "has rewritten" in str(status["warnings"]), "warn", PATIENCE)
+
+    history(site.mirror, "settle", "--table=kinds", "--column=small", "--keep")
+    with site.session() as session:
+        assert session.execute("SELECT max(small), min(small) FROM kinds").fetchone() == (-1, -20000)
+    history(site.mirror, "settle", "--table=kinds", "--column=small", "--using=old * random()")
+    site.refuses(large, "not immutable")
+    for (table, column), (_, using) in changed.items():
+        history(
+            site.mirror, "settle", f"--table={table}", f"--column={column}", f"--using={using.format('old')}"
+        )
+    site.hub.reload()
+    site.equals(large)
+    site.compare()
+    assert "REWRITTEN" not in history(site.mirror, "list").stdout
+
+    site.both(
+        """CREATE TABLE new AS TABLE kinds; UPDATE new SET exact = exact * 2;
+           DROP TABLE kinds; ALTER TABLE new RENAME TO kinds; GRANT SELECT ON kinds TO reader"""
+    )
+    site.refuses("SELECT exact FROM kinds", "rewritten column exact")
+    site.days.store(site.mirror)
+    history(site.mirror, "pack", "--now")
+    (command,) = (text for kind, text in MANUAL if kind == "sh" and "--using" in text)
+    ours = {"readings": "kinds", "value": "exact", "old * 1000": "old * 2"}
+    history(site.mirror, "settle", *(ours.get(word, word) for word in shlex.split(command)[5:]))
+    site.equals("SELECT * FROM kinds")
+
+
+def check_rewritten_keys_and_times(site):
+    """Each closed day has the same keys and times as before, but for other rows."""
+    site.h.primary.sql(
+        """ALTER TABLE kinds ALTER id TYPE uuid USING md5((21 - odd * 10)::int::text)::uuid;
+           ALTER TABLE events ALTER stamp TYPE int8 USING stamp + 1440000"""
+    )
+    site.refuses("SELECT id FROM kinds", "rewritten column id")
+    site.refuses("SELECT count(*) FROM events", "rewritten column stamp")
 
 
 def check_columns_that_were_filled(site):
@@ -153,7 +225,8 @@ def check_what_is_closed(site):
 
 
 def test_days_in_doubt_fail_the_queries_that_touch_them_until_they_are_settled(create_lab, cleanup):
-    site = Site(create_lab, cleanup, seed=1)
+    # The vault keeps under a second, but for what the keeper needs.
+    site = Site(create_lab, cleanup, seed=1, settings={"past.keep_days": 0.00001})
     days, mirror, primary = site.days, site.mirror, site.h.primary
     everything = "SELECT count(*) FROM readings"
 
@@ -163,8 +236,10 @@ def test_days_in_doubt_fail_the_queries_that_touch_them_until_they_are_settled(c
             site.live_a_day()
         site.refuses(everything, "is behind")
         site.doubt(RULES, -4, -2)
-        site.compare()
+        take_snapshot(site.h)
         days.store(mirror)
+        mirror.wait_until(lambda status: "behind its vault" in str(status["warnings"]), "warn", PATIENCE)
+        site.compare()
         packing = wait_for(
             lambda: [pid for pid, title in mirror.titles().items() if "history pack" in title],
             "a packing",
@@ -175,6 +250,8 @@ def test_days_in_doubt_fail_the_queries_that_touch_them_until_they_are_settled(c
     wait_for(lambda: listed.stat().st_size > size, "its first slice", PATIENCE, 0.002)
     end(packing)
     mirror.kill()
+    for fault in "failed_sync", "wrong_write":
+        site.pack_on_a_bad_disk(fault)
     mirror.start()
     site.compare()
     days.pack(mirror)
@@ -257,10 +334,15 @@ def test_days_in_doubt_fail_the_queries_that_touch_them_until_they_are_settled(c
     site.refuses(f"{everything} WHERE ts < {days.time(-3)}", "has been expired")
     site.doubt(RULES, -99, -6)
     file = mirror.data_dir / f"history/readings/{days.date(-3)}.parquet"
+    site.files_seen[next(path for path in site.files_seen if path.exists() and path.samefile(file))] = None
     file.write_bytes(file.read_bytes().replace(b"PAR1", b"PAR1\0", 1)[:-1])
     site.refuses(f"{everything} WHERE ts = {days.time(-3)}", "missing or damaged")
     site.doubt(["readings"], -3, -3)
     site.compare()
+    with keeper_held(mirror):
+        index = site.records / "events/index"
+        index.write_bytes(index.read_bytes()[:-1])
+        site.refuses(f"SELECT FROM events WHERE stamp > {days.seconds(days.today)}000", "is missing")
     assert site.outcomes["equal"] > 150 and site.outcomes["refused"] > 30, site.outcomes
 
 
