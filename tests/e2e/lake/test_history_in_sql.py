@@ -11,9 +11,9 @@ import psycopg
 import pytest
 from kits.history_days import PATIENCE, history, keeper_held
 from kits.history_twins import KEEPS, RULES, SETTINGS, Site, as_text
-from kits.vaults import fork_and_reseed, take_snapshot
+from kits.vaults import fork_and_reseed
 from machine import code_blocks
-from story import wait_for_cause
+from story import send_a_copy, wait_for_cause
 
 from checks.unit_tests import servers
 from lab import plant, wait_for
@@ -236,7 +236,9 @@ def test_days_in_doubt_fail_the_queries_that_touch_them_until_they_are_settled(c
             site.live_a_day()
         site.refuses(everything, "is behind")
         site.doubt(RULES, -4, -2)
-        take_snapshot(site.h)
+        copies = set(mirror.data_dir.glob("vault/*/snapshots/*.copy"))
+        send_a_copy(site.h)
+        wait_for(lambda: set(mirror.data_dir.glob("vault/*/snapshots/*.copy")) - copies, "a copy", PATIENCE)
         days.store(mirror)
         mirror.wait_until(lambda status: "behind its vault" in str(status["warnings"]), "warn", PATIENCE)
         site.compare()
@@ -250,8 +252,6 @@ def test_days_in_doubt_fail_the_queries_that_touch_them_until_they_are_settled(c
     wait_for(lambda: listed.stat().st_size > size, "its first slice", PATIENCE, 0.002)
     end(packing)
     mirror.kill()
-    for fault in "failed_sync", "wrong_write":
-        site.pack_on_a_bad_disk(fault)
     mirror.start()
     site.compare()
     days.pack(mirror)
@@ -263,8 +263,14 @@ def test_days_in_doubt_fail_the_queries_that_touch_them_until_they_are_settled(c
         f"""INSERT INTO readings (tag, ts)
             VALUES (5, {days.time(-5.45)}), (6, {days.time(30)}), (7, 'infinity')"""
     )
-    days.pass_a_day()
-    site.write(days.today)
+    with keeper_held(mirror):
+        days.pass_a_day()
+        site.write(days.today)
+        days.store(mirror)
+        mirror.stop()
+    for fault in "failed_sync", "wrong_write":
+        site.pack_on_a_bad_disk(fault)
+    mirror.start()
     days.pack(mirror)
     site.doubt(["readings"], -6, -6)
     site.compare()
@@ -302,18 +308,23 @@ def test_days_in_doubt_fail_the_queries_that_touch_them_until_they_are_settled(c
     backup = Snapshot(primary)
     plant.start(primary)
     site.both(f"INSERT INTO readings (tag, ts) SELECT generate_series(1, 19), {days.time(days.today + 0.01)}")
+    site.both(f"INSERT INTO events VALUES ('alone', {days.seconds(days.today + 0.3)}001)")
     days.pass_a_day()
     days.pack(mirror)
     fork_and_reseed(site.h, backup)
     site.refuses(everything, "sooner than plant_keeps_days|is disputed")
     days.store(mirror)
     history(mirror, "pack", "--now")
-    site.doubt(["readings"], days.today - 1, days.today - 1)
+    site.refuses("SELECT count(*) FROM events", "is disputed")
+    site.doubt(["readings", "events"], days.today - 1, days.today - 1)
     site.compare()
     site.settle("--leave-out")
     site.compare()
 
-    # A gap hides a day until the plant has dropped it.
+    # A gap hides a day until the plant has dropped it, but for a row that came before the gap.
+    before_the_gap = f"{days.seconds(days.today + 0.3)}001"
+    site.both(f"INSERT INTO events VALUES ('early', {before_the_gap})")
+    days.store(mirror)
     site.h.sender.stop()
     plant.drop_slot(primary)
     hidden = days.today
@@ -329,6 +340,8 @@ def test_days_in_doubt_fail_the_queries_that_touch_them_until_they_are_settled(c
     site.refuses(f"{everything} WHERE ts = {days.time(hidden)}", "is disputed")
     site.doubt(RULES, cut, hidden + 1)
     site.compare()
+    history(mirror, "settle", "--table=events", f"--day={days.date(hidden)}", "--keep")
+    site.equals(f"SELECT * FROM events WHERE stamp = {before_the_gap}")
 
     history(mirror, "expire", f"--before={days.date(-5)}")
     site.refuses(f"{everything} WHERE ts < {days.time(-3)}", "has been expired")
