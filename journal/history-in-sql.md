@@ -34,10 +34,25 @@ The keeper finds such a dispute only when it closes that day, up to a month late
 
 ## Speed
 
-[Performance](../docs/performance.md#history) has the table, in which three targets are missed. No profile was taken, so these causes are reasoned:
+[Performance](../docs/performance.md#history) has the table. These are for a year of 150 tags, on 32 cores at a load average of 90 to 160, in ms. Warm figures are the session's CPU time.
+Cold ones are wall times, and their builds ran in turn.
 
-- A tag with 144 readings a day costs a whole row group of 16,384 in each file. In the prototype, groups of 4,096 halved that query's time, and took 2 to 22% more room. Years of files would pay that for good, so they stay as they are.
-- An aggregate still passes each row through PostgreSQL's executor, as for plain rows. To be twice as fast, the scan would have to compute aggregates itself.
+A profile of one tag's year had 36% in our decoder, 34% in zstd, 13% in PostgreSQL and 12% in the kernel. A tag with 144 readings a day cost a whole row group of 16,384 in each file.
+
+| Attempt, each on top of the last | One tag's year | The same, cold | All rows, by tag |
+|---|---|---|---|
+| Plain, indexed rows, in all runs | 62 to 95 | 817 to 1,469 | 1,088 to 1,574 |
+| Before | 113, 138, 142 | | 1,222, 1,264, 1,317 |
+| A decoder that unpacks by words and copies plain pages | 125, 132, 115, while plain rows took a third longer than in the row above | | 1,248, 1,241, 1,095 |
+| Row groups of ten times the root of the file's rows, from 4,096 to 16,384 | 51, 55, 46 | 269, 498, 310 | 1,076, 1,034, 1,179 |
+| Reading 32 files ahead for good, once one was slow to open. Not kept | 64, 67, 59 | 545, 232, 228 | |
+| In its place, reading ahead only after each slow one | 58, 62, 47 | 218, 186, 207 | |
+
+- The decoder's gain is within this machine's noise.
+- Smaller groups made these files 8.8% larger, at 3.4 bytes a reading. Files of over 2.7 million rows, which take the room that matters, are as before. There the footer would cost more than smaller groups save.
+- Cold, it is five times as fast as plain rows, and the target is ten. It still opens 365 files, and the warm work alone is half of what the target allows.
+- The aggregate misses its target too. 80% of its profile is in PostgreSQL, mostly the hash table of groups, and 16% in the decoder and zstd. So a scan that cost nothing would be about 1.5 times as fast as plain rows.
+  To be twice as fast, the scan would have to compute aggregates itself. That was not built.
 
 ## The test
 

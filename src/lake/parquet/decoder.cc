@@ -240,13 +240,23 @@ void UnpackBits(Cursor& in, size_t stored, size_t bits, std::span<T> out) {
   const std::string_view available = in.rest();
   in.Take(stored * bits / 8);
   if (!in.ok()) return;
+  if (bits == 0) return void(std::ranges::fill(out, 0));
   const uint64_t mask = bits == 64 ? UINT64_MAX : (uint64_t{1} << bits) - 1;
+  // Up to 56 bits lie within one word, wherever in a byte they begin.
+  if (bits <= 56 && stored * bits / 8 + sizeof(uint64_t) <= available.size()) {
+    for (size_t i = 0; i < out.size(); ++i) {
+      uint64_t word = 0;
+      std::memcpy(&word, available.data() + i * bits / 8, sizeof word);
+      out[i] = static_cast<T>(word >> i * bits % 8 & mask);
+    }
+    return;
+  }
   for (size_t i = 0; i < out.size(); ++i) {
     const size_t first = i * bits / 8;
     unsigned __int128 window = 0;
     if (first + sizeof window <= available.size()) {
       std::memcpy(&window, available.data() + first, sizeof window);
-    } else if (bits > 0) {
+    } else {
       std::memcpy(&window, available.data() + first, available.size() - first);
     }
     out[i] = static_cast<T>(static_cast<uint64_t>(window >> i * bits % 8) & mask);
@@ -290,8 +300,11 @@ void ReadSplit(Cursor& in, size_t width, std::span<int64_t> out) {
 
 void ReadPlain(Cursor& in, Type type, std::span<int64_t> out) {
   if (type == Type::kBool) return UnpackBits(in, (out.size() + 7) / 8 * 8, 1, out);
-  for (int64_t& value : out)
-    value = LayoutOf(type).width == 4 ? LittleEndian(in.Take(4)) : LittleEndian(in.Take(8));
+  const size_t width = LayoutOf(type).width;
+  const std::string_view bytes = in.Take(out.size() * width);
+  if (bytes.empty()) return;
+  if (width == sizeof(int64_t)) return void(std::memcpy(out.data(), bytes.data(), bytes.size()));
+  for (size_t i = 0; i < out.size(); ++i) out[i] = LittleEndian({bytes.data() + 4 * i, 4});
 }
 
 void ReadPlain(Cursor& in, Type type, std::span<std::string_view> out) {
@@ -432,7 +445,9 @@ bool DecodeChunk(std::string_view bytes, const Chunk& chunk, Type type, ZSTD_DCt
   Cursor levels(page.body.Take(LittleEndian(page.body.Take(4))));
   column.present = levels.Allocate<uint8_t>(memory, chunk.rows);
   ReadRun(levels, 1, column.present);
-  if (!levels.Finished() || std::ranges::count(column.present, 0) != chunk.nulls) return false;
+  if (!levels.Finished()) return false;
+  const bool has_nulls = std::memchr(column.present.data(), 0, column.present.size()) != nullptr;
+  if ((has_nulls ? std::ranges::count(column.present, 0) : 0) != chunk.nulls) return false;
   const size_t values = chunk.rows - chunk.nulls;
   if (IsNumber(type)) {
     column.numbers = ReadRows<int64_t>(page, dictionary, type, column.present, values, memory);

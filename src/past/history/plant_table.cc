@@ -472,7 +472,7 @@ Result<std::vector<RowFile>> PlantTable::Read(std::span<const Reading> readings,
     std::vector<RowFile> written;
     uint64_t rows = 0;
     for (const Reading& reading : readings) {
-      const auto draft = TRY(files.Begin(shape.fields, order_));
+      const auto draft = TRY(files.Begin(shape.fields, order_, reading.tally.rows));
       for (uint64_t left = reading.tally.rows; left > 0; --left) {
         const auto row = TRY(stream.Next());
         if (row.empty()) return miscounted();

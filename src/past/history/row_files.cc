@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <sodium.h>
 
+#include <cmath>
 #include <unordered_map>
 
 #include "base/crypto/sha256.h"
@@ -16,6 +17,13 @@ namespace {
 using parquet::Value;
 
 constexpr const char* kDraftName = "draft.part";
+
+// A scan for one key reads the footer and one row group. A group's entry there costs as much as about 100
+// rows, so this makes the two equal. Smaller groups than these pack badly. See journal/history-in-sql.md.
+size_t GroupRowsFor(uint64_t rows) {
+  constexpr size_t kFewest = 4096;
+  return std::max(kFewest, static_cast<size_t>(10 * std::sqrt(rows)));
+}
 
 uint64_t HashRow(std::span<const Value> row, Bytes& scratch) {
   scratch.clear();
@@ -165,9 +173,11 @@ Result<std::shared_ptr<File>> OpenToWrite(const Path& path) {
 }
 
 Result<std::unique_ptr<RowFiles::Draft>> RowFiles::Begin(const std::vector<parquet::Field>& fields,
-                                                         std::vector<size_t> order) const {
+                                                         std::vector<size_t> order, uint64_t rows) const {
   TRY(RealDisk().Remove(directory_ / kDraftName));
-  std::unique_ptr<Draft> draft(new Draft(*this, TRY(OpenToWrite(directory_ / kDraftName)), fields));
+  parquet::WriterOptions options = options_;
+  options.group_rows = std::min(options.group_rows, GroupRowsFor(rows));
+  std::unique_ptr<Draft> draft(new Draft(*this, TRY(OpenToWrite(directory_ / kDraftName)), fields, options));
   draft->written_.order = std::move(order);
   return draft;
 }

@@ -23,8 +23,9 @@ class RowFiles {
 
    private:
     friend class RowFiles;
-    Draft(const RowFiles& files, std::shared_ptr<File> file, const std::vector<parquet::Field>& fields)
-        : files_(files), file_(std::move(file)), writer_(*file_, fields, files.options_) {}
+    Draft(const RowFiles& files, std::shared_ptr<File> file, const std::vector<parquet::Field>& fields,
+          parquet::WriterOptions options)
+        : files_(files), file_(std::move(file)), writer_(*file_, fields, options) {}
 
     const RowFiles& files_;
     std::shared_ptr<File> file_;
@@ -32,9 +33,9 @@ class RowFiles {
     RowFile written_;
     Bytes scratch_;
   };
-  // The names of the fields must outlive the result.
-  Result<std::unique_ptr<Draft>> Begin(const std::vector<parquet::Field>& fields,
-                                       std::vector<size_t> order) const;
+  // The names of the fields must outlive the result. Give its number of `rows` if that is known.
+  Result<std::unique_ptr<Draft>> Begin(const std::vector<parquet::Field>& fields, std::vector<size_t> order,
+                                       uint64_t rows = UINT64_MAX) const;
 
   // The rows of `all` whose keys and time no row of `taken` has. Each row there takes one, and of
   // several it takes one with the same values if it can.

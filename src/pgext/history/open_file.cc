@@ -61,6 +61,14 @@ void OpenFile::Open(const HistoryIndex::Entry& entry, std::span<const Bound> bou
   MemoryContextSwitchTo(caller);
 }
 
+void OpenFile::Announce(const HistoryIndex::Entry& entry) const {
+  constexpr uint64 kBytes = 128 << 10;
+  const int fd = OpenTransientFile(table_->PathOf(psprintf("%s.parquet", entry.sha256.data())), O_RDONLY);
+  if (fd < 0) return;
+  posix_fadvise(fd, static_cast<off_t>(entry.bytes - std::min(entry.bytes, kBytes)), 0, POSIX_FADV_WILLNEED);
+  CloseTransientFile(fd);
+}
+
 const parquet::Field* OpenFile::FieldOf(AttrNumber column) const {
   const HistoryIndex::Column* const today = entry_->table == table_->relid ? nullptr : table_->Follow(column);
   for (const parquet::Field& field : footer_.fields) {

@@ -11,6 +11,8 @@ class OpenFile {
   void Prepare(const Table& table);
   // Closes the last one. Only rows that may meet the bounds are chosen.
   void Open(const HistoryIndex::Entry& entry, std::span<const Bound> bounds);
+  // Has the kernel begin to read the end of another file, which has its footer and all of a small one.
+  void Announce(const HistoryIndex::Entry& entry) const;
 
   // The field that has the values of a column of today's table. Null if the file is from before that column.
   const parquet::Field* FieldOf(AttrNumber column) const;

@@ -55,6 +55,7 @@ class FileScan {
     started_ = false;
     in_file_ = false;
     rows_ = {};
+    announced_ = 0;
     pg_atomic_init_u64(&own_tickets_, 0);
     ExecScanReScan(&node_.ss);
   }
@@ -112,7 +113,22 @@ class FileScan {
     return !rows_.empty();
   }
 
+  bool IsWanted(const HistoryIndex::Entry& entry) const {
+    return table_->Gives(entry) && MayTouch(*table_, bounds_, entry.from, entry.to);
+  }
+
+  // Once a file has come from the disk, the next ones are fetched side by side.
+  void AnnounceFilesAfter(uint64 ticket) {
+    constexpr uint64 kAhead = 32;
+    const auto entries = table_->index().entries();
+    const uint64 end = std::min<uint64>(ticket + kAhead, entries.size());
+    for (announced_ = std::max(announced_, ticket + 1); announced_ < end; ++announced_) {
+      if (IsWanted(entries[announced_])) file_.Announce(entries[announced_]);
+    }
+  }
+
   bool NextFile() {
+    constexpr int64 kSlowOpening = 150;  // In microseconds. A small file that is cached takes about 30.
     const auto entries = table_->index().entries();
     for (in_file_ = false;;) {
       const uint64 ticket = pg_atomic_fetch_add_u64(tickets_, 1);
@@ -121,8 +137,10 @@ class FileScan {
         RefuseVanishedRows(*table_, bounds_, node_.ss.ps.state->es_snapshot, file_);
       if (ticket >= entries.size()) return false;
       const HistoryIndex::Entry& entry = entries[ticket];
-      if (table_->Gives(entry) && MayTouch(*table_, bounds_, entry.from, entry.to)) {
+      if (IsWanted(entry)) {
+        const TimestampTz began = GetCurrentTimestamp();
         file_.Open(entry, bounds_);
+        if (GetCurrentTimestamp() - began > kSlowOpening) AnnounceFilesAfter(ticket);
         return in_file_ = unprepared_ = true;
       }
     }
@@ -138,6 +156,7 @@ class FileScan {
   pg_atomic_uint64 own_tickets_;
   pg_atomic_uint64* tickets_;
   OpenFile file_;
+  uint64 announced_;  // The first entry that the kernel has not been told of.
   bool started_;
   bool in_file_;
   bool unprepared_;               // The outputs are still set for the last file.
