@@ -59,8 +59,34 @@ A profile of one tag's year had 36% in our decoder, 34% in zstd, 13% in PostgreS
 Each of these was broken on purpose, and the comparison with the twins then failed: the check for days in doubt; one cut for both halves; the check for a late keeper; keeping SQL functions from being inlined;
 policies on the files; the check for early retention; the rows that an operator has kept; and planning anew each time. The last passed at first, since a new partition had ended the cached plan each day.
 
+The keeper's invariants were then broken one at a time, under the test of days in doubt. The last column names the check that failed. Those in bold were added for this.
+
+| Invariant | Break | What failed |
+|---|---|---|
+| Slices tile time up to the cut | A draft is never closed | **The lists are read line by line**, and a step passed an open slice |
+| | The cut moves before its slices are listed | The first packing had not ended after seven minutes, and the run was stopped. The break made it go through each day since 1970 |
+| | A slice lacks its first instant | The first packing |
+| | Days close three days later | A query was refused as behind |
+| | A day that a gap hid is no dispute | A query was answered that must fail |
+| | Closed days are not counted again | A short answer |
+| | No drafts | A query was answered after an early retention |
+| | The last moment before a gap is not read | It survived. Now **a row comes just before the gap**, and the answer was short |
+| A file never changes, and is synced and read back first | No sync | **A packing on a disk whose syncs fail** added to the list |
+| | No reading back | **A packing on a disk that stores other bytes** gave such a file its name |
+| | A closing overwrites its draft | **Each file is held open, and hashed again** |
+| No draft goes while its closing lacks a key | Vanished rows are no dispute | A query was answered that must fail |
+| | The same for the plant's oldest rows | A short answer |
+| | The same across a fork | It survived. Now **a fork takes a single row**, and a query was answered that must fail |
+| | Vanished rows are not kept | A short answer |
+| | Corrected rows are not kept | **A slice's files had fewer rows than its draft** |
+| The vault keeps what the keeper needs, or the status warns | The keeper does not hold the vault | It survived a vault of under a second, since only a later copy lets moments expire. Now **one is sent**, and days were disputed |
+| | No warning | **The test waits for it**, and the run was stopped after seven minutes |
+
+**It also damages an index now**, for the rule that an unreadable list is an error. That rule was not broken on purpose.
+
 ## Wrong guesses
 
 - That a setting's show hook runs only when it is asked for. Up to PostgreSQL 15, each reading of `pg_settings` runs it, so the mirror's own session read the history's disk four times a second.
+- That a bad disk could be tried just after a crash. If only the step's own line was left to write, the disk damaged the list, and the test failed for no fault of the keeper's.
 - That libfaketime could turn a plant's calendar. A postmaster starts autovacuum's workers from a signal handler, where that library gives the true time, for good. Two runs in six then had a commit from 60 days ahead.
 - That a policy's functions need only be noted while history is on. A reader can open a cursor first, and turn it on before fetching.

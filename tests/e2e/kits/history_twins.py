@@ -299,6 +299,7 @@ class Site:
         )
         shutil.rmtree(orders)
         assert done.returncode != 0 and (self.records / "readings/list.jsonl").read_text() == listed
+        assert all(file.read_bytes()[:4] == b"PAR1" for file in self.records.glob("readings/*.parquet"))
 
     def judge(self, session, query, wanted, in_doubt):
         try:
