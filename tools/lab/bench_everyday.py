@@ -17,7 +17,8 @@ from pathlib import Path
 import psycopg
 from psycopg import pq
 
-from lab import arguments, everyday, ports
+from lab import arguments, bench_extracts, everyday, ports
+from lab.historian import Historian
 from lab.hub import Hub, login_of
 from lab.installation import Lab
 from lab.options import Options
@@ -50,7 +51,7 @@ def timed(work: Work) -> float:
 
 
 @contextlib.contextmanager
-def postgres_fdw(lab: Lab) -> Iterator[Session]:
+def postgres_fdw(lab: Lab, fleet: dict[str, Historian]) -> Iterator[Session]:
     """A stock server with each mirror's tables in a schema of the historian's name, and its best settings."""
     data, programs = lab.site.home / "fdw", Path(lab.options.pg_bin)
     with ports.claim() as port, contextlib.ExitStack() as stack:
@@ -63,8 +64,8 @@ def postgres_fdw(lab: Lab) -> Iterator[Session]:
             psycopg.connect(f"host=127.0.0.1 port={port} user=postgres", autocommit=True)
         )
         server.execute("CREATE EXTENSION postgres_fdw; SET timezone = 'UTC'; SET jit = off")
-        for historian in lab.historians:
-            name, login = historian.name, login_of(historian.mirrors[0])
+        for name, historian in fleet.items():
+            login = login_of(historian.mirrors[0])
             host, mirror_port = historian.mirrors[0].address(2).split(":")
             server.execute(
                 f"""CREATE SERVER {name} FOREIGN DATA WRAPPER postgres_fdw OPTIONS (
@@ -84,10 +85,9 @@ def union_all(query: everyday.Query, names: list[str]) -> str:
 
 
 def measure(
-    query: everyday.Query, lab: Lab, hubs: dict[str, Session], stock: Session | None
+    query: everyday.Query, historians: dict[str, Historian], hubs: dict[str, Session], stock: Session | None
 ) -> dict[str, float]:
     """Prints a row of the table, and returns each way's time."""
-    historians = {h.name: h for h in lab.historians}
     names = query.asks(list(historians))
     expected = query.merged({name: historians[name].primary.sql(query.on_plant(name)) for name in names})
     pulled: list[int] = []
@@ -123,7 +123,7 @@ def measure(
 
 
 def compare(lab: Lab, args: argparse.Namespace) -> None:
-    fleet = {historian.name: historian for historian in lab.historians}
+    fleet = {f"h{n + 1}": lab.historians[n % args.historians] for n in range(args.aliases or args.historians)}
     with contextlib.ExitStack() as stack:
         hubs = {
             "Hub": stack.enter_context(Hub.over(lab.site, fleet, args.pg_bin, may_lack=everyday.MAY_LACK))
@@ -132,17 +132,20 @@ def compare(lab: Lab, args: argparse.Namespace) -> None:
             old = Hub.over(lab.site, fleet, args.pg_bin, args.beside, mapping=[{"role": READER}])
             hubs["Other hub"] = stack.enter_context(old)
         sessions = {title: stack.enter_context(hub.session()) for title, hub in hubs.items()}
-        stock = stack.enter_context(postgres_fdw(lab)) if args.fdw else None
+        stock = stack.enter_context(postgres_fdw(lab, fleet)) if args.fdw else None
         titles = ["Floor", *hubs, *(["postgres_fdw"] if stock else [])]
         print(f"| Query | Rows | Pulled | {' | '.join(f'{title}, ms' for title in titles)} | Hub by floor |")
         print("|---" * (4 + len(titles)) + "|")
-        measure(everyday.POINT_LOOKUP, lab, sessions, stock)
+        measure(everyday.POINT_LOOKUP, fleet, sessions, stock)
         chosen = [query for query in everyday.queries() if query.name in args.names or not args.names]
-        times = [measure(query, lab, sessions, stock) for query in chosen]
+        times = [measure(query, fleet, sessions, stock) for query in chosen]
         for title in titles[1:] if times else ():
             ratios = [each[title] / each["Floor"] for each in times]
             mean, worst = statistics.geometric_mean(ratios), max(ratios)
             print(f"{title}: {mean:.2f} times the floor by geometric mean, and {worst:,.1f} at worst")
+        if args.extracts:
+            bench_extracts.time_first_rows(fleet, sessions)
+            bench_extracts.time_copy(fleet, hubs, args.pg_bin)
 
 
 def main() -> int:
@@ -159,6 +162,8 @@ def main() -> int:
     add("--pg-bin", default=Options.pg_bin, metavar="DIR", help="PostgreSQL's programs (%(default)s)")
     add("--beside", type=Path, metavar="PROGRAM", help="another build's pgdiode, for a second hub")
     add("--fdw", action="store_true", help="also time postgres_fdw")
+    add("--aliases", type=arguments.at_least(2), help="list the historians in turn, under so many names")
+    add("--extracts", action="store_true", help="also time the first rows of the readings, and a COPY of all")
     add("names", nargs="*", help="of the queries in tools/lab/everyday_queries.sql (all)")
     args = parser.parse_args()
     options = Options(
@@ -170,7 +175,9 @@ def main() -> int:
         pg_bin=args.pg_bin,
         diode_args=["--loss-percent=0", "--burst-ms=0"],
         primary_settings={"max_wal_size": "128MB", "min_wal_size": "32MB", "timezone": "UTC"},
-        config={"mirror": {"hub.roles": ["reader"]}},
+        config={
+            "mirror": {"hub.roles": ["reader"], "postgres.max_connections": 100 + 2 * (args.aliases or 0)}
+        },
     )
     with (
         arguments.lab_directory(args.dir) as directory,
