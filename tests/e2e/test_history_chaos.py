@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 
-from history import chaos, first_copy
+from history import chaos, first_copy, hub_lab
 from history.events import Fault, History, now
 from history.judge import Judge
 from history.plan import draw_plan
@@ -51,6 +51,18 @@ def test_upheavals_leave_the_judge_nothing_to_report(start_lab, checksums, uphea
     history = run.run(run.upheavals(1, upheavals, gap=1.5), wal_mb_s=1)
     assert broken(history) == set()
     assert kinds <= {fault.kind for fault in history.all(Fault)}
+
+
+@pytest.mark.long
+@pytest.mark.timed
+def test_faults_leave_a_hubs_clients_nothing_to_report(start_lab):
+    options = hub_lab.equipped(chaos.stressed(Options(receivers=2, mirrors=2, hubs=1)), day_seconds=5)
+    run = chaos.Chaos(start_lab(**dataclasses.asdict(options)))
+    history = run.run(draw_plan(1, run.roles, 48, 12, gap=2), wal_mb_s=1)
+    assert broken(history) == set()
+    assert {"hub", "routes", "past", "history"} <= {
+        v.promise for v in Judge(history).verdicts() if v.evidence
+    }
 
 
 @pytest.mark.cold

@@ -12,7 +12,7 @@ from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from history import faults, first_copy, hub_lab, usage
+from history import faults, first_copy, hub_lab, restores, usage
 from history.copies import DAY_SECONDS
 from history.events import Fault, History, Log, Mishap, Role, ShutOut, Topology, now
 from history.judge import Judge
@@ -31,6 +31,7 @@ from lab.plant import Spare, with_port
 
 PATIENCE = 120  # Seconds in which every mirror must be live again after a storm.
 _WHOLE_READ_SECONDS = 2.5
+_RESTORES = 24
 _TWINS_REST_SECONDS = 2  # For a spare that has just come back to catch up.
 # These take hold of the one process that streams.
 _FOR_ONE_SENDER = ("fork_in_import", "fork_in_import_with_sender")
@@ -124,6 +125,11 @@ class Chaos:
             for mirror in hub_lab.keepers(h):
                 with self._noting(mirror.name):
                     hub_lab.audit(mirror)
+        keepers = hub_lab.keepers(self._historian)
+        moments = restores.near_faults(History.load([self._log.path]).all(Fault), _RESTORES, lab.options.seed)
+        for mirror, moment in zip(itertools.cycle(keepers), moments):
+            with self._noting(mirror.name):
+                restores.restore(mirror, moment, self._log)
         return History.load([self._record(self._historian), self._log.path])
 
     def neighbour_history(self, neighbour: Historian) -> History:

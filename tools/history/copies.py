@@ -10,7 +10,7 @@ from collections.abc import Iterator
 
 from history.clients import Client, Writer
 from history.events import Change, Clocks, Log, now
-from history.tables import Connection
+from history.tables import TABLES, Connection
 
 SCHEMA = "recorded"  # The hub's and the mirrors' settings name it, so it cannot be new each time.
 DAY_SECONDS = 8
@@ -36,7 +36,8 @@ _COLUMNS = "writer, number, part, value"
 _COPY = f"""
 WITH l AS (SELECT * FROM recorded.left_rows WHERE writer = %(writer)s AND number = %(number)s),
      r AS (SELECT * FROM recorded.right_rows WHERE writer = %(writer)s AND number = %(number)s),
-     a AS (INSERT INTO recorded.left_kept SELECT *, now() - make_interval(secs => %(late)s) FROM l),
+     a AS (INSERT INTO recorded.left_kept ({_COLUMNS}, ts)
+           SELECT *, now() - make_interval(secs => %(late)s) FROM l),
      b AS (INSERT INTO recorded.right_kept SELECT *, now() - make_interval(secs => %(late)s) FROM r),
      c AS (INSERT INTO recorded.left_month_0 TABLE l)
 INSERT INTO recorded.right_shifting ({_COLUMNS}) TABLE r"""
@@ -80,7 +81,14 @@ _CHANGES = {
         INSERT INTO recorded.right_shifting ({_COLUMNS}) TABLE recorded.aside; DROP TABLE recorded.aside""",
     "vacuum_full": "VACUUM FULL recorded.right_shifting",
     "reindex": "REINDEX TABLE recorded.right_shifting",
-    "freeze": "VACUUM (FREEZE, TRUNCATE off) recorded.left_kept, recorded.right_kept, recorded.left_month_0",
+    "freeze": "VACUUM FREEZE " + ", ".join(f"recorded.{table}" for table in (*TABLES, *KEPT)),
+    "add_kept_column": "ALTER TABLE recorded.left_kept ADD IF NOT EXISTS note text",
+    "rewrite_kept": "VACUUM FULL recorded.left_kept",
+    "swap_kept": f"""
+        LOCK recorded.left_kept;
+        CREATE TABLE recorded.successor (ts timestamptz NOT NULL, LIKE recorded.left_rows INCLUDING INDEXES);
+        INSERT INTO recorded.successor SELECT ts, {_COLUMNS} FROM recorded.left_kept;
+        DROP TABLE recorded.left_kept; ALTER TABLE recorded.successor RENAME TO left_kept""",
 }
 
 

@@ -109,7 +109,7 @@ class Guest(Client):
             query = tables.reading(question.sources, condition).format(self.schema)
             state, reason, branch, meaning, heads, tallies = connection.execute(query, (since,)).fetchall()[0]
         if question.moment:
-            clock = connection.execute("SELECT extract(epoch FROM now())::float8").fetchall()[0][0]
+            clock = connection.execute(tables.NOW).fetchall()[0][0]
         shown = (since, heads, tallies, 0, branch, meaning, self.connected if self._visits else 0)
         asked = (self.connected, str(question), question.rows_from, question.moment, clock)
         self.log.add(Visit(self._way, sent, now(), state, reason, *shown, *asked))

@@ -2,15 +2,14 @@
 
 from collections.abc import Sequence
 
-_SUMS = (
-    "count(*) FILTER (WHERE part = 1) a, count(*) b, coalesce(max(number), 0) c, coalesce(sum(value), 0) d"
-)
+_COUNTS = "count(*) FILTER (WHERE part = 1) a, count(*) b, coalesce(max(number), 0) c"
+_SUM = "coalesce(sum(value), 0) d"
 _RESULT = """
 SELECT h.historian, h.writer, b.number, h.number, h.total,
        coalesce(l.a, 0), coalesce(l.b, 0), coalesce(l.c, 0), coalesce(l.d, 0),
        coalesce(r.a, 0), coalesce(r.b, 0), coalesce(r.c, 0), coalesce(r.d, 0)
 FROM recorded.heads h JOIN recorded.branch b USING (historian)"""
-_GROUPED = f"SELECT historian, writer, {_SUMS} FROM recorded.{{}} WHERE {{}} GROUP BY 1, 2"
+_GROUPED = f"SELECT historian, writer, {_COUNTS}, {_SUM} FROM recorded.{{}} WHERE {{}} GROUP BY 1, 2"
 _ON = "ON ({0}.historian, {0}.writer) = (h.historian, h.writer)"
 
 SHAPES = ("lateral", "grouped", "joined on the hub", "pulled")
@@ -22,7 +21,9 @@ def query(shape: str, sources: Sequence[str], condition: str, historian: str | N
     where = f"WHERE h.{asked}" if historian else ""
     if shape == "lateral":
         own = f"(historian, writer) = (h.historian, h.writer) AND {condition}"
-        left, right = (f"LATERAL (SELECT {_SUMS} FROM recorded.{table} WHERE {own})" for table in sources)
+        # The counts stand apart, so that they can come from an index alone.
+        rows = (f"FROM recorded.{table} WHERE {own}" for table in sources)
+        left, right = (f"LATERAL (SELECT {_COUNTS}, (SELECT {_SUM} {each}) {each})" for each in rows)
         return f"{_RESULT}, {left} l, {right} r {where}"
     if shape == "pulled":  # The mirrors are not sent lower().
         condition += " AND lower(writer::text) <> ''"

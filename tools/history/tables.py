@@ -52,6 +52,8 @@ _TALLY = """(
   SELECT ARRAY[count(*) FILTER (WHERE part = 1), count(*), coalesce(max(number), 0), coalesce(sum(value), 0)]
   FROM {{0}}.{0} WHERE writer = place - 1 AND number >= since{1})"""
 
+NOW = "SELECT extract(epoch FROM now())::float8"
+
 MEANING = "SELECT coalesce(current_setting('history.meaning', true), '')"
 
 

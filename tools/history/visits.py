@@ -70,6 +70,9 @@ class Visits:
                 or copies.SHIFTING in failure.query
                 or any(fault.role == "hub" and fault.kind == "empty_disk" for fault in felt)
             )
+            removed = any(fault.kind == "removal" and failure.sent < fault.end for fault in felt)
+            if removed and (failure.way, failure.sqlstate) == (ways.LEAVER, "42501"):
+                continue
             if failure.last_try and failure.way != ways.HISTORY:
                 if not self._is_lost(failure.moment):
                     yield Violation("never answers", failure.way, failure.moment or failure.sent, text)
@@ -89,11 +92,14 @@ class Visits:
                 yield Violation("let in", visit.mirror, visit.sent, text)
 
     def _exact(self, visits: list[Visit]) -> Iterator[Violation]:
+        forks = [fault for fault in self._excuses.faults if fault.kind == "fork"]
         for visit in visits:
             near = (each.apart for each in self._clocks if abs(each.at - visit.moment) < _NEAR_CLOCKS)
             slack = min(near, default=CLOCK_LIMIT)
             lacks, extra = self._truth.missing_since(visit), self._truth.newest_sent(visit)
-            if lacks < visit.moment - slack:
+            # While the plant is being restored, its disk has either history.
+            restoring = any(fault.start < visit.moment < fault.end for fault in forks)
+            if lacks < visit.moment - slack and not restoring:
                 text = f"it lacks a commit from {visit.moment - lacks:.4f} s before that moment"
                 yield Violation("too early", visit.mirror, visit.moment, text)
             if extra > visit.moment + slack:

@@ -111,12 +111,24 @@ def test_a_leaver_is_not_answered(way):
     assert broken(ShutOut(50.6, 60), visit(way, 50.7, 50)) == {"shut out: let in"}
 
 
+def test_only_the_leaver_is_refused_and_only_during_a_removal():
+    removal = Fault("removal", "hub", "hub", 49, 51)
+    assert broken(removal, failure(ways.LEAVER, "42501")) == set()
+    assert broken(removal, failure(ways.LEAVER, "42501", at=52)) == {"hub: error"}
+    assert broken(removal, failure(ways.HUB, "42501")) == {"hub: error"}
+
+
 def test_a_past_moment_has_the_commits_until_then_and_no_other():
     assert broken(past(20.5, 20), past(20.95, 20), past(20.95, 21)) == set()
     assert broken(past(21.002, 20)) == {"past: too early"}
     assert broken(past(20.898, 21)) == {"past: too late"}
     assert broken(past(20.5, 20, count=19)) == {"prefix: gap"}
     assert broken(past(20.5, 20, clock=90)) == broken(past(20.5, 20, state="live")) == {"past: not past"}
+
+
+def test_a_moment_may_lack_commits_only_while_the_plant_is_being_restored():
+    assert broken(past(21.5, 15), Fault("fork", "primary", "p", 21.2, 21.7)) == set()
+    assert broken(past(21.1, 15), Fault("fork", "primary", "p", 21.2, 21.7)) == {"past: too early"}
 
 
 def test_only_a_gap_or_a_fork_takes_moments_from_a_vault():
