@@ -346,3 +346,157 @@ The files were in memory, and other work overloaded the 32 cores:
 
 `--parts catalogue` makes the catalogue of a year at peak, for 3.4 million files. In two runs from memory, it opened in 0.15 and 0.56 s with at most 35 MB, and a time was found within 0.13 and 0.49 s.
 
+
+# Runs between 0.5.1 and 0.6.0
+
+These stood in the manual while 0.6.0 was being built. Most ran on overloaded machines. "Now" and "this release" mean the build of that time.
+
+## One sender short of CPU, before 0.6.0
+
+Here 200 uneven historians played recorded WAL through one sender of 8 cores and a link of 2.5 Gbit/s, with no databases or mirrors. A p99 is the worst historian's, in ms.
+Each run lasted 12 s and met one burst of loss, which accounts for about 300 ms. *With logins*, two of the sender's cores went to a stand-in for its logins to remote plants.
+*Before* is the sender that still took locks on the link's thread.
+
+| Case | Target | Measured | Before |
+|---|---|---|---|
+| p99 at 195 MB/s | 500 | 341, 349, 337 | 344, 342, 339 |
+| The sender's cores | 2.5 | **4.3, 4.3, 4.2** | 4.4, 4.4, 4.3 |
+| The receiver's cores | 1.2 | **2.0, 2.0, 1.9** | 1.9, 1.9, 1.9 |
+| The sender's memory, MB | 512 | 376, 371, 352 | Not comparable |
+| The link's slowest pass, ms | | 6, 5, 5 | 201, 167, 244 |
+| p99 with logins, and a quarter of the CPU stolen | 500 | 357, 348, 350 | 356, 344, 347 |
+| p99 with logins, of 50 that get a flood, at 311 MB/s | 500 | 345, 351, 348 | 349, 349, 350 |
+| p99 of the others meanwhile | 400 | 342, 344, 341 | 342, 340, 339 |
+| The sender's memory meanwhile, MB | 512 | 429, 432, 422 | Not comparable |
+| One historian at 50 MB/s on 800 Mbit/s: the sender's cores | 0.5 | **0.88, 0.86, 0.76** | 0.84, 0.96, 0.94 |
+
+Real plants add about 1 MB each. At 397 MB/s and with no burst, an earlier build had a p99 of 47 to 49 ms. That has not been measured again.
+
+Past its capacity, the sender delays its busiest historians most, and catches up by itself. With logins and 60% of its CPU stolen for 6 s, the median historian's p99 was 0.6 s and the busiest's 5.4 s.
+
+scripts/bench-crowd --dir /dev/shm/lab --cores 0-7/8/9-12/13-15 --seconds 12 --seed 6702
+
+Add `--survey-ms 50` with `--steal 25` or `--flood 50`, or else `--historians 1 --wal-mb-s 50 --link-mbit 800 --spool-mb 2048`. The machine was an AMD EPYC, and another of these ran on its other 16 cores.
+*Before* is b3344104, with today's `tools/crowd/survey_cost.cc`. It counts the mapped recording as its own memory, and so trims its heap far more often than a real sender would.
+The run with 60% stolen is a single one, with `--steal 60 --steal-s 3 --seed 6701` and a stand-in that took no turns. [The journal](a-link-without-locks.md) has each change's own gain.
+
+## A quiet historian, before 0.6.0
+
+These are thousandths of a core for a historian that writes only its heartbeat, with one receiver and one mirror, in three runs. The mirror's PostgreSQL takes about 5 more in either release.
+
+| | Now | 0.5.1 |
+|---|---|---|
+| Receiver | 4.6, 5.1, 4.6 | 8.6, 9.1, 7.9 |
+| Mirror | 11.2, 12.2, 10.9 | 27.7, 27.9, 26.4 |
+
+A sender that eight such historians shared took 6.1, 6.3 and 6.2 for each. A plant on another machine adds a login each second, which takes about 10 ms.
+
+The target of 5 for the sender, the receiver and the mirror together is missed. [The journal](a-quiet-receiver-and-mirror.md) says where the rest goes.
+
+scripts/lab up --dir DIR --receivers 1 --mirrors 1 --buffers-mb 16 --spool-mb 256
+    scripts/bench-quiet --dir DIR --dir DIR_OF_0.5.1 --threads
+
+The two labs ran side by side, from 45 s after their start, for three runs of 20 s. The load average was about 100 on 32 cores.
+The sender's figures are from a lab with `--historians 8 --shared-link --link-mbit 200`, four minutes after its start, for three runs of a minute.
+
+## A second site, before 0.6.0
+
+These ran on one machine of 32 cores that was overloaded two to five times, so every lag is too long. The line was a relay with a delay and a rate, and lost nothing.
+
+| Case | Target | Measured | 0.5.1 |
+|---|---|---|---|
+| Times that each byte crosses 32 Mbit/s and 30 ms, from three receivers, at 2 MB/s | About 1 | 1.07, 1.06, 1.06 | 3.07, 3.75, 3.16 |
+| Seconds of lag there after 40 s | | 0.2, 0.7, 0.2 | 14.0, 20.7, 16.2 |
+| p99 in ms at peak, 80 ms away on 132 Mbit/s, which is twice the packed WAL | 500 | **758** with three mirrors, and **694, 629** with one | Not run |
+| The same with three mirrors and no limit on the line | 500 | 496 | Not run |
+| Seconds to rebuild 234 MB from a near sibling, with a third 80 ms away | Within a fifth of the next row | 2.5, 3.6, 2.5 | 82, 72, 73 |
+| The same with the third nearby | | 3.7, 3.5, 2.5 | Not run |
+
+At peak the slowest commits followed a checkpoint, whose page images filled the line for 1.4 s. A mirror at the first site had a p99 of 319 and 315 ms in the runs with one far mirror.
+In three more runs the machine managed only 28 to 33 MB/s, and p99 was **1,998, 851 and 1,018** ms, against 613, 627 and 423 at the first site.
+
+Nearby, each release had three receivers and a mirror behind one sender, at the same time and at 21 MB/s:
+
+| Nearby, ms | Measured | 0.5.1 beside it |
+|---|---|---|
+| p50 | 31, 33, 23 | 30, 35, 21 |
+| p99 | 600, 664, 659 | 658, 764, 714 |
+| p50 when each receiver loses 3% more, one is killed and another frozen | 33, 43, 26 | 36, 44, 25 |
+| p99 then | **971, 1,341**, 810 | 772, 1,167, 828 |
+
+scripts/bench-far --line-mbit 132 --seconds 40 --seed 5
+
+The far mirrors follow one receiver with no fibre, which follows the first site's three. With `--direct`, each fetches across the line itself.
+The other cases are those of `tests/e2e/shipping/test_far_apart.py`, at the sizes and distances that the table gives.
+
+## A base copy on disks, before 0.6.0
+
+[A copy](../docs/copy-on-disks.md) of 992 MB that do not pack was exported and imported on an idle machine of 32 cores. The plant, the copy and the receiver shared one fast disk, and no slow disk was measured.
+
+| MB/s | Target | Measured |
+|---|---|---|
+| `dd` writes | | 2,164, 2,030, 2,253 |
+| `pgdiode export --copy` | 80% of `dd` | **229, 368, 367** |
+| `pgdiode import` | 80% of `dd` | **304, 290, 282** |
+
+scripts/bench-copies --dir /var/tmp/lab --disk /var/tmp/disk --noise --megabytes 1000
+
+An export's time includes its checkpoint and the wait for its WAL. `copy.max_mb_per_s` was 1,024, which is itself below the target on this disk.
+
+## Short queries, before 0.6.0
+
+On PostgreSQL 17, twelve kinds of short query took 0.83 to 1.10 times a stock standby's CPU time, against a target of 1.10. That is one run, and its noise reached 15%.
+
+## The past, before 0.6.0
+
+[A vault](../docs/past.md) and pgBackRest 2.45 got the same database of 2 GB, at least 2 GB of WAL, and one increment, three times. The vault took 0.58 to 0.59 of pgBackRest's space at zstd level 3, and 0.68 at level 9.
+With its default of a snapshot every 15 minutes, it may store more than daily increments do. Later releases of pgBackRest have increments by block, which were not tried.
+
+A restore is timed from the command to the first right answer. The database grew from 2 to 3.5 GB, in memory on an overloaded machine, and pgBackRest had four processes.
+Each figure is the median of three runs, with their range.
+
+| Restore, s | pgdiode | pgBackRest | A full scan afterwards |
+|---|---|---|---|
+| From the whole backup, over 1,400 MB of WAL | 7.2 (7.0 to 7.7) | 19.5 (18.2 to 24.0) | 3.0 against 1.0 |
+| From a snapshot or an increment, over 600 MB | 4.4 (3.8 to 4.7) | 12.1 (11.0 to 12.3) | 4.0 against 1.1 |
+
+Size adds only replay. In a later comparison, a restore from a snapshot took 3.3 to 4.1 s at 3.3 GB, and 3.7 to 3.9 s at 30.6 GB.
+
+At 80 MB/s of WAL, a vault took about 0.4 core. Its mirror's p99 was 0.31, 0.31 and 0.28 s, as was that of a sibling without one. With the machine overloaded 16 times, they had **7.8** and 5.9 s.
+
+### Through a hub
+
+These are from `scripts/bench-moments`, on 32 cores that other work kept at a load average of 45 to 145. A server of the past gives way to all of that work, so an idle machine should be faster.
+
+| Case | Target | Measured |
+|---|---|---|
+| A routed query, beyond a direct one, in ms | 0.3 | 0.06, 0.06, 0.13 |
+| A routed `COPY` of short rows, as a share of the direct speed: the median of nine, and their range | 90% | **87%** (78 to 93) |
+| The memory of 2,000 routed sessions, which all answered | | 3.4 GB on the hub, and 3.6 GB on the mirror |
+| A moment's first answer at 2.9 GB, with 720 MB of WAL to replay, in s | 4, for 600 MB | 3.0, **5.5**, **4.8** |
+| The next session's, in s | 0.2 | 0.04, 0.04, 0.04 |
+| The worst moment between two snapshots, with 4.3 GB of WAL to replay, in s | 30 | **40**, **33**, **46** |
+| The mirror's p99 at 10 MB/s of WAL, in s, while four people keep opening and scanning new moments | 0.5 | 0.29, 0.36, 0.26. In the spells between: 0.04, 0.27, 0.26 |
+
+The two slower first answers also waited for an earlier server's files to be removed, which a login no longer does. A database of 30 GB has not been tried through a hub.
+
+The worst moment's plant reached only 23 MB/s, and made a checkpoint every 2.2 GB. A snapshot starts at a checkpoint's start, and serves only moments after its end. So the worst moment replays about two checkpoints' WAL, or `past.snapshot_wal_gb` and one checkpoint's if that is more.
+A snapshot took about 40 MB, and 5% of the WAL since the last. So by extrapolation, one every 2 GB makes a vault a tenth larger than one every 20 GB. That costs nothing below 2 MB/s of WAL, where the 15 minutes come first.
+
+scripts/bench-past --parts size
+    scripts/bench-past --parts restore
+    scripts/bench-past --parts lag
+    scripts/bench-moments --dir /var/tmp/lab --parts routes sessions first worst
+    scripts/bench-moments --dir /var/tmp/lab --parts snapshots lag --max-wal-mb 512 --spool-mb 512 --lag-mb-s 10 --replay-megabytes 300 --retain-seconds 10
+
+pgBackRest has zstd 3, bundling and asynchronous fetching, and its server runs without `fsync`. pgdiode's time includes letting a reader in by today's rights.
+The load average on 32 cores was 40 to 90 for the restores, and 72, 103 and 523 for the three runs of lag.
+
+## Operators' tasks, before 0.6.0
+
+A small plant was [rebuilt](../docs/rebuilding-a-plant.md) 20 times, and its mirror was `live` 2.3 to 5.0 s after each new sender's start.
+
+A site of 14 historians with a hub takes 40 commands, apart from the link and the plants' accounts. On a lossless link and one shared machine, a fifteenth was `live` after about 20 s. The others' p99 was 30, 29 and 27 ms before it, and 48, 31 and 30 ms while it joined.
+
+pytest --full -s tests/e2e/postgres/test_pg_rebuilt_plant.py -k pg18-20
+    pytest --full -s -m long tests/e2e/sites/test_site_guides.py
