@@ -455,14 +455,18 @@ class PartWriter : public Deparser {
     SqlList list;
     for (TargetEntry* target : Each<TargetEntry>(query().targetList)) {
       if (target->resjunk) continue;
+      // Without a name of its own, a column would keep its source's, which may be another's here.
+      const auto add = [&](const char* sql) {
+        list.Add(Compose("%s AS %s", sql, psprintf("c%d", target->resno)));
+      };
       if (wanted.all || bms_is_member(target->resno, wanted.columns)) {
         const char* const sql = TargetSql(*target, wanted);
         if (sql != nullptr && type_is_collatable(exprType(As(target->expr))) &&
             strstr(sql, kByBytes) != nullptr)
           (level_->depth == 0 ? recollates_output_ : needs_.recollates) = true;
-        list.Add(Compose("%s AS %s", sql, psprintf("c%d", target->resno)));
+        add(sql);
       } else if (IsDistinct()) {
-        list.Add(wanted.types == NIL ? TargetSql(*target, wanted) : nullptr);
+        add(wanted.types == NIL ? TargetSql(*target, wanted) : nullptr);
       }
     }
     if (list.empty() && (query().hasDistinctOn || wanted.types != NIL)) list.Add("NULL");

@@ -78,3 +78,6 @@ SELECT max(id * part) FROM readings JOIN (SELECT historian, tag, 6 / (tag - 3) p
   USING (historian, tag);
 SELECT max(id * part) FROM readings LEFT JOIN (SELECT historian, tag, 6 / (tag - 3) part FROM assets) a
   USING (historian, tag);
+-- A column that only DISTINCT needs has another's place in the table that it comes from.
+SELECT d.x FROM (SELECT DISTINCT historian, l.v, l.k AS x FROM b JOIN l USING (historian)) d
+  JOIN setpoints USING (historian) ORDER BY 1;
