@@ -21,6 +21,7 @@ constexpr Duration kReadersLease = 30s;
 constexpr Duration kServerPatience = 1min;  // A server that answers no look for this long is replaced.
 constexpr Duration kProbePause = 2s;
 constexpr Duration kProofLifetime = 12s;  // A server that takes no connection for this long has failed.
+constexpr int kBuildAttempts = 3;
 
 // Whether the database's encoding may lack a character that it was given. The second code is that of
 // SQL_ASCII.
@@ -129,13 +130,23 @@ class RunningHub final : public HubNode {
       if (failing_since_ && Now() - *failing_since_ > kServerPatience) ended = "PostgreSQL does not answer";
       if (other_locale_due_) ended = "the plants call for another locale or encoding";
       if (ended) spdlog::warn("{}, so the hub makes its database again", *ended);
-      if (!server_ || ended) running = Build();
+      if (!server_ || ended) running = BuildPatiently();
       if (running) Follow();
     } while (running && Sleep(other_locale_due_ ? 0s : kLookPause, stop));
     const std::lock_guard lock(mutex_);
     catalog_.reset();
     server_.reset();
     if (!running) fatal_.Set(running.error());
+  }
+
+  // A process of PostgreSQL's that is killed meanwhile can cause nearly any error. So only one that stays is
+  // fatal.
+  Result<> BuildPatiently() {
+    for (int attempt = 1;; ++attempt) {
+      Result<> built = Build();
+      if (built || attempt == kBuildAttempts || stop_.stop_requested()) return built;
+      spdlog::warn("the hub could not make its database, and begins again: {}", built.error().message);
+    }
   }
 
   Result<> Build() {

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import urllib.request
@@ -206,6 +207,20 @@ def test_a_hub_that_loses_everything_comes_back_and_is_never_short_of_a_historia
     hub.wait_for_historians()
     assert hub.sql("TABLE sums") == _BOTH
     assert "Failed: 0" in hub.run("check").stdout
+
+
+def test_a_hub_outlives_a_server_that_is_killed_while_its_database_is_made(hub):
+    def servers():
+        return re.findall(r"postgres \[(\d+)\] LOG: +database system is ready to accept", hub.log())
+
+    known = len(servers())
+    os.kill(hub.postmaster, signal.SIGKILL)
+    unfinished = wait_for(lambda: servers()[known:], "the next server", interval=0.005)
+    with contextlib.suppress(ProcessLookupError):  # The hub itself soon stops that one.
+        os.kill(int(unfinished[-1]), signal.SIGKILL)
+    wait_for(lambda: hub.require_running() or hub.answers(), "a new server", interval=0.1)
+    hub.wait_for_historians()
+    assert hub.sql(_SUMS) == _BOTH
 
 
 def test_psql_jdbc_odbc_and_pandas_work(hub):
