@@ -1,6 +1,7 @@
 #pragma once
 
-#include <shared_mutex>
+#include <condition_variable>
+#include <mutex>
 
 #include "base/disk_watch.h"
 #include "mirror/high_water_mark.h"
@@ -53,12 +54,16 @@ class Replica {
   void Maintain();
 
   // While a sibling is copying it, it keeps its WAL and is not destroyed.
+  // A loan is no lock, so its holder may take any lock, or another loan.
   struct Loan {
+    struct GiveBack {
+      void operator()(Replica* replica) const;
+    };
     Replica& replica;
     std::stop_token recalled;
-    std::shared_lock<std::shared_mutex> lock;
+    std::unique_ptr<Replica, GiveBack> counted;
   };
-  Loan Lend() { return {*this, recalled_.get_token(), std::shared_lock(lent_)}; }
+  Loan Lend();
   // The branch for a copy of the standby that needs WAL from `start` to `end`. `send` then gets the frames
   // of that WAL that are held here, since no receiver may have them any more, and at last none.
   Branch Offshoot(Timeline timeline, Lsn start, Lsn end) const;
@@ -103,7 +108,9 @@ class Replica {
   std::string inventory_;
   bool live_ = false;
   std::stop_source recalled_;
-  std::shared_mutex lent_;
+  std::mutex loans_mutex_;
+  std::condition_variable loan_ended_;
+  std::atomic<int> loans_ = 0;
   std::unique_ptr<Standby> standby_;
   std::unique_ptr<Activity> pulls_;
   std::unique_ptr<Activity> attendance_;
