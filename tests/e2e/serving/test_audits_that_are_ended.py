@@ -63,4 +63,4 @@ def test_an_audit_outlasts_a_raised_limit_while_the_sibling_is_down(new_lab):
         audit.execute(BEGIN)
         why = within(45, lambda: ended(audit))
         promise(not why, why)
-    h.sync(PATIENCE)
+    mirror.wait_for_lsn(h.primary.lsn(), PATIENCE)
