@@ -162,6 +162,7 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [Families of tables](families-of-tables.md)
 - [Changes beside a hub's readers](changes-beside-a-hubs-readers.md)
 - [Keys on a hub](keys-on-a-hub.md)
+- [Extracts through a hub](extracts-through-a-hub.md)
 
 ## Rights and keys
 
@@ -185,6 +186,7 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [Years of readings, in Parquet](history-in-parquet.md)
 - [History by days](history-by-days.md)
 - [History in SQL](history-in-sql.md)
+- [History and rewritten columns](history-and-rewritten-columns.md)
 - [The past through a hub](the-past-through-a-hub.md)
 - [A vault waits for repair after a fork](a-vault-waits-for-repair-after-a-fork.md)
 
@@ -192,6 +194,7 @@ A note describes its fix as it was made, and a later rule may have replaced that
 
 - [A whole site from one file](one-file-for-a-site.md)
 - [The site file's serial](the-site-files-serial.md)
+- [Upgrading to 0.6.0](upgrading-to-0.6.0.md)
 - [Plants on other systems](other-systems.md)
 - [Silence on a dashboard](silence-on-a-dashboard.md)
 - [The fleet page on a slow connection](the-fleet-page-on-a-slow-connection.md)

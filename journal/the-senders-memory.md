@@ -209,3 +209,16 @@ cost is about 50 MB. The sender passes 300 MB at this load, and so trims at time
 
 On slow 8-core machines at `cb9de97`, `peak`, `faults`, `noise-800`, `noise-650` and `storm` still miss (`git show 6020584:docs/performance.md`) their p99 in two or three runs
 of three. So keeping memory does not cure those misses. On 32 cores, where 100 historians keep up, their sender took 415 MB.
+
+## After the pool of symbols
+
+With 24 historians that each had a backlog of 56 MB for the link, the sender's peak rose from 421 and 429 MB in 0.5.1 to between 456 and 516 MB. The machine was overloaded three times.
+The pool then held 249 MB, and the rest up to 245 MB. By heaptrack about 130 MB of that was in use, a third of it in frames in the making. Memory that the heap has freed can no longer serve the waves, so we take the two peaks to add up.
+
+| Attempt | Peak, MB |
+|---|---|
+| None | 516, 466, 504, 464, 500, 488 |
+| Third waves and repair give up 2 MB for each historian, and not 0.8 | 497, 517, 456 |
+| They give up 4 MB | 518, 497, 427 |
+
+We had guessed that third waves filled the pool. Neither attempt showed a gain, and neither was kept. So the long test of this case fails now and then on a busy machine.
