@@ -109,6 +109,17 @@ class StockStandby(_Relative):
         self.clone(lab.historian.primary)
         start(self)
 
+    def catch_up(self) -> None:
+        """PostgreSQL panics if a promotion upstream cuts off a record that crosses a segment's end."""
+        lsn = self._historian.primary.lsn()
+
+        def has_replayed() -> bool:
+            if not self.running and 'PANIC:  could not open file "pg_wal/' in self.log_tail(10):
+                start(self)
+            return bool(self.value("SELECT pg_last_wal_replay_lsn() >= %s::pg_lsn", lsn))
+
+        wait_for(has_replayed, f"{self.name} to replay {lsn}", PATIENCE)
+
     def follow(self, spare: Spare) -> None:
         """Call once the spare has been made, and before it is promoted."""
         self.catch_up()
