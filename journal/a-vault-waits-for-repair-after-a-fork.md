@@ -12,6 +12,6 @@
 
 A beacon promises all WAL that is not yet sent, without end. So only WAL below its `flushed` counts, and only for 10 minutes. Otherwise a plant with a dead fibre, which sends disks, would never get a new period.
 
-**Not covered.** The vault does not wait for the end of the abandoned history beyond what its mirror has, nor for WAL that the plant wrote during a cut which still lasts.
+**Not covered.** The vault does not wait for the end of the abandoned history beyond what its mirror has, nor for WAL that the plant wrote during a cut which still lasts. [Late WAL](wal-that-comes-late.md) later closed both, and cut the 10 minutes to 10 s.
 
 **What failed.** At the lab's usual rate, a hole of 24 MB was closed within 1.5 s, and the first test passed without the fix. It now repairs at 20 Mbit/s.

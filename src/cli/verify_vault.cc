@@ -10,6 +10,7 @@ namespace {
 Result<std::vector<std::string>> FindGaps(const vault::Store& store) {
   std::vector<std::string> gaps;
   uint32_t last = 0;
+  uint32_t expected = 0;
   Extent end;
   const std::vector<vault::Period> periods = TRY(vault::Period::List(store));
   for (const vault::Period& period : periods) {
@@ -18,8 +19,9 @@ Result<std::vector<std::string>> FindGaps(const vault::Store& store) {
       gaps.push_back(fmt::format("the period before {} is missing", last));
     if (&period == &periods.back() && store.disk->Exists(period.PathOf(vault::kLaterPeriodReceipt)))
       gaps.push_back(fmt::format("the period after {} is missing", last));
-    if (before != 0 && last > before + 1)
+    if (before != 0 && last > expected)
       gaps.push_back(fmt::format("the periods between {} and {} are missing, or have expired", before, last));
+    expected = last + (period.LeavesNumberFree() ? 2 : 1);
     const auto wal = TRY(vault::PeriodWal::Open(period));
     const auto context = vault::WalContext::LoadAny(period);
     if (!wal->total() || !context) continue;

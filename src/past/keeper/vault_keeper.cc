@@ -15,6 +15,8 @@ namespace {
 
 constexpr Duration kBetweenSteps = 500ms;
 constexpr Duration kBetweenExpiries = 10min;
+constexpr Duration kBetweenLateWal = 2s;  // Each piece of it takes a file.
+constexpr Duration kAfterLateWal = 10s;
 constexpr Duration kRetry = 1min;
 constexpr int kRestPerFailure = 5;  // Work that fails gets a sixth of the time.
 constexpr uint64_t kLeastRoom = 1 << 20;
@@ -240,6 +242,9 @@ void VaultKeeper::Maintain(Lifecycle& lifecycle, const std::stop_token& stop) {
     // A first snapshot waits for a copy whose WAL is being stored, so as to share its pages.
     const bool waits = copy_waits && !state.caught_up && !state.full && !state_.Get().snapshot;
     if (!waits && SnapshotIfDue(lifecycle, stop)) next_expiry = {};
+    // Expiry records how far the keys vouch for it.
+    if (recording && StoreLateWal(lifecycle.context().sources, stop))
+      next_expiry = std::min(next_expiry, Now() + kAfterLateWal);
     if (Now() < next_expiry) changed_.Wait(seen, Now() + kBetweenSteps, stop);
   }
 }
@@ -274,6 +279,7 @@ Result<> VaultKeeper::Expire() {
 }
 
 Result<> VaultKeeper::Survey() {
+  late_wal_.Forget();
   const std::vector<vault::Period> periods = TRY(vault::Period::List(store_));
   uint64_t bytes = 0;
   for (const vault::Period& period : periods) bytes += TRY(vault::PeriodBytes(period));
@@ -314,6 +320,22 @@ vault::SnapshotWriter::Options VaultKeeper::WriterOptions() const {
   vault::SnapshotWriter::Options options{now().age};
   for (const auto& [text, id] : state_.Get().damage) options.damaged.insert(id);
   return options;
+}
+
+bool VaultKeeper::StoreLateWal(const Sources& sources, const std::stop_token& stop) {
+  if (Now() < next_late_wal_) return false;
+  next_late_wal_ = Now() + kBetweenLateWal;
+  HeldFrames held(config_, inbox_, stop);
+  const auto stored =
+      late_wal_.Step(sources.OutlookOfBranches(Now()), std::bind_front(&HeldFrames::Fetch, &held), now());
+  if (stop.stop_requested()) return false;
+  // A full vault has its own warning.
+  if (stored || stored.error().code != kDiskFull)
+    troubles_.Note("late WAL is not stored in the vault", stored);
+  if (!stored) next_late_wal_ = Now() + kRetry;
+  if (!stored || !*stored) return false;
+  spdlog::info("{}", **stored);
+  return true;
 }
 
 Result<bool> VaultKeeper::StoreCopies(const Recording& recording, const Outlook& outlook,

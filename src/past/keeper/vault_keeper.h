@@ -4,6 +4,7 @@
 #include "mirror/lifecycle.h"
 #include "ops/node/config.h"
 #include "past/keeper/copy_archiver.h"
+#include "past/keeper/late_wal.h"
 #include "past/keeper/vault_scrub_notes.h"
 #include "past/keeper/vault_sums.h"
 #include "past/keeper/vault_witness.h"
@@ -87,6 +88,8 @@ class VaultKeeper {
   Result<> WriteRecords();
   Result<> Expire();
   Result<> Survey();
+  // Returns whether it has stored any.
+  bool StoreLateWal(const Sources& sources, const std::stop_token& stop);
   // False while a copy waits for its WAL.
   Result<bool> StoreCopies(const Recording& recording, const Outlook& outlook, const std::stop_token& stop);
   // Returns whether one failed, and so may have left files to remove.
@@ -126,6 +129,8 @@ class VaultKeeper {
   // Only for Maintain().
   vault::Expiry expiry_;
   CopyArchiver archiver_{config_, store_, inbox_};
+  LateWal late_wal_{store_};
+  Instant next_late_wal_;
   std::pair<std::string, Lsn> last_end_;  // Of the last period, at the last expiry.
   Instant next_copy_;
   Instant next_snapshot_;

@@ -4,8 +4,9 @@
 #include "mirror/halts.h"
 #include "mirror/seeder.h"
 #include "mirror/succession.h"
+#include "past/keeper/period_ends.h"
 #include "past/keeper/wal_in_repair.h"
-#include "past/vault/period_wal.h"
+#include "past/vault/coverage.h"
 #include "pgformat/inventory.h"
 #include "standby/process/pgdata.h"
 
@@ -15,47 +16,18 @@ namespace {
 constexpr Duration kStep = 1s;
 // WAL that the sender cannot repair is given up soon only if every receiver says that it lacks it.
 constexpr Duration kPatience = 3s, kPatienceWithSilentReceivers = 10min;
+constexpr Duration kCutAfter = 10s;  // Of the sender's silence.
 constexpr const char* kAfterGapOrFork = "a gap or a fork follows the last one";
 
 std::string WaitsForRepair(Lsn until) { return "it waits for the repair of WAL before " + FormatLsn(until); }
 
-bool Follows(const Branch& branch, RunId run) {
-  return std::ranges::count(branch.legs, run, &Branch::Leg::run) > 0;
+// A sender with no primary goes on repairing, but does not say what.
+bool TellsOfPrimary(const Outlook& outlook) {
+  return outlook.heard && outlook.heard->beacon.plant && outlook.heard->Recent(Now());
 }
 
-// The digest at the end of a period.
-struct PeriodEnd {
-  WalLayout layout;
-  LogHasher hasher;
-  Timeline timeline = 0;
-
-  // Nothing if the period's own frames disagree.
-  static Result<std::optional<PeriodEnd>> Of(const vault::Period& period, Lsn end) {
-    const auto wal = TRY(vault::PeriodWal::Open(period));
-    const WalLayout layout = TRY(wal->ContextAt(end - 1)).layout;
-    const Lsn start = layout.SegmentStart(end - 1);
-    PeriodEnd found{layout, {layout, start, TRY(wal->FrameHolding(start))->header().digest.previous}};
-    while (found.hasher.position() < end) {
-      const auto frame = TRY(wal->FrameHolding(found.hasher.position()));
-      if (Continue(found.hasher, found.timeline, frame->header(), TRY(frame->Open())) == Kinship::kDiffers)
-        return std::nullopt;
-      found.timeline = frame->header().timeline;
-    }
-    return found;
-  }
-
-  // For a frame that holds the next byte.
-  Result<bool> LeadsTo(const Frame& frame) const {
-    LogHasher next = hasher;
-    return frame.header().system_id == layout.system_id &&
-           Continue(next, timeline, frame.header(), TRY(frame.Open())) == Kinship::kSame;
-  }
-};
-
-Result<WallTime> TimeOfFirstFrame(const vault::Period& period) {
-  const auto wal = TRY(vault::PeriodWal::Open(period));
-  if (wal->held().empty()) return WallTime();
-  return TRY(wal->FrameHolding(wal->held().begin()->lower()))->header().time;
+bool Follows(const Branch& branch, RunId run) {
+  return std::ranges::count(branch.legs, run, &Branch::Leg::run) > 0;
 }
 
 // Whether the receivers have the WAL from `from` to `goal`, or a patch for what they lack.
@@ -95,6 +67,25 @@ bool KeepsSettings(const vault::Period& period, const std::string& inventory) {
   return before && after && before->settings == after->settings;
 }
 
+// Whether the run's first commit in `range` is the period's too, so that a restore can join them.
+Result<bool> SharesCommit(const vault::Period& period, const WalLayout& layout, RunId run,
+                          const Interval& range, HeldFrames& held) {
+  std::optional<vault::CommitScanner::Record> commit;
+  const auto note = [&](const vault::CommitScanner::Record& record) {
+    if (!commit && record.committed && record.end <= range.upper()) commit = record;
+  };
+  for (vault::CommitScanner scanner(layout, range.lower()); !commit && scanner.position() < range.upper();) {
+    for (const Frame& frame : TRY(held.Fetch(run, scanner.position(), range.upper()))) {
+      const Bytes wal = TRY(frame.Open()).content;
+      TRY(scanner.Feed(ByteView(wal).subspan(scanner.position() - frame.header().start), note));
+    }
+  }
+  if (!commit) return false;
+  const auto wal = TRY(vault::PeriodWal::Open(period));
+  const auto own = TRY(vault::NextCommit(*wal, layout, range.lower(), commit->end - 1, commit->end));
+  return own && own->committed == commit->committed;
+}
+
 }  // namespace
 
 VaultRecorder::VaultRecorder(const MirrorConfig& config, vault::Store store, const VaultInbox& inbox,
@@ -131,10 +122,12 @@ bool VaultRecorder::IsOnItsWay(const Outlook& outlook) const {
   return reach > from && intersects(coming, Interval(from, reach));
 }
 
-bool VaultRecorder::AwaitsRepair(Outlook outlook, Lsn until) const {
+bool VaultRecorder::IsCutOff() const { return Now() - heard_at_ >= kCutAfter; }
+
+bool VaultRecorder::AwaitsRepair(const Outlook& outlook, Lsn until) const {
   if (!writer_) return false;
-  // A sender with no primary goes on repairing, but does not say what.
-  if (outlook.heard && !outlook.heard->beacon.plant) outlook.heard = last_streaming_;
+  // The plant may have forked since its last word.
+  if (!TellsOfPrimary(outlook)) return !IsCutOff();
   const LastPeriod last{TimeOfFirstFrame(writer_->period()).value_or(WallTime()), writer_->end()};
   return IsInRepair(outlook, sender_runs_, last, until, Now());
 }
@@ -150,10 +143,8 @@ bool VaultRecorder::GivesUp(const Outlook& outlook) {
 }
 
 Result<bool> VaultRecorder::Step(const Outlook& outlook, const vault::KeeperTime& now) {
-  if (outlook.heard && outlook.heard->beacon.plant) {
-    last_streaming_ = outlook.heard;
-    sender_runs_.Note(outlook.heard->beacon);
-  }
+  if (outlook.heard && outlook.heard->beacon.plant) sender_runs_.Note(outlook.heard->beacon);
+  if (TellsOfPrimary(outlook)) heard_at_ = Now();
   if (writer_ && !store_.disk->Exists(writer_->period().PathOf("")))
     TRY(Written(Fail("its last period has been removed")));
   const bool busy = !attached_ && TRY(Attach(outlook, now));
@@ -199,7 +190,7 @@ Result<bool> VaultRecorder::FollowPlant(const Outlook& outlook, const vault::Kee
   }
   if (AwaitsRepair(outlook, beginning->start)) return Fail(WaitsForRepair(beginning->start));
   if ((IsOnItsWay(outlook) || !HasAllThatIsHeld(outlook)) && !GivesUp(outlook)) return false;
-  TRY(BeginPeriod(beginning, now, kAfterGapOrFork));
+  TRY(BeginPeriod(beginning, outlook, now, kAfterGapOrFork));
   return true;
 }
 
@@ -297,7 +288,7 @@ Result<bool> VaultRecorder::Attach(const Outlook& outlook, const vault::KeeperTi
     const uint32_t last = writer_ ? writer_->period().number() : 0;
     const std::optional<Beginning> beginning = TRY(FindBeginning(outlook, 0));
     if (beginning && AwaitsRepair(outlook, beginning->start)) return Fail(WaitsForRepair(beginning->start));
-    TRY(BeginPeriod(beginning, now, why));
+    TRY(BeginPeriod(beginning, outlook, now, why));
     return writer_ && writer_->period().number() != last;
   };
   ahead_ = false;
@@ -419,8 +410,25 @@ Result<std::optional<VaultRecorder::Beginning>> VaultRecorder::FindBeginning(con
   return first ? std::optional(Beginning{context, start, *first, true}) : std::nullopt;
 }
 
-Result<> VaultRecorder::BeginPeriod(const std::optional<Beginning>& beginning, const vault::KeeperTime& now,
-                                    std::string_view why) {
+// A patch follows no fork.
+bool VaultRecorder::MayLackFork(const Beginning& beginning, const Outlook& outlook) {
+  const RunId run = beginning.first.header().place.segment.run;
+  if (!writer_ || beginning.is_patch || run == writer_->run() ||
+      beginning.context.layout != writer_->layout())
+    return false;
+  const RunSummary* log = outlook.catalog.Find(run);
+  const Lsn end = writer_->end();
+  if (!IsCutOff() && (log == nullptr || beginning.of_the_branch ||
+                      !intersects(log->held, Interval(0, std::min(beginning.start, end)))))
+    return false;
+  const auto wal = vault::PeriodWal::Open(writer_->period());
+  const Lsn from = std::max(beginning.start, wal && (*wal)->total() ? (*wal)->total()->start : 0);
+  return from >= end ||
+         !SharesCommit(writer_->period(), writer_->layout(), run, {from, end}, held_).value_or(false);
+}
+
+Result<> VaultRecorder::BeginPeriod(const std::optional<Beginning>& beginning, const Outlook& outlook,
+                                    const vault::KeeperTime& now, std::string_view why) {
   attached_ = false;
   if (!beginning) return {};
   const auto& [context, start, first, of_the_branch, copy, is_patch] = *beginning;
@@ -430,6 +438,7 @@ Result<> VaultRecorder::BeginPeriod(const std::optional<Beginning>& beginning, c
 
   TRY(Close(now));
   const Lsn last_end = writer_ ? writer_->end() : start;
+  if (MayLackFork(*beginning, outlook)) TRY(writer_->period().WriteReceipt(vault::kFreeNumberReceipt));
   const vault::Period period = TRY(vault::Period::Create(store_));
   writer_ = std::make_unique<vault::WalWriter>(period, context, start, vault::WalWriter::Limits());
   TRY(Written(writer_->Add(first, now)));
@@ -462,7 +471,7 @@ Result<bool> VaultRecorder::Copy(const Outlook& outlook, const vault::KeeperTime
       const WalLayout layout = replica_.follower().branch().layout;
       if (writer_->end() >= layout.SegmentStart(RestartPoint(PgdataOf(replica_.directory()))))
         return Fail(frame.error());
-      TRY(BeginPeriod(TRY(FindBeginning(outlook, writer_->end())), now,
+      TRY(BeginPeriod(TRY(FindBeginning(outlook, writer_->end())), outlook, now,
                       "nobody has the WAL after the last one any more"));
       return false;
     }

@@ -51,8 +51,10 @@ class VaultRecorder {
   Result<std::optional<Beginning>> FindCopy(const Outlook& outlook, Lsn after, Lsn standby_start);
   Result<std::optional<Beginning>> BeginningAt(const HeldCopy& copy, const Outlook& outlook, Lsn after,
                                                Lsn standby_start);
-  Result<> BeginPeriod(const std::optional<Beginning>& beginning, const vault::KeeperTime& now,
-                       std::string_view why);
+  // Whether its history may have left the last period before it begins, in WAL that is held or may yet come.
+  bool MayLackFork(const Beginning& beginning, const Outlook& outlook);
+  Result<> BeginPeriod(const std::optional<Beginning>& beginning, const Outlook& outlook,
+                       const vault::KeeperTime& now, std::string_view why);
   Result<bool> Copy(const Outlook& outlook, const vault::KeeperTime& now);
   void NoteQuiet(const Outlook& outlook, const vault::KeeperTime& now);
   Result<> CheckForGap(const Outlook& outlook);
@@ -61,7 +63,9 @@ class VaultRecorder {
   // Whether the sender may yet give the receivers more of the database's WAL that follows the period.
   bool IsOnItsWay(const Outlook& outlook) const;
   // The same for the WAL of the plant's present history, which a period that began at `until` would give up.
-  bool AwaitsRepair(Outlook outlook, Lsn until) const;
+  bool AwaitsRepair(const Outlook& outlook, Lsn until) const;
+  // Whether the sender has long been silent about its primary, so that nothing says what repair may bring.
+  bool IsCutOff() const;
   // For WAL that could not be fetched: whether to stop waiting for it.
   bool GivesUp(const Outlook& outlook);
   // Drops the writer if `outcome` is its failure.
@@ -81,7 +85,7 @@ class VaultRecorder {
   std::optional<Instant> missing_since_;
   std::set<RunId> placed_;  // Copies that have a period, and so begin no other.
   SenderRuns sender_runs_;
-  std::optional<HeardBeacon> last_streaming_;
+  Instant heard_at_ = Now();
   std::optional<Beacon> beacon_;  // Whose WAL has not all been copied yet.
 };
 

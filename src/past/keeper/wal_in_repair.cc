@@ -5,9 +5,6 @@
 namespace pgdiode {
 namespace {
 
-// A plant whose fibre stays cut sends disks instead, and no repair.
-constexpr Duration kLongestSilence = 10min;
-
 LogView PresentHistory(const Catalog& catalog, const Beacon& beacon) {
   LogView log{.system_id = beacon.plant->system_id, .run = beacon.run};
   for (const RunSummary& run : catalog.runs) {
@@ -24,8 +21,7 @@ LogView PresentHistory(const Catalog& catalog, const Beacon& beacon) {
 
 bool IsInRepair(const Outlook& outlook, const SenderRuns& runs, const LastPeriod& last, Lsn until,
                 Instant now) {
-  if (!outlook.heard || !outlook.heard->beacon.plant || now - outlook.heard->at > kLongestSilence)
-    return false;
+  if (!outlook.heard || !outlook.heard->beacon.plant) return false;
   const Beacon& beacon = outlook.heard->beacon;
   const LogView log = PresentHistory(outlook.catalog, beacon);
   const StandbyStatus standby;

@@ -101,14 +101,6 @@ TEST_F(WalInRepairTest, WhatTheReceiversHaveEvictedIsNotAwaited) {
   EXPECT_FALSE(Waits());
 }
 
-TEST_F(WalInRepairTest, ACutFibreIsAwaitedOnlyForAWhile) {
-  Lose(650, 700);
-  now_ += 9min;
-  EXPECT_TRUE(Waits());
-  now_ += 2min;
-  EXPECT_FALSE(Waits());
-}
-
 TEST_F(WalInRepairTest, WalThatNoBeaconHasToldOfIsNotAwaited) {
   outlook_.catalog.runs[2].held = Range(kCopy, 900);
   plant().flushed = 750;

@@ -68,20 +68,6 @@ Result<bool> BeginsWithinADrop(const Cover& cover) {
   return within;
 }
 
-// The first that ends after `from` and by `end`. `wal` must have the page that holds `floor`, and all after
-// it.
-Result<std::optional<CommitScanner::Record>> NextCommit(PeriodWal& wal, const WalLayout& layout, Lsn floor,
-                                                        Lsn from, Lsn end) {
-  std::optional<CommitScanner::Record> commit;
-  CommitScanner scanner(layout, std::max(TRY(wal.BlockHolding(from)).record_end_before, floor));
-  while (!commit && scanner.position() < end) {
-    TRY(wal.Scan(scanner, std::min(scanner.position() + CopyPiece::kBytes, end), [&](const auto& record) {
-      if (!commit && record.committed && record.end > from) commit = record;
-    }));
-  }
-  return commit;
-}
-
 // Of the first commit after the first snapshot. WallTime::max() if there is none yet.
 Result<WallTime> TimeOfNextCommit(const Cover& cover) {
   if (cover.consistent_at >= cover.span.to_lsn) return WallTime::max();
@@ -160,6 +146,18 @@ bool SetTimes(Cover& cover, Lsn served_from, bool cut_short) {
 }
 
 }  // namespace
+
+Result<std::optional<CommitScanner::Record>> NextCommit(PeriodWal& wal, const WalLayout& layout, Lsn floor,
+                                                        Lsn from, Lsn end) {
+  std::optional<CommitScanner::Record> commit;
+  CommitScanner scanner(layout, std::max(TRY(wal.BlockHolding(from)).record_end_before, floor));
+  while (!commit && scanner.position() < end) {
+    TRY(wal.Scan(scanner, std::min(scanner.position() + CopyPiece::kBytes, end), [&](const auto& record) {
+      if (!commit && record.committed && record.end > from) commit = record;
+    }));
+  }
+  return commit;
+}
 
 Result<std::vector<Cover>> FindCovers(const std::shared_ptr<PeriodWal>& wal, bool vouched, Trust trust,
                                       const std::vector<Cover>& earlier, Patches patches) {

@@ -38,6 +38,11 @@ Result<std::vector<Cover>> FindCovers(const std::shared_ptr<PeriodWal>& wal, boo
 // since, so that the time may yet come. This takes the latter out. `covers` are those of all periods.
 void ForgetUndoneLeaps(std::vector<Cover>& covers);
 
+// The first commit that ends after `from` and by `end`. `wal` must have the page that holds `floor`, and all
+// after it.
+Result<std::optional<CommitScanner::Record>> NextCommit(PeriodWal& wal, const WalLayout& layout, Lsn floor,
+                                                        Lsn from, Lsn end);
+
 struct StopPoint {
   Lsn lsn = 0;           // The end of a record.
   WallTime last_commit;  // In its stretch. The epoch if there is none.

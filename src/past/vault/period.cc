@@ -97,7 +97,19 @@ Result<std::vector<Period>> Period::List(const Store& store) {
 
 Result<Period> Period::Create(const Store& store) {
   const std::vector<Period> earlier = TRY(List(store));
-  const uint32_t number = earlier.empty() ? 1 : earlier.back().number() + 1;
+  if (earlier.empty()) return Make(store, 1);
+  return Make(store, earlier.back().number() + (earlier.back().LeavesNumberFree() ? 2 : 1));
+}
+
+Result<Period> Period::CreateInFreeNumber() const {
+  for (const Period& other : TRY(List(store_))) {
+    if (other.number() == number_ + 1 && !TRY(other.RemoveIfEmpty()))
+      return other.Damaged(WalName(0), "cannot be read");
+  }
+  return Make(store_, number_ + 1);
+}
+
+Result<Period> Period::Make(const Store& store, uint32_t number) {
   Period period(store, number, PeriodName(number, RandomNumber()));
   TRY(store.disk->MakeDirectories(store.directory / period.name()));
   return period;

@@ -60,6 +60,8 @@ std::string KeyRecordName(Lsn end);
 inline constexpr const char* kNoImagesReceipt = "receipts/no-page-images";
 // An empty file that says that the database of the period before has taken this one's patch.
 inline constexpr const char* kPatchFitsReceipt = "receipts/patch-fits";
+// An empty file that says that the next period skips a number, for WAL that may come late.
+inline constexpr const char* kFreeNumberReceipt = "receipts/free-number";
 
 // The directory of one period. Its listings are in ascending order, and pass over names that are not ours.
 class Period {
@@ -67,6 +69,10 @@ class Period {
   static Result<std::vector<Period>> List(const Store& store);
   // Makes the one after the last.
   static Result<Period> Create(const Store& store);
+
+  bool LeavesNumberFree() const { return disk().Exists(PathOf(kFreeNumberReceipt)); }
+  // Makes the period with that number. One that an earlier call has left empty is removed first.
+  Result<Period> CreateInFreeNumber() const;
 
   const Store& store() const { return store_; }
   Disk& disk() const { return *store_.disk; }
@@ -96,6 +102,8 @@ class Period {
  private:
   Period(Store store, uint32_t number, std::string name)
       : store_(std::move(store)), number_(number), name_(std::move(name)) {}
+
+  static Result<Period> Make(const Store& store, uint32_t number);
 
   Store store_;
   uint32_t number_;

@@ -1,14 +1,14 @@
 """A vault gets the moments whose WAL the receivers evict while its mirror waits for an operator."""
 
 from kits.damage import lose_wal
-from kits.vaults import fork, periods, store_wal_after_a_backup, wait_until_stored
+from kits.vaults import fork, periods, store_wal_after_a_backup, verify, wait_until_stored
 from restore_tools import KEEPS_PAST, now, past_answer
 from small_labs import FOR_READERS, bring_up
 from steps import lsn_number, noise, serving
 from story import LOSSLESS, commit, send_a_copy, wait_for_cause, write
 
-from lab import wait_for
-from lab.disk import used_bytes
+from lab import plant, wait_for
+from lab.disk import Snapshot, used_bytes
 from lab.plant import PATIENCE
 
 COUNT = "SELECT count(*) FROM public.notes"
@@ -170,3 +170,61 @@ def test_after_a_fork_whose_wal_is_repaired_later_than_a_copy_comes_on_disks(new
     wait_until_sent(h)
     h.proxy.mend()
     assert_kept(h, moments)
+
+
+def export_wal(h, since, name):
+    commit(h)
+    wait_until_sent(h)
+    file, end = h.sender.home / name, h.sender.status()["plant"]["shipped_lsn"]
+    h.sender.run("export", "--from", f"0/{since:X}", "--to", end, "--out", file)
+    return file
+
+
+def test_after_a_fork_whose_wal_comes_only_once_the_next_period_has_begun(new_lab):
+    """One cut hides the end of the abandoned history, and a second outlasts the new one's copy on disks."""
+    config = {**KEEPS_PAST, "sender": {"copy.max_mb_per_s": 200}}
+    lab = new_lab(FOR_READERS, config=config, diode_args=LOSSLESS, initdb_args=["--wal-segsize=1"])
+    h, mirror, receiver, moments = lab.historian, lab.historian.mirrors[0], lab.historian.receivers[0], {}
+    commit(h)
+    bring_up(lab)
+    for node in (h.sender, h.primary):
+        node.stop()
+    backup = Snapshot(h.primary, h.sender)
+    plant.start(h.primary)
+    h.sender.start()
+    stored = wait_until_stored(h)
+    h.proxy.cut()
+    commit(h, 2000)
+    note(h, moments)
+    abandoned = export_wal(h, stored, "../abandoned.export")
+    h.sender.stop()
+    h.primary.stop()
+    backup.restore()
+    plant.start(h.primary)
+    h.sender.start()
+    commit(h, 500)
+    h.proxy.mend()
+    wait_for_cause(mirror, "halted", "fork", PATIENCE)
+
+    h.proxy.cut()
+    commit(h, 2000)
+    note(h, moments)
+    commit(h, 2000)
+    since = lsn_number(h.primary.lsn()) >> 20 << 20
+    wait_until_sent(h)
+    disk = export_a_copy(h)
+    for carried in (export_wal(h, since, "new.export"), disk):
+        receiver.run("import", carried, check=False)  # It tells of the gap.
+    wait_for(
+        lambda: sum(bool(period["signed_copies"]) for period in periods(mirror)) == 2, "the copy", PATIENCE
+    )
+
+    receiver.run("import", abandoned, check=False)
+    h.proxy.mend()
+
+    def kept():
+        return {moment: past_answer(h, moment, COUNT) for moment in moments} == moments
+
+    wait_for(kept, "the vault to store that WAL", PATIENCE, 1)
+    assert [period["period"] for period in periods(mirror)] == [1, 2, 3]
+    assert not verify(lab, mirror.home / "data/vault")

@@ -1,0 +1,36 @@
+# WAL that comes late
+
+## The problem
+
+Only a vault's last period could grow. So the vault had to guess, before it began a period, whether more WAL would come for the last one, and it lost whatever it had guessed wrong about. Two cases were known from reading, and one test with a real plant then showed both:
+
+- The end of an abandoned history had been lost in a cut, and came after the new history's copy.
+- After a fork, a copy came on disks while the fibre was cut. Repair brought the WAL between the fork and that copy later.
+
+That test showed a third. If the sender is restored together with its plant, its new run begins in the middle of a WAL segment. A period begins at a segment's start, which was then past the fork, so it shared no commit with the last one. The moments up to the copy were lost, though every receiver had their WAL.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Wait for as long as the sender is silent, or holds any of the abandoned run | No moment of the new history could be restored meanwhile. With a dead fibre or a burnt plant, that is for ever. And an import would still come too late |
+| Begin one more period when the WAL comes, from the fork to the present | It needs no second writer, but stores the whole database again and all WAL since twice. The abandoned end would cost two such periods |
+| Insert a period with a new number | History, the scrub and `verify` all go by the order of the numbers |
+| Leave an empty period for the WAL that may come | `past` would list it, object storage keeps no empty directory, and a crash's empty period is removed |
+| **Let an ended period grow, and skip a number where a history may be missing** | Chosen. It stores no page, and no file's format changes |
+
+[An earlier entry](a-vault-of-every-history.md#while-the-vault-waits) had rejected a second writer, since expiry, key records and snapshots seemed to rely on one. But the late writer runs on the thread that expires, and finishes its file at each step. A key record names the end that it covers, so a later one replaces it.
+
+The wait for repair stays, since it saves a period in the common case. It lasts 10 s into the sender's silence, where it lasted 10 minutes.
+
+## Wrong guesses
+
+- That a late period could begin like any other, at a segment's start in its own run. That failed in the third case above. It now begins with the ended period's own frames, which also gives it the settings of that time, so a change of settings between the fork and the copy no longer costs those moments.
+- That a copy on disks begins a period whenever the fibre is cut. A mirror that has not heard of the fork takes no such copy, and neither does its vault.
+
+## Not covered
+
+One number is kept for each new period. If a cut hides two forks, the history between them has no period. And if the plant is restored to a point that the vault had not reached, the new history simply continues the period, so the abandoned WAL beyond that point has none either.
+No mirror served those moments, and the plant itself has given them up.

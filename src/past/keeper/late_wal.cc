@@ -1,0 +1,184 @@
+#include "past/keeper/late_wal.h"
+
+#include <boost/range/adaptor/reversed.hpp>
+
+#include "link/spool/backfill_run.h"
+#include "past/keeper/period_ends.h"
+#include "past/vault/coverage.h"
+
+namespace pgdiode {
+namespace {
+
+constexpr Duration kStep = 2s;
+
+// The end of the first commit from the start of its first snapshot on. An earlier period that has that commit
+// leaves no moment between the two.
+Result<Lsn> FirstOwnCommit(vault::PeriodWal& wal, const WalLayout& layout) {
+  const vault::WalSummary& total = *wal.total();
+  const std::vector<SnapshotId> snapshots = TRY(wal.period().SnapshotsAndPatches());
+  const Lsn from = snapshots.empty() ? total.start : std::max(total.start, snapshots.front().start);
+  const auto commit = TRY(vault::NextCommit(wal, layout, total.start, from, total.end));
+  return commit ? commit->end : total.end;
+}
+
+// Where the segment begins that has the last whole commit up to `end`, or else where the period does.
+Result<Lsn> SegmentOfLastCommit(vault::PeriodWal& wal, const WalLayout& layout, Lsn end) {
+  Lsn start = layout.SegmentStart(end - 1);
+  for (; start > wal.total()->start; start -= layout.segment_bytes) {
+    if (TRY(vault::NextCommit(wal, layout, start, start, std::min(end, start + layout.segment_bytes)))) break;
+  }
+  return start;
+}
+
+// Files that are missing may be put back, so no others may take their names.
+Result<bool> HasAllItsFiles(const vault::Period& period, Lsn end) {
+  const auto wal = TRY(vault::PeriodWal::Open(period));
+  const std::vector<uint32_t> receipts = TRY(period.WalReceipts());
+  return wal->CheckUnbroken() && (receipts.empty() || receipts.back() <= TRY(wal->FileHolding(end - 1)));
+}
+
+}  // namespace
+
+// The sender may have been restarted since the fork.
+bool LateWal::Ended::LeadsToNext(const RunSummary& log, const Outlook& outlook) const {
+  const WallTime fork = outlook.heard ? outlook.heard->beacon.forked_at : WallTime();
+  const bool since_fork = cut_at < fork && fork <= next_cut_at && log.facts.time >= fork;
+  return log.run != run && (log.run == next_run || (since_fork && !IsBackfillRun(log.run)));
+}
+
+Lsn LateWal::Ended::LimitOf(RunId log) const {
+  Lsn limit = UINT64_MAX;
+  for (const Later& part : later) {
+    if (part.run == log && part.end > wal.upper()) limit = std::min(limit, part.needed_until);
+  }
+  return limit;
+}
+
+Result<std::vector<Frame>> LateWal::Ended::FramesFrom(Lsn at, const RunSummary& log, const Fetch& fetch) {
+  std::vector<Frame> none;
+  if (!Holds(log.held, at) || refuted.contains({log.run, at})) return none;
+  Result<std::vector<Frame>> frames = fetch(log.run, at, at + 1);
+  if (!frames) return none;
+  refuted.emplace(log.run, at);  // If it takes them, it is surveyed afresh.
+  if (log.run == run) return frames;
+  const std::optional<PeriodEnd> joint = TRY(PeriodEnd::Of(period, at));
+  return joint && TRY(joint->LeadsTo(frames->front())) ? frames : none;
+}
+
+// A period that only empty ones follow may be the last again, once those have been removed.
+Result<std::vector<LateWal::Ended>> LateWal::Survey() const {
+  const std::vector<vault::Period> periods = TRY(vault::Period::List(store_));
+  std::vector<Ended> ended;
+  std::vector<Later> later;
+  std::shared_ptr<vault::PeriodWal> next;
+  const auto add = [&](const vault::Period& period) -> Result<> {
+    const auto wal = TRY(vault::PeriodWal::Open(period));
+    if (!wal->total()) return {};
+    const vault::WalSummary& total = *wal->total();
+    const WalLayout layout = TRY(vault::WalContext::LoadAny(period)).layout;
+    if (next) {
+      const FrameHeader first = TRY(next->FrameHolding(next->total()->start))->header();
+      const bool is_free = period.LeavesNumberFree() && next->period().number() > period.number() + 1;
+      ended.insert(ended.begin(), {period, layout, Interval(total.start, total.end), total.context.run,
+                                   TRY(wal->FrameHolding(total.end - 1))->header().time,
+                                   first.place.segment.run, first.time, is_free, later});
+    }
+    const Lsn needed_until = TRY(FirstOwnCommit(*wal, layout));
+    const std::vector<vault::ContextId> contexts = TRY(period.Contexts());
+    for (size_t i = 0; i < contexts.size(); ++i)
+      later.push_back(
+          {contexts[i].run, i + 1 < contexts.size() ? contexts[i + 1].from : total.end, needed_until});
+    next = wal;
+    return {};
+  };
+  if (periods.size() < 2) return ended;
+  // Damage has its own warning. Without that period, nothing says how far the earlier ones should grow.
+  for (const vault::Period& period : boost::adaptors::reverse(periods)) {
+    if (!add(period)) break;
+  }
+  return ended;
+}
+
+// The new period begins with the old one's own frames, back to a commit, by which a restore joins the two.
+Result<LateWal::Opened> LateWal::BranchOff(Ended& ended, const RunSummary& log, const Fetch& fetch,
+                                           const vault::KeeperTime& now) {
+  const Lsn from = std::max(log.held.begin()->lower(), ended.wal.lower() + 1);
+  if (from > ended.wal.upper() || ended.apart.contains({log.run, from})) return Opened();
+  const auto wal = TRY(vault::PeriodWal::Open(ended.period));
+  Lsn joint = TRY(wal->FrameHolding(from - 1))->header().end;
+  std::vector<Frame> frames = TRY(ended.FramesFrom(joint, log, fetch));
+  // The proof needs a commit.
+  if (frames.empty() && ended.refuted.contains({log.run, joint}) && joint < ended.wal.upper()) {
+    const auto commit =
+        TRY(vault::NextCommit(*wal, ended.layout, ended.wal.lower(), joint, ended.wal.upper()));
+    if (commit) joint = TRY(wal->FrameHolding(commit->end - 1))->header().end;
+    frames = TRY(ended.FramesFrom(joint, log, fetch));
+  }
+  if (frames.empty()) {
+    if (ended.refuted.contains({log.run, joint})) ended.apart.emplace(log.run, from);
+    return Opened();
+  }
+  const Lsn start = TRY(SegmentOfLastCommit(*wal, ended.layout, joint));
+  vault::WalContext context = TRY(wal->ContextAt(start));
+  context.served_from = UINT64_MAX;
+  // The abandoned history may have had a timeline of the same number.
+  std::erase_if(context.histories, [&](const auto& history) { return history.first > context.timeline; });
+  auto writer = std::make_unique<vault::WalWriter>(TRY(ended.period.CreateInFreeNumber()), context, start,
+                                                   vault::WalWriter::Limits());
+  while (writer->end() < joint) TRY(writer->Add(*TRY(wal->FrameHolding(writer->end())), now));
+  return Opened{std::move(writer), std::move(frames)};
+}
+
+Result<LateWal::Opened> LateWal::Resume(Ended& ended, const RunSummary& log, const Fetch& fetch) {
+  const Lsn end = ended.wal.upper();
+  // A history that the plant has left would continue a period that has yet to reach the fork.
+  if (log.run != ended.run && log.facts.time < ended.cut_at) return Opened();
+  std::vector<Frame> frames = TRY(ended.FramesFrom(end, log, fetch));
+  if (frames.empty() || !TRY(HasAllItsFiles(ended.period, end))) return Opened();
+  auto writer = TRY(vault::WalWriter::Resume(ended.period, {}));
+  if (!writer || writer->end() != end) return Opened();
+  return Opened{std::move(writer), std::move(frames)};
+}
+
+Result<std::optional<std::string>> LateWal::Step(const Outlook& outlook, const Fetch& fetch,
+                                                 const vault::KeeperTime& now) {
+  if (!ended_) ended_ = TRY(Survey());
+  if (ended_->empty() || outlook.plants == Plants::kTwo) return std::nullopt;
+  std::vector<RunSummary> logs = outlook.catalog.runs;
+  std::erase_if(logs, [&](const RunSummary& run) {
+    return run.facts.is_copy || run.held.empty() || outlook.shunned.contains(run.run);
+  });
+  for (Ended& ended : *ended_) {
+    // At a fork, the history that the plant left first comes first.
+    std::ranges::sort(logs, {},
+                      [&](const RunSummary& log) { return std::pair(log.run != ended.run, log.facts.time); });
+    for (const RunSummary& log : logs) {
+      const Lsn limit = ended.LimitOf(log.run);
+      const bool branches = ended.number_is_free && ended.LeadsToNext(log, outlook);
+      if (log.facts.system_id != ended.layout.system_id || (!branches && ended.wal.upper() >= limit))
+        continue;
+      Result<Opened> opened = branches ? BranchOff(ended, log, fetch, now) : Resume(ended, log, fetch);
+      if (!opened && opened.error().code == kVaultDamaged) continue;
+      auto [writer, frames] = TRY(std::move(opened));
+      if (!writer) continue;
+
+      const Path receipt = ended.period.PathOf(vault::kFreeNumberReceipt);
+      Forget();
+      const Lsn from = writer->end();
+      const Lsn goal = std::min(ReachFrom(log.held, from), limit);
+      for (const Instant deadline = Now() + kStep; !frames.empty();) {
+        for (const Frame& frame : frames) TRY(writer->Add(frame, now));
+        frames.clear();
+        if (writer->end() < goal && Now() < deadline)
+          frames = fetch(log.run, writer->end(), goal).value_or(std::vector<Frame>());
+      }
+      TRY(writer->Close(now));
+      if (branches) TRY(store_.disk->Remove(receipt));  // From now on, the loss of that period must show.
+      return fmt::format("period {} of the vault has taken the late WAL from {} to {}",
+                         writer->period().number(), FormatLsn(from), FormatLsn(writer->end()));
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace pgdiode

@@ -1,0 +1,156 @@
+#include "past/keeper/late_wal.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/fakes/memory_disk.h"
+#include "tests/fixtures/vault_fixture.h"
+
+namespace pgdiode {
+namespace {
+
+using vault::TestPlant;
+
+// The vault has a copy, and the WAL of the plant's first 100 commits.
+class LateWalTest : public testing::Test {
+ protected:
+  LateWalTest() {
+    Record(10);
+    plant_.SendCopy(writer_->period()).value();
+    Record(90);
+  }
+
+  void Record(int commits) {
+    plant_.Work(commits);
+    plant_.run.time = plant_.clock;
+    ASSERT_TRUE(plant_.Record(*writer_));
+  }
+  void Fork(size_t commits_kept) {
+    plant_.wal = plant_.wal.Fork(plant_.commits[commits_kept].after, 1);
+    plant_.commits.resize(commits_kept);
+    ++plant_.run.run;
+  }
+  void BeginPeriod(bool leave_number_free) {
+    ASSERT_TRUE(writer_->Close(plant_.keeper));
+    ASSERT_TRUE(!leave_number_free || writer_->period().WriteReceipt(vault::kFreeNumberReceipt));
+    writer_ = plant_.Begin(store_, plant_.wal.end());
+    Record(1);
+    plant_.SendCopy(writer_->period()).value();
+    Record(100);
+  }
+
+  // A receiver gets that WAL of the plant's run, and the vault takes what it will.
+  void Arrives(const TestPlant& plant, Lsn from, Lsn to = UINT64_MAX) {
+    const Interval range(from, std::min(to, plant.wal.end()));
+    const TestRun cut{.run = plant.run.run, .time = plant.clock};
+    const std::vector<Frame>& frames = frames_[cut.run] = CutLog(plant.wal, cut, range, 1100);
+    std::erase_if(outlook_.catalog.runs, [&](const RunSummary& run) { return run.run == plant.run.run; });
+    RunSummary& run = outlook_.catalog.runs.emplace_back();
+    run.run = plant.run.run;
+    run.facts = RunFacts::Of(frames.back().header());
+    run.held = Intervals(range);
+    const auto fetch = [&](RunId id, Lsn at, Lsn /*until*/) -> Result<std::vector<Frame>> {
+      const auto holds = [&](const Frame& frame) { return frame.header().end > at; };
+      return std::vector{*std::ranges::find_if(frames_.at(id), holds)};
+    };
+    while (late_.Step(outlook_, fetch, plant_.keeper).value()) {
+    }
+  }
+
+  // Whether a restore of a time just after that commit gives that plant's very WAL, up to that commit.
+  bool Restores(const TestPlant& plant, size_t commit) {
+    const auto vault = Vault::Open(disk_, store_.directory, store_.keys).value();
+    const RestoreAnswer answer = vault->Find({plant.commits[commit].time + 1ms}).value();
+    const auto* plan = std::get_if<RestorePlan>(&answer);
+    return plan != nullptr && plan->stop == plant.StopAfter(commit) && plant.Check(*vault, *plan);
+  }
+  std::vector<uint32_t> Numbers() const {
+    std::vector<uint32_t> numbers;
+    for (const vault::Period& period : vault::Period::List(store_).value())
+      numbers.push_back(period.number());
+    return numbers;
+  }
+  Lsn EndOf(size_t index) const {
+    return vault::PeriodWal::Open(vault::Period::List(store_).value().at(index)).value()->total()->end;
+  }
+
+  MemoryDisk disk_;
+  vault::Store store_ = vault::TestStore(disk_);
+  TestPlant plant_;
+  std::unique_ptr<vault::WalWriter> writer_ = plant_.Begin(store_, plant_.wal.begin());
+  LateWal late_{store_};
+  Outlook outlook_;
+  std::map<RunId, std::vector<Frame>> frames_;
+};
+
+TEST_F(LateWalTest, AGapIsFilledOnlyAsFarAsTheNextPeriodNeeds) {
+  plant_.Work(200);
+  BeginPeriod(/*leave_number_free=*/false);
+  EXPECT_FALSE(Restores(plant_, 200));
+  Arrives(plant_, plant_.wal.begin());
+  for (const size_t commit : {99, 100, 200, 298, 299, 300, 301, 305})
+    EXPECT_TRUE(Restores(plant_, commit)) << commit;
+  EXPECT_LT(EndOf(0), plant_.commits[310].end);
+}
+
+TEST_F(LateWalTest, BothSidesOfAForkAreStoredInWhateverPiecesTheyCome) {
+  plant_.Work(100);
+  const TestPlant abandoned = plant_;
+  Fork(50);
+  plant_.Work(300);
+  BeginPeriod(/*leave_number_free=*/true);
+  EXPECT_EQ(Numbers(), (std::vector<uint32_t>{1, 3}));
+
+  // This is still of both histories.
+  Arrives(plant_, plant_.wal.begin(), plant_.commits[40].end);
+  Arrives(abandoned, abandoned.wal.begin());
+  Arrives(plant_, plant_.wal.begin());
+  EXPECT_EQ(Numbers(), (std::vector<uint32_t>{1, 2, 3}));
+  for (const size_t commit : {49, 50, 99, 100, 198}) EXPECT_TRUE(Restores(abandoned, commit)) << commit;
+  for (const size_t commit : {49, 50, 51, 200, 348, 349, 350, 351, 355})
+    EXPECT_TRUE(Restores(plant_, commit)) << commit;
+  EXPECT_LT(EndOf(1), plant_.commits[360].end);
+}
+
+TEST_F(LateWalTest, ARunThatBeginsRightAtTheForkIsJoinedByAnEarlierCommit) {
+  const Lsn fork = writer_->end();
+  Record(50);
+  Fork(100);
+  plant_.Work(300);
+  BeginPeriod(/*leave_number_free=*/true);
+  Arrives(plant_, fork);
+  for (const size_t commit : {100, 101, 250, 399, 400, 401}) EXPECT_TRUE(Restores(plant_, commit)) << commit;
+}
+
+TEST_F(LateWalTest, WalFromAfterTheForkNeitherContinuesThePeriodNorTakesTheFreeNumber) {
+  const Lsn end = writer_->end();
+  Fork(20);
+  plant_.Work(400);
+  BeginPeriod(/*leave_number_free=*/true);
+  Arrives(plant_, plant_.commits[60].end);
+  EXPECT_EQ(Numbers(), (std::vector<uint32_t>{1, 3}));
+  EXPECT_EQ(EndOf(0), end);
+  Arrives(plant_, plant_.wal.begin());
+  EXPECT_TRUE(Restores(plant_, 60));
+}
+
+TEST_F(LateWalTest, AnotherHistoryDoesNotContinueAPeriod) {
+  const Lsn end = writer_->end();
+  Fork(20);
+  plant_.Work(400);
+  BeginPeriod(/*leave_number_free=*/false);
+  Arrives(plant_, plant_.wal.begin());
+  EXPECT_EQ(EndOf(0), end);
+}
+
+TEST_F(LateWalTest, NothingTakesTheNameOfAFileThatIsMissing) {
+  const vault::Period first = writer_->period();
+  plant_.Work(200);
+  BeginPeriod(/*leave_number_free=*/false);
+  const Path last_file = first.PathOf(vault::WalName(first.WalFiles(0).value().back()));
+  ASSERT_TRUE(disk_.Remove(last_file));
+  Arrives(plant_, plant_.wal.begin());
+  EXPECT_FALSE(disk_.Exists(last_file));
+}
+
+}  // namespace
+}  // namespace pgdiode
