@@ -29,9 +29,23 @@ Both scans that test `PD_ALL_VISIBLE` also require a snapshot that was not taken
 | A mirror of 0.5.1 asks for a copy | Set the flags and predict its stamps; refuse | Refuse. The first is code for old programs alone, and a mistake in it is a wrong answer from that mirror's vault |
 | A repair between mirrors that switched at different positions | Learn the sibling's tags; keep a sound page whose content is the same | Keep it |
 
+## Beside a sibling of 0.5.1
+
+The refusal above left a mirror of 0.5.1 with no source but the plant's copy, from its sibling's upgrade until its own.
+
+| Option | Verdict |
+|---|---|
+| Give only the pages that no halved record has marked | It would serve most repairs, and no copy |
+| Give anything until the first record is halved | One autovacuum ends that, within minutes |
+| **Halve no record until every sibling is upgraded** | Chosen. The pages are then 0.5.1's own, so nothing is converted. Vacuums cost what they did in 0.5.1 meanwhile |
+| The same, but switch under a running standby | Replay and the page map must agree on the position, and replay does not wait for the map. A restart in its turn needs no new rule |
+
+A mirror of 0.5.1 is told by its refusal of a request that it cannot read, so no message has changed. The spare byte of an `Upkeep` seemed free for this, but 0.5.1 reads it as "restarting".
+`upgrade_check.py` runs the real 0.5.1, with and without checksums. It takes a page and a whole database from an upgraded sibling, checks every file, and gives a right index-only count from `restore --out`.
+
 ## What it did not delete
 
-The page map's record of marked pages, and the mending of their tears, stay for PostgreSQL 19 and for the WAL that 0.5.1 had replayed before an upgrade.
+The page map's record of marked pages, and the mending of their tears, stay for PostgreSQL 19 and for the WAL that is replayed by 0.5.1 or beside it.
 
 ## What it cured besides
 

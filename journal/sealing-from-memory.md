@@ -56,14 +56,29 @@ A second attempt looked beyond the manifest. It built 0.2.0 from its commit, let
 Real mirrors of 0.1.0 and of 0.2.0 were then run by 0.5.1 and by this release. Each built a new database by itself, and its sibling of 0.5.1 did not.
 That file also marks a database that 0.3.0 built, which is then built again once for nothing. By the sources of both releases, 0.3.0 writes every file that 0.2.0 does.
 
-One case is left. A sibling's copy does not carry that file, so a database that a release from 0.4.0 to 0.5.1 copied from such a sibling has no trace. It names the same base copy as its source, but nothing says which release first unpacked that.
+### Copies of such a database
 
-Two rules would need no trace. Neither was built.
+One case is left. A sibling's copy does not carry that file, so a database that a release from 0.4.0 to 0.5.1 copied from such a sibling has no mark. A third attempt looked for any other trace in these *heirs*.
 
-| Option | Why not |
+It built 0.1.0 and 0.2.0 from their commits, and let each build a mirror of a plant with checksums. Under 0.1.0, one table's file was then put back to an older version, and one commit in `pg_xact` was turned into an abort.
+Release 0.5.1 ran that mirror, built a sound one from the same base copy, and copied each to an empty sibling. Those two copies were compared, file by file and entry by entry of their page maps.
+
+| The heir of | Its 1,025 to 1,027 names of files | Its page map's flags and 729 entries |
+|---|---|---|
+| 0.2.0 | The same, but for when the notes of a proof are first written | All the same |
+| 0.1.0 | The same | Beside the damage itself, six entries differed in the position of their file's last write, since a map that is learned from the disk has none for what was written before |
+| 0.1.0, after one more write to each table | The same | No table's entry differed but for the damage. Two logs of commits still differed in that position, which moves with each commit |
+
+So nothing that was stored tells an heir of 0.2.0 from a sound copy, and the one trace of 0.1.0 is gone once each file has been written again.
+This release then ran the heir of 0.1.0 beside the sound copy, and the plant sent a new base copy. The heir found 2,011 pages the same, stayed `live` with no warning, and gave 500 for a sum of 400, and 0 for a count of 500.
+
+| A rule that needs no trace | Why not |
 |---|---|
-| Build again every database that an earlier release copied from a sibling | Each such mirror of every site would need room for two databases and a new base copy, for a fault that few can have |
-| Leave it to the comparison with the next base copy | That runs already, and finds such damage in the tables and indexes that it can compare. It cannot judge pages that have changed since, or those that have only a seal |
+| Leave it to the comparison with the next base copy | It fails, as above. That comparison judges only pages with the same LSN, and leaves older versions and `pg_xact` to the page map. We had guessed that it would find the first |
+| Extend that comparison to LSNs and `pg_xact` | Not built. It would find both of these faults, up to 30 days late, but none in a page that has only a seal, or in hints that a wrong `pg_xact` had set before it was truncated |
+| Build again every database that an earlier release copied from a sibling | It is the only complete rule. But each such mirror of every sound site would need room for two databases and a new base copy |
+
+The attempt did end one way to more heirs. An unproven database was replaced from any sibling, and so from its own heir, which lost the site's last mark. It now refuses a sibling that grew from the same base copy, and its status says to reseed that one too.
 
 ## Wrong guesses
 

@@ -187,6 +187,19 @@ Result<> DirectoryGuard::ForgetLastStart(const ControlFile& control, const Start
   return {};
 }
 
+bool DirectoryGuard::FlagsPages() const {
+  return manifest().head().map_only_after == 0 && !pg::FormatOf(options_.version / 10000).prune_sets_visible;
+}
+
+// There is no way back, so it waits for the siblings of 0.5.1. A database that has run may have had one that
+// is down now. Only one start waits for their answers.
+void DirectoryGuard::SwitchToMapOnly(const ControlFile& control, const std::stop_token& stop) {
+  if (Peers* const peers = options_.peers)
+    has_old_sibling_ =
+        has_old_sibling_ ? !peers->all_upgraded() : peers->OneIsOld(!control.unstarted_copy, stop);
+  if (!has_old_sibling_) map_.SwitchToMapOnly(control);
+}
+
 Result<> DirectoryGuard::PrepareStart(const StartFacts& facts, const StartPlan& plan,
                                       const std::set<PageAlarm>& alarms, const OnProgress& progress,
                                       const std::stop_token& stop) {
@@ -199,6 +212,7 @@ Result<> DirectoryGuard::PrepareStart(const StartFacts& facts, const StartPlan& 
   // Last of all, so that a crash while pages were getting theirs left a directory that any release can start.
   if (!control.has_checksums) TRY(DeclareChecksums(options_.pgdata));
   TRY(ForgetLastStart(control, plan));
+  if (FlagsPages()) SwitchToMapOnly(control, stop);
 
   progress("it is looking for files that changed while it was down");
   if (plan.trace_to) TRY(checker().CatchUpTo(*plan.trace_to, stop));
@@ -721,6 +735,9 @@ DirectoryGuard::Summary DirectoryGuard::summary() const {
                   .forbidden = {scrubber_.forbidden().begin(), scrubber_.forbidden().end()}};
   if (!map_.loaded()) return summary;
   summary.unproven = manifest().head().unproven;
+  summary.flags_pages = FlagsPages();
+  if (!restart_for_ && has_old_sibling_ && options_.peers->all_upgraded())
+    summary.restart_for = {RestartCause::kPlanned, "no sibling needs it to replay vacuums in full any more"};
   summary.traced_to = manifest().position();
   summary.images_from = manifest().images_from();
   summary.file_copies = manifest().file_copies();

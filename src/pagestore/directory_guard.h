@@ -32,9 +32,10 @@ class DirectoryGuard {
     std::map<std::string, Lsn, std::less<>> made_at;  // As in Manifest::DatabasesMade().
   };
   struct Summary {
-    Lsn open_from = 0;        // Nobody may read until replay has got this far.
-    Lsn wal_needed_from = 0;  // By the next start.
-    bool unproven = false;    // As in Manifest::Head.
+    Lsn open_from = 0;         // Nobody may read until replay has got this far.
+    Lsn wal_needed_from = 0;   // By the next start.
+    bool unproven = false;     // As in Manifest::Head.
+    bool flags_pages = false;  // Each of its vacuumed pages is as release 0.5.1 would have left it.
     std::optional<WallTime> scrubbed_at;
     std::vector<std::string> rotten;      // Where pages are bad on the plant too.
     std::vector<std::string> wrong_maps;  // Visibility maps with bits that a start has yet to clear.
@@ -102,6 +103,8 @@ class DirectoryGuard {
   Result<> PrepareStart(const StartFacts& facts, const StartPlan& plan, const std::set<PageAlarm>& alarms,
                         const OnProgress& progress, const std::stop_token& stop);
   Result<> ForgetLastStart(const ControlFile& control, const StartPlan& plan);
+  bool FlagsPages() const;  // As in Summary.
+  void SwitchToMapOnly(const ControlFile& control, const std::stop_token& stop);
   // Returns the files that may still need a check.
   Result<FileStamps> PublishAtStandIn(const FileStamps& files, const ControlFile& control);
   Result<> CheckStopped(const FilesToCheck& chosen, const StartPlan& plan, const OnProgress& progress,
@@ -177,6 +180,7 @@ class DirectoryGuard {
 
   std::set<std::string> refused_;  // Files that a read was refused in. The next start checks them.
   Instant next_review_;
+  bool has_old_sibling_ = false;  // So replay flags the pages that a vacuum marks.
 };
 
 }  // namespace pgdiode

@@ -1,5 +1,6 @@
 #include "pagestore/page_map.h"
 
+#include "pagestore/early_releases.h"
 #include "pagestore/stand_in.h"
 
 namespace pgdiode {
@@ -8,15 +9,13 @@ namespace {
 constexpr int kRestPerSave = 50;
 // After a kill, a start from a stand-in traces the WAL since the last save: 5 s of it at 50 MB/s.
 constexpr Lsn kMostUnsavedWal = 256 << 20;
-// Releases up to 0.3.0 wrote this at each start of a standby. No later one writes, removes or copies it.
-constexpr const char* kLeftByEarlyReleases = "pgdiode/state.conf";
 
 }  // namespace
 
 Result<> PageMap::Load() {
   manifest_ = TRY(file_.Load());
   manifest_->NoteIfUnproven();
-  if (RealDisk().Exists(pgdata_ / kLeftByEarlyReleases)) manifest_->MarkUnproven();
+  if (WasRunByEarlyRelease(pgdata_)) manifest_->MarkUnproven();
   LoadTagUndo(pgdata_, *manifest_);
   saved_position_ = manifest_->position();
   return {};
@@ -29,16 +28,15 @@ void PageMap::BeginStart(const WalTracer::Server& server, const ControlFile& con
   publisher_.reset();
   // The standby reads the file, so a block that it could not use must not pass from the cache here.
   manifest_->blocks().DropUnchanged();
-  if (manifest_->head().map_only_after == 0 && !pg::FormatOf(server.version / 10000).prune_sets_visible)
-    SwitchToMapOnly(control);
+  if (pg::FormatOf(server.version / 10000).prune_sets_visible) manifest_->set_map_only_after(0);
 }
 
 Lsn PageMap::ReachOf(const ControlFile& control) const {
   return control.unstarted_copy ? 0 : std::max(control.reach, wal_.Held());
 }
 
-// A release up to 0.5.1 may have given pages the LSN of any record so far, so replay goes on doing that for
-// those records. Every later start must agree, so without a save this one switches nothing.
+// An earlier start may have given pages the LSN of any record so far, so replay goes on doing that for those
+// records. Every later start must agree, so without a save this one switches nothing.
 void PageMap::SwitchToMapOnly(const ControlFile& control) {
   manifest_->set_map_only_after(std::max(manifest_->position(), ReachOf(control)));
   if (!Save()) manifest_->set_map_only_after(0);

@@ -23,6 +23,9 @@ class PageMap {
   // Forgets the last start, and follows the WAL again from the redo point, or from `stand_in` unless that is
   // 0. `tags_as_of` is as in Manifest.
   void BeginStart(const WalTracer::Server& server, const ControlFile& control, Lsn stand_in, Lsn tags_as_of);
+  // From the WAL that no start can have replayed on, a vacuum's mark leaves its page as it is. Call it before
+  // Share().
+  void SwitchToMapOnly(const ControlFile& control);
   // From BeginStart() on.
   FileChecker& checker() { return *checker_; }
   // As in FileChecker, but nothing before BeginStart().
@@ -56,7 +59,6 @@ class PageMap {
  private:
   // No later record has touched the files.
   Lsn ReachOf(const ControlFile& control) const;
-  void SwitchToMapOnly(const ControlFile& control);
 
   const Path pgdata_;
   WitnessWal& wal_;

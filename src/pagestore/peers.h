@@ -34,6 +34,13 @@ class Peers : public RestartQueue {
   virtual void NoteDamage(const FileFinding& finding) = 0;
   virtual std::optional<FileFinding> last_damage() const = 0;
   virtual void Conclude(bool came_back) = 0;
+
+  // Whether a sibling runs release 0.5.1, which cannot use the pages that a vacuum has left as they were.
+  // With `or_is_silent`, one that does not answer may.
+  virtual bool OneIsOld(bool or_is_silent, const std::stop_token& stop) = 0;
+  // Whether all have answered as a later release, since OneIsOld() was true. It does not wait for the
+  // network.
+  virtual bool all_upgraded() const = 0;
 };
 
 }  // namespace pgdiode

@@ -101,7 +101,8 @@ Result<> TakeIn(const Path& pgdata, const OnBytes& progress, const std::stop_tok
                      .position = control.redo,
                      .unproven = provenance == Provenance::kInherited,
                      .full_page_writes = control.full_page_writes,
-                     .commit_times_from = control.keeps_commit_times ? std::optional<Lsn>(0) : std::nullopt});
+                     .commit_times_from = control.keeps_commit_times ? std::optional<Lsn>(0) : std::nullopt,
+                     .map_only_after = visible.empty() ? 0 : control.redo});
   PageMapFile page_map(RealDisk(), pgdata);
   TRY(page_map.Create(manifest));
   TRY(LearnPrepared(pgdata, manifest.prepared()));

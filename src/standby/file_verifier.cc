@@ -282,6 +282,7 @@ void FileVerifier::Describe(StandbyStatus& status) const {
     status.checked = shared.cleared && !shared.damage && !shared.trouble && !summary.unproven &&
                      !summary.check_deferred && summary.forbidden.empty();
     status.unproven = summary.unproven;
+    status.flags_pages = summary.flags_pages;
     status.checking = shared.checking;
     status.scrubbed_at = summary.scrubbed_at;
     status.backlog = shared.delay.HasBacklog(Now());

@@ -1,4 +1,5 @@
 #include "pagestore/page.h"
+#include "pagestore/peers.h"
 #include "tests/fixtures/standby_fixture.h"
 
 namespace pgdiode {
@@ -118,6 +119,71 @@ TEST_F(FileVerifierTest, ChangedFilesStayClosedUntilReplayHasWrittenAllThatWasNo
   }));
   EXPECT_GE(standby_->Status().replayed, written);
   EXPECT_EQ(Ask("SELECT count(*) FROM t WHERE n < 0"), "10000");
+}
+
+// One sibling, which is always open.
+class OldSibling final : public Peers {
+ public:
+  Verdict Consult(const FileFinding& /*finding*/, const std::stop_token& /*stop*/) override {
+    return Verdict::kDamage;
+  }
+  void NoteDamage(const FileFinding& /*finding*/) override {}
+  std::optional<FileFinding> last_damage() const override { return std::nullopt; }
+  void Conclude(bool /*came_back*/) override {}
+  bool OneIsOld(bool /*or_is_silent*/, const std::stop_token& /*stop*/) override { return !upgraded; }
+  bool all_upgraded() const override { return upgraded; }
+  void Announce(const Announcement& announcement) override { announced_.Set(announcement); }
+  std::optional<SiblingPoll> last_poll() const override {
+    return SiblingPoll{
+        Now(), announced_.Get().claim, {{"sibling", Presence{Presence::kServing, Presence::kLive}}}};
+  }
+
+  std::atomic<bool> upgraded = false;
+
+ private:
+  Guarded<Announcement> announced_;
+};
+
+class BesideAnOldSiblingTest : public StandbyTest {
+ protected:
+  BesideAnOldSiblingTest() { config_.peers = &sibling_; }
+  ~BesideAnOldSiblingTest() override { standby_.reset(); }
+
+  // Returns the path of a new table, which the standby has on its disk before the plant marks its page.
+  Path Vacuum(const std::string& table, bool after_checkpoint) {
+    EXPECT_TRUE(Mirrors(fmt::format("CREATE TABLE {0} (n int); INSERT INTO {0} VALUES (1)", table)));
+    EXPECT_TRUE(!after_checkpoint || Mirrors("CHECKPOINT"));
+    AskAsSuperuser("CHECKPOINT");
+    EXPECT_TRUE(Mirrors("VACUUM " + table));
+    return config_.pgdata / plant_.Sql(fmt::format("SELECT pg_relation_filepath('{}')", table));
+  }
+  static bool IsFlagged(const Path& table) {
+    return IsAllVisible(AsBytes(RealDisk().ReadFile(table).value()));
+  }
+
+  OldSibling sibling_;
+};
+
+TEST_F(BesideAnOldSiblingTest, AVacuumFlagsItsPagesUntilThatSiblingIsUpgraded) {
+  ASSERT_TRUE(Opens());
+  const Path before = Vacuum("before", /*after_checkpoint=*/false);
+  const Path settled = Vacuum("settled", /*after_checkpoint=*/true);
+  const bool marks_apart = inventory_.version < 190000;
+  EXPECT_EQ(standby_->Status().flags_pages, marks_apart);
+  sibling_.upgraded = true;
+  ASSERT_TRUE(Opens(marks_apart ? 2 : 1));
+  EXPECT_FALSE(standby_->Status().flags_pages);
+  const Path after = Vacuum("after", /*after_checkpoint=*/false);
+  standby_.reset();
+  EXPECT_TRUE(IsFlagged(before) && IsFlagged(settled));
+  EXPECT_EQ(IsFlagged(after), !marks_apart);
+
+  // Without its stamps, a start checks every page against the page map.
+  ASSERT_TRUE(std::filesystem::remove(config_.pgdata / "pgdiode.stamps"));
+  sibling_.upgraded = false;
+  ASSERT_TRUE(Opens());
+  EXPECT_EQ(Ask("SELECT count(*) FROM before, settled, after"), "1");
+  EXPECT_FALSE(standby_->Status().flags_pages || standby_->Status().damage);
 }
 
 }  // namespace

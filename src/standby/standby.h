@@ -33,9 +33,10 @@ struct StandbyStatus {
   uint64_t starts = 0;                    // Counts postmaster starts.
   // Its files are damaged, or cannot be proven. It admits no readers, and only a new database cures it.
   std::optional<Error> damage;
-  bool checked = true;    // Its files are fit to seed another mirror.
-  bool unproven = false;  // A release before 0.4.0 built it, so earlier damage may pass the checks.
-  std::string checking;   // What a check of its files is doing, while the standby waits for one.
+  bool checked = true;       // Its files are fit to seed another mirror.
+  bool unproven = false;     // A release before 0.4.0 built it, so earlier damage may pass the checks.
+  bool flags_pages = false;  // As in DirectoryGuard::Summary.
+  std::string checking;      // What a check of its files is doing, while the standby waits for one.
   std::optional<WallTime> scrubbed_at;  // When all its files were last found sound.
   Lsn wal_needed_from = UINT64_MAX;     // By those checks, at its next start.
   // What keeps readers out for now, and will pass by itself or once the plant moves on. Usually empty.

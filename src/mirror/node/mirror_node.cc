@@ -148,7 +148,7 @@ class MirrorNode final : public Node {
     if (std::holds_alternative<PresenceRequest>(request)) return channel.Send(OwnPresence().Encode());
     if (std::holds_alternative<MoveOnRequest>(request))
       return channel.Send(Bytes{static_cast<uint8_t>(TRY(lifecycle_->ReseedIfAtGap()))});
-    return Fail("this is a mirror, not a receiver", "list it under channel.siblings");
+    return Fail(Siblings::kNoReceiver, "list it under channel.siblings");
   }
 
   Presence OwnPresence() const {

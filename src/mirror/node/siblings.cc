@@ -11,6 +11,7 @@ constexpr Duration kPatiencePerTrip = 1s;
 constexpr Duration kPatience = 3 * kPatiencePerTrip;
 constexpr size_t kMaxMistakes = 16;
 constexpr Duration kBetweenPolls = 250ms;
+constexpr Duration kBetweenLooksForUpgrades = 5s;
 
 // Two that have both given way must not tie again.
 void GiveWay(const std::stop_token& stop) { Sleep(static_cast<int>(RandomNumber() % 300) * 1ms, stop); }
@@ -25,6 +26,21 @@ Result<Presence> AskPresence(Channel& channel) {
   const Result<Bytes> reply = channel.Receive();
   if (!reply && reply.error().message.ends_with(Siblings::kItself)) return Presence{Presence::kOut};
   return Presence::Parse(TRY(reply));
+}
+
+// No mirror serves this request, but only one of 0.5.1 cannot read it.
+Result<bool> AskIfOld(Channel& channel) {
+  TRY(channel.Send(EncodeRequest(ExpressRequest{})));
+  const Result<Bytes> reply = channel.Receive();
+  if (reply) return false;
+  const std::string& refusal = reply.error().message;
+  if (refusal.ends_with(kMalformedRequest)) return true;
+  if (refusal.ends_with(Siblings::kItself) || refusal.ends_with(Siblings::kNoReceiver)) return false;
+  return Fail(reply.error());
+}
+
+bool AnyIsOld(const std::vector<std::optional<bool>>& answers, bool or_is_silent) {
+  return std::ranges::any_of(answers, [&](const auto& is_old) { return is_old.value_or(or_is_silent); });
 }
 
 }  // namespace
@@ -95,6 +111,13 @@ void Siblings::Conclude(bool came_back) {
   });
 }
 
+bool Siblings::OneIsOld(bool or_is_silent, const std::stop_token& stop) {
+  if (!AnyIsOld(AskAll(AskIfOld, stop), or_is_silent)) return false;
+  awaits_upgrades_ = true;
+  announced_.Notify();
+  return true;
+}
+
 void Siblings::Announce(const Announcement& announcement) {
   own_.With([&](Own& own) {
     if (announcement.presence.phase == Presence::kServing && !own.last_damage) own.rebuilding_for.clear();
@@ -114,7 +137,10 @@ void Siblings::Poll(const std::stop_token& stop) {
         poll->answers.push_back({siblings_[index].Text(), answers[index]});
     }
     last_poll_.Set(std::move(poll));
-    announced_.Wait(seen, Now() + (own.polling ? kBetweenPolls : 1h), stop);
+    if (awaits_upgrades_ && !own.polling && !AnyIsOld(AskAll(AskIfOld, stop), /*or_is_silent=*/true))
+      awaits_upgrades_ = false;
+    const Duration idle = awaits_upgrades_ ? kBetweenLooksForUpgrades : 1h;
+    announced_.Wait(seen, Now() + (own.polling ? kBetweenPolls : idle), stop);
   }
 }
 

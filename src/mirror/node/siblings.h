@@ -15,6 +15,7 @@ class Siblings final : public Peers {
  public:
   // A mirror's error for a request from itself, since all mirrors may be given one list of siblings.
   static constexpr const char* kItself = "it is this mirror itself";
+  static constexpr const char* kNoReceiver = "this is a mirror, not a receiver";  // For any other request.
 
   Siblings(std::vector<Endpoint> siblings, KeyRing keys);
 
@@ -26,6 +27,8 @@ class Siblings final : public Peers {
   void NoteDamage(const FileFinding& finding) override;
   std::optional<FileFinding> last_damage() const override { return own_.Get().last_damage; }
   void Conclude(bool came_back) override;
+  bool OneIsOld(bool or_is_silent, const std::stop_token& stop) override;
+  bool all_upgraded() const override { return !awaits_upgrades_; }
   void Announce(const Announcement& announcement) override;
   std::optional<SiblingPoll> last_poll() const override { return last_poll_.Get(); }
 
@@ -47,6 +50,7 @@ class Siblings final : public Peers {
   const KeyRing keys_;
   Guarded<Own> own_;
   Guarded<std::optional<SiblingPoll>> last_poll_;
+  std::atomic<bool> awaits_upgrades_ = false;
   Signal announced_;
   std::jthread poller_;
 };

@@ -1,5 +1,7 @@
 #include "mirror/node/transfers.h"
 
+#include "link/channel/client.h"
+#include "mirror/branch_record.h"
 #include "mirror/lending/standby_backup.h"
 #include "mirror/node/repairs.h"
 #include "mirror/node/transfer_thread.h"
@@ -7,6 +9,7 @@
 #include "mirror/succession.h"
 #include "pagestore/control_file.h"
 #include "pagestore/copy_check.h"
+#include "pagestore/early_releases.h"
 #include "pagestore/sibling_pass.h"
 #include "primary/backup/backup_archive.h"
 
@@ -95,9 +98,25 @@ Result<> ReceivePass(Channel& channel, const std::string& sibling, const Worksho
   return store.Finish(TRY(ReadPieces(transfer.Counting([&] { return channel.Receive(); }), put)));
 }
 
+// A copy of an unproven database has its damage, and lacks its mark.
+Result<> CheckIsNoHeir(const MirrorConfig& config, const Endpoint& sibling, const std::stop_token& stop) {
+  for (const auto& [number, database] : TRY(ListDatabases(RealDisk(), config.data_dir))) {
+    if (!WasRunByEarlyRelease(PgdataOf(database))) continue;
+    const std::optional<Branch> ours = TRY(BranchRecord(RealDisk(), database).Load());
+    const auto theirs = Branch::Parse(TRY(ReceiverClient(sibling, *config.keys.channel, stop).History()));
+    if (ours && theirs && ours->copy == theirs->copy) {
+      return Fail(Error{"its database may be a copy of this one, which a release before 0.4.0 built",
+                        "run `pgdiode resend --copy` on the plant, and then `pgdiode reseed` on that sibling",
+                        kOldSibling});
+    }
+  }
+  return {};
+}
+
 Result<> CopySibling(const MirrorConfig& config, const MirrorContext& context, const Endpoint& sibling,
                      const Workshop& workshop, const Path& directory, EarlyDigestsSlot& early,
                      TransferThread& transfer, const std::stop_token& stop) {
+  TRY(CheckIsNoHeir(config, sibling, stop));
   auto channel = TRY(Channel::Connect(sibling, *config.keys.channel, stop));
   channel->SetPatience(kSiblingPatience);
   TRY(BorrowDatabase(*channel));
@@ -157,15 +176,15 @@ std::unique_ptr<Transfer> StartCopyingSibling(const MirrorConfig& config, const 
 
 Result<> SeedSibling(const SeedRequest& seed, Lifecycle& lifecycle, Prover& prover, Channel& channel,
                      const std::stop_token& stop) {
-  if (!seed.takes_unflagged_pages) {
-    const Error refusal{"a mirror of release 0.5.1 cannot use the pages of a later one",
+  // The sibling says what it wants only after the consent, and a repair needs less than a whole copy.
+  const Replica::Loan loan = TRY(lifecycle.Lend(Lifecycle::Use::kRepair));
+  if (!seed.takes_unflagged_pages && !loan.replica.standby().Status().flags_pages) {
+    const Error refusal{"a mirror of release 0.5.1 cannot use the pages of this database",
                         "upgrade the mirror that asks"};
     // That one asks every few seconds, and does not log the answer.
     if (static std::atomic<bool> logged; !logged.exchange(true)) spdlog::warn("{}", refusal.Text());
     return Fail(refusal);
   }
-  // The sibling says what it wants only after the consent, and a repair needs less than a whole copy.
-  const Replica::Loan loan = TRY(lifecycle.Lend(Lifecycle::Use::kRepair));
   TRY(prover.CheckUndisputed());
   TRY(channel.Send({}));
   std::stop_source either;

@@ -2,8 +2,8 @@
 
 import signal
 
-from files_tools import ask, builds, file_of, make_visible, repairs, settle, wait_for_right_answer
-from kits.damage import IN_DOUBT, SCRUB_OFTEN
+from files_tools import ask, builds, file_of, repairs, settle, wait_for_right_answer
+from kits.damage import IN_DOUBT, SCRUB_OFTEN, set_full_page_writes
 from kits.unproven_pages import ROWS, lose_a_row, rot, settle_one, start_for_repairs, start_with_no_copy
 from small_labs import FOR_COPIES
 from steps import ask as value_or_error, brief, noise, restart_cleanly
@@ -18,8 +18,12 @@ def test_a_repair_of_one_page_does_not_bring_the_siblings_rot_in_another(new_lab
     mirror, sibling = h.mirrors
     mirror.stop()
     lose_a_row(h, sibling)
-    make_visible(h, "t")  # From PostgreSQL 19 on, this moves the LSN of the sibling's page 0 with no image.
+    set_full_page_writes(h, "off")
+    h.primary.sql("CHECKPOINT")
+    h.primary.sql("SELECT FROM t WHERE n = 2 FOR UPDATE")  # This changes page 0 with no image.
+    set_full_page_writes(h, "on")
     settle_one(h, sibling)
+    assert file_of(h, sibling, "t").read_bytes()[:8] != file_of(h, mirror, "t").read_bytes()[:8]
     rot(h, mirror, "t", 50)
     mirror.start()
     wait_for_right_answer(mirror, ask(h.primary))

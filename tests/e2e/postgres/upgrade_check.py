@@ -15,10 +15,10 @@ from burnt_plant import Fire
 from files_tools import DAMAGE, PAGE, builds, file_of, flip, kill, make_visible, repairs, settle
 from kits.admission import add_readers, begin_audit, has_ended, wait_for_end
 from plant_tools import PATIENCE, Reader, Writer, assert_mirrored, copy_run, rebuild, wait_for_answer
-from restore_tools import restore, wait_until_kept
+from restore_tools import now, restore, stock_server, wait_until_kept
 from site_services import move_to_a_site_file
 from steps import pgdiode, serving
-from story import during, let_run, send_a_copy, under_load
+from story import commit, during, let_run, send_a_copy, under_load
 
 from lab import Node, compare
 from lab.hub import Hub
@@ -126,14 +126,15 @@ def fill_for_vacuums(h):
         )
 
 
-def check_all_files(h, mirror):
+def check_all_files(h, mirror, assert_right=True):
     settle(h)
     mirror.stop()
     for path in mirror.data_dir.glob("db-*/pgdata/base/*/*"):
         path.touch()
     mirror.start()
     wait_until_well(h)
-    assert_mirrored(h)
+    if assert_right:
+        assert_mirrored(h)
 
 
 @pytest.mark.parametrize("end", ["stop", "kill"])
@@ -153,7 +154,6 @@ def test_vacuums_before_between_and_after_the_upgrades_of_two_mirrors(upgrade, s
     check_all_files(h, second)
     assert not any(DAMAGE in mirror.log() for mirror in h.mirrors)
 
-    # Only the second mirror's other pages of that table have the vacuum's LSN.
     for mirror in h.mirrors:
         kill(mirror)
         flip(file_of(h, mirror, "mixed"), PAGE - 8)
@@ -164,28 +164,89 @@ def test_vacuums_before_between_and_after_the_upgrades_of_two_mirrors(upgrade, s
     assert [builds(mirror) for mirror in h.mirrors] == [1, 1]
 
 
-def test_an_upgraded_mirror_takes_an_old_siblings_copy_and_gives_it_none(upgrade, start_lab):
-    h = start_lab(fill_for_vacuums, receivers=1, mirrors=2, checksums=False).historian
+def restore_out(h, mirror):
+    h.primary.sql("CHECKPOINT")
+    moment, out = now(h), mirror.home / "out"
+    commit(h)
+    restore = ["restore", "--at", moment, "--out", out]
+    wait_for(lambda: mirror.run(*restore, check=False).returncode == 0, "that moment", PATIENCE, 1)
+    return out
+
+
+def build_from_the_sibling(h, mirror):
+    mirror.stop()
+    mirror.wipe()
+    h.receivers[0].stop()  # It has the plant's copy.
+    mirror.start()
+    wait_for((mirror.data_dir / "db-1/inherited").exists, "the sibling's database", PATIENCE)
+    h.receivers[0].start()
+    wait_until_well(h)
+
+
+@pytest.mark.parametrize("checksums", [False, True])
+def test_an_upgraded_mirror_and_an_old_sibling_give_each_other_copies_and_pages(
+    upgrade, start_lab, checksums
+):
+    config = {"mirror": {"past.keep_days": 1}}
+    h = start_lab(fill_for_vacuums, receivers=1, mirrors=2, checksums=checksums, config=config).historian
     new, old = h.mirrors
     make_visible(h, "early")
     settle(h)
     make_visible(h, "unsettled")
     h.sync()
-    upgrade([new], "stop")
-    for mirror in (new, old):
-        mirror.stop()
-        mirror.wipe()
-        h.receivers[0].stop()  # It has the plant's copy.
+    upgrade([*h.receivers, new], "stop")
+    h.primary.sql(
+        "CREATE TABLE sealed AS SELECT point(n, n) p FROM early; CREATE INDEX ON sealed USING gist (p)"
+    )
+    make_visible(h, "mixed")
+    settle(h)
+    for mirror in (old, new):
+        kill(mirror)
+        flip(file_of(h, mirror, "mixed"), PAGE - 8)
         mirror.start()
-        if mirror is old:
-            wait_for(lambda: "upgrade the mirror that asks" in new.log(), "the refusal", PATIENCE)
-            upgrade([old], "stop")
-        wait_for((mirror.data_dir / "db-1/inherited").exists, "the sibling's database", PATIENCE)
-        h.receivers[0].start()
-        make_visible(h, "mixed" if mirror is new else "late")
+        assert wait_for(lambda: repairs(mirror), "a repair", PATIENCE) == [1]
         wait_until_well(h)
+    assert [builds(mirror) for mirror in h.mirrors] == [1, 1]
+    damage = [mirror.log().count(DAMAGE) for mirror in h.mirrors]
+    h.primary.sql("INSERT INTO sealed SELECT point(n, -n) FROM early; ALTER TABLE sealed ADD note int")
+    for mirror in (old, new):
+        build_from_the_sibling(h, mirror)
+        make_visible(h, "sealed")
+        check_all_files(h, mirror, assert_right=False)
+        assert mirror.value("SELECT count(*) FROM sealed WHERE p <@ box '(0,-9),(9,9)'") == 18
+    h.primary.sql("DROP TABLE sealed")  # Points cannot be compared.
+
+    # A primary that 0.5.1 makes of those pages keeps their maps, and must clear their bits.
+    with stock_server(h, restore_out(h, old)) as primary:
+        primary.sql("DELETE FROM mixed WHERE n % 2 = 0")
+        with primary.connect() as session:
+            session.execute("SET enable_seqscan = off; SET enable_bitmapscan = off")
+            assert session.execute("SELECT count(n) FROM mixed").fetchone()[0] == 4500
+
+    upgrade([old], "stop")
+    wait_for(lambda: "replay vacuums in full any more" in new.log(), "the restart", PATIENCE)
+    wait_until_well(h)
+    make_visible(h, "late")
+    for mirror in h.mirrors:
         check_all_files(h, mirror)
-    assert not any(DAMAGE in mirror.log() for mirror in h.mirrors)
+        assert not file_of(h, mirror, "late").read_bytes()[10] & 4 or checksums  # PD_ALL_VISIBLE
+    assert [mirror.log().count(DAMAGE) for mirror in h.mirrors] == damage
+
+
+def test_a_database_that_was_built_with_no_old_sibling_gives_one_no_copy(upgrade, start_lab):
+    h = start_lab(receivers=1, mirrors=2).historian
+    new, old = h.mirrors
+    old.stop()
+    upgrade([*h.receivers, new], "stop")
+    rebuild(new)
+    wait_for(lambda: serving(new), "the mirror to be live", PATIENCE)
+    old.wipe()
+    h.receivers[0].stop()
+    old.start()
+    wait_for(lambda: "upgrade the mirror that asks" in new.log(), "the refusal", PATIENCE)
+    h.receivers[0].start()
+    wait_until_well(h)
+    assert_mirrored(h)
 
 
 @pytest.mark.parametrize("revoked_under", ["the old sender", "the new sender"])
