@@ -149,7 +149,8 @@ class DirectoryGuard {
   std::vector<std::string> rotten_;
   Databases databases_;
   bool within_copy_ = false;
-  bool checks_reads_ = false;  // As in Summary.
+  bool checks_reads_ = false;     // As in Summary.
+  bool has_old_sibling_ = false;  // So replay flags the pages that a vacuum marks.
   std::optional<RestartCause> restart_for_;
   bool on_trial_ = false;           // This start only replays, so that the next can look for the last damage.
   bool copies_unverified_ = false;  // The same, so that it can check Manifest::UnverifiedCopies().
@@ -180,7 +181,6 @@ class DirectoryGuard {
 
   std::set<std::string> refused_;  // Files that a read was refused in. The next start checks them.
   Instant next_review_;
-  bool has_old_sibling_ = false;  // So replay flags the pages that a vacuum marks.
 };
 
 }  // namespace pgdiode

@@ -165,10 +165,16 @@ def test_vacuums_before_between_and_after_the_upgrades_of_two_mirrors(upgrade, s
 
 
 def restore_out(h, mirror):
+    restart_with(mirror, {"past.keep_days": 1})
+    mirror.wait_until(lambda status: status["past"]["snapshot_lsn"], "have a snapshot", PATIENCE)
+    commit(h)
     h.primary.sql("CHECKPOINT")
+    h.sync()
+    assert "has a snapshot" in mirror.run("past", "--snapshot").stdout
+    commit(h)
     moment, out = now(h), mirror.home / "out"
     commit(h)
-    restore = ["restore", "--at", moment, "--out", out]
+    restore = ["restore", f"--at={moment}", "--out", out]
     wait_for(lambda: mirror.run(*restore, check=False).returncode == 0, "that moment", PATIENCE, 1)
     return out
 
@@ -187,8 +193,7 @@ def build_from_the_sibling(h, mirror):
 def test_an_upgraded_mirror_and_an_old_sibling_give_each_other_copies_and_pages(
     upgrade, start_lab, checksums
 ):
-    config = {"mirror": {"past.keep_days": 1}}
-    h = start_lab(fill_for_vacuums, receivers=1, mirrors=2, checksums=checksums, config=config).historian
+    h = start_lab(fill_for_vacuums, receivers=1, mirrors=2, checksums=checksums).historian
     new, old = h.mirrors
     make_visible(h, "early")
     settle(h)
@@ -211,7 +216,7 @@ def test_an_upgraded_mirror_and_an_old_sibling_give_each_other_copies_and_pages(
     h.primary.sql("INSERT INTO sealed SELECT point(n, -n) FROM early; ALTER TABLE sealed ADD note int")
     for mirror in (old, new):
         build_from_the_sibling(h, mirror)
-        make_visible(h, "sealed")
+        h.primary.vacuum("sealed")
         check_all_files(h, mirror, assert_right=False)
         assert mirror.value("SELECT count(*) FROM sealed WHERE p <@ box '(0,-9),(9,9)'") == 18
     h.primary.sql("DROP TABLE sealed")  # Points cannot be compared.
