@@ -104,6 +104,15 @@ Each of those three rules, left out, fails it. The fourth was deleted, since a s
 A benchmark then found what 600 cuts had not. The tags are as of the journal's end, but the mirror's own sessions come in at `minRecoveryPoint`. One read a catalog's page that a record in between gives whole, and was refused.
 No answer was wrong, but the mirror replayed from the plant's checkpoint and was closed for 44 s. Such a page now has no tag in that start.
 
+### Before release 0.6.0
+
+The soak ran again, with 535 power cuts on 14 to 18. They tore 442,000 pages, 339 starts used a waypoint, and all 52,582 answers were right. But one cut on 16 cost a rebuild: the page map failed a checksum as it was loaded.
+
+A catalog of over 1.8 MB has more blocks than the root can name, so a further array names them. A load read that array and let go of it, and so its blocks counted as free. They could be overwritten before the next save, while the root still led through them.
+Any crash or kill between a start's first write and its first save then lost the map. 0.5.1 has the same code. Only that run's catalogs had grown so large, but a database with some tens of thousands of files always has one. The tests of power cuts all used small maps.
+
+In another run the *stock* standby of 15.20 panicked, when a promotion upstream cut off a record that crossed a segment's end. The soak now starts it again after that panic.
+
 ## What they cost
 
 One mirror had a loop device of its own with ext4, whose counters give the requests. It was not capped. The load was 50 MB/s with readings kept, on a lossless link, at a load average of 100 to 126.

@@ -29,6 +29,7 @@ std::optional<PagedBytes> ParseRoot(BlockCache& blocks, ByteView root, uint64_t 
     std::optional<PagedBytes> array = PagedBytes::Parse(blocks, in);
     if (!array || array->size() > file_bytes) break;
     if (level == depth) return array;
+    blocks.file()->ProtectUsedBlocks();  // Nothing retains this level, but the root leads through it.
     places = PagedArray<uint8_t>(*array).ToVector();
   }
   return std::nullopt;

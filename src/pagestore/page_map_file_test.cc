@@ -98,6 +98,19 @@ TEST(PageMapFileTest, TheSaveThatWasLoadedStaysWholeUntilTheNext) {
   EXPECT_EQ(rig.Stored().value_or(Bytes()), saved);
 }
 
+TEST(PageMapFileTest, SoDoesOneWhoseCatalogHasMoreBlocksThanTheRootCanName) {
+  Rig rig(4);
+  for (int table = 0; table < 50'000; ++table) rig.manifest.Edit(fmt::format("base/3/{}", table));
+  ASSERT_TRUE(rig.file.Save(rig.manifest));
+  const Bytes saved = rig.Stored().value();
+  PageMapFile file(rig.disk, kPgdata);
+  Manifest loaded = file.Load().value();
+  for (uint32_t page = 100; page < kPagesPerSegment; page += 2048)
+    loaded.Edit("base/3/1").tags.Set(loaded.blocks(), page, 6);
+  ASSERT_TRUE(loaded.blocks().Flush());
+  EXPECT_TRUE(rig.Stored().value_or(Bytes()) == saved);
+}
+
 TEST(PageMapFileTest, AFailedReadChangesNothingAndIsDamageOnlyIfItLasts) {
   Rig rig(9);
   for (Manifest* each : {&rig.manifest, &rig.model}) each->Edit("base/3/1").tags.Set(each->blocks(), 100, 5);
