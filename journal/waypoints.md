@@ -110,6 +110,7 @@ The soak ran again, with 535 power cuts on 14 to 18. They tore 442,000 pages, 33
 
 A catalog of over 1.8 MB has more blocks than the root can name, so a further array names them. A load read that array and let go of it, and so its blocks counted as free. They could be overwritten before the next save, while the root still led through them.
 Any crash or kill between a start's first write and its first save then lost the map. 0.5.1 has the same code. Only that run's catalogs had grown so large, but a database with some tens of thousands of files always has one. The tests of power cuts all used small maps.
+With the fix, 516 more cuts passed, about 100 on each version, with that run's seed among them. They tore 430,000 pages, 334 starts used a waypoint, and all 50,772 answers were right, with no rebuild.
 
 In another run the *stock* standby of 15.20 panicked, when a promotion upstream cut off a record that crossed a segment's end. The soak now starts it again after that panic.
 
