@@ -11,6 +11,8 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kSenderPatience = 2min;
+constexpr Duration kUsualWait = 5s;
+constexpr Duration kExplainInterval = 1min;
 
 // One run of `pgdiode export --copy`.
 class CopyExport {
@@ -50,13 +52,25 @@ class CopyExport {
     std::ignore = std::fflush(stdout);
   }
 
+  // Every copy waits for its last WAL for a moment.
+  void ExplainWait(uint64_t unsent_wal) {
+    if (unsent_wal == 0) explain_at_ = Now() + kUsualWait;
+    if (Now() < explain_at_) return;
+    explain_at_ = Now() + kExplainInterval;
+    Say(fmt::format(
+        "The plant has been read. The copy ends once {} of WAL have crossed the link, so let this run.",
+        FormatBytes(static_cast<double>(unsent_wal))));
+  }
+
   void Show(ByteReader in) {
     const uint64_t read = in.U64();
     const uint64_t estimated = in.U64();
+    const uint64_t unsent_wal = in.U64();
     if (read < std::exchange(read_, read)) progress_.reset();
     if (!progress_ && read > 0) progress_.emplace("Reading the plant", estimated);
     // While it reads, its troubles are not the copy's.
-    const std::string trouble(read == 0 ? AsText(in.rest()) : "");
+    const std::string trouble(read == 0 || unsent_wal > 0 ? AsText(in.rest()) : "");
+    ExplainWait(unsent_wal);
     if (std::exchange(trouble_, trouble) != trouble && !trouble.empty()) Say("The sender says: " + trouble);
     if (progress_) progress_->Show(read);
   }
@@ -108,6 +122,7 @@ class CopyExport {
 
   const SenderConfig& config_;
   std::optional<CommandStream> sender_;
+  Instant explain_at_ = Instant::max();
   std::unique_ptr<DiskWriter> disks_;  // It tells the sender, so ends first.
   std::optional<Progress> progress_;
   std::string trouble_;

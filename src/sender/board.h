@@ -56,6 +56,7 @@ struct Board {
   Beacon::Copy copy;  // The one being sent, if any.
   uint64_t copy_durable = 0;  // How much of it the spool has synced.
   uint64_t copy_read = 0;     // Of the plant's files, for it.
+  Lsn copy_waits_for = 0;     // All of it has been read, and it ends once the log has been sent this far.
   // Where the log went on over a new connection, by how much of the copy had been read then.
   std::map<uint64_t, Lsn> reconnections;
   std::set<Lsn> file_copies;  // Where the log has had such a record since that copy was asked for.
@@ -75,6 +76,7 @@ struct Board {
   bool spare = false;    // See Duty.
   Lsn partner_sent = 0;  // How far the sender that works says that it has sent the log.
   MachineId spare_machine = 0;
+  bool has_partner = false;  // One that is there, or has been lately.
 
   uint64_t slot_bytes = 0;
   uint64_t slot_limit_bytes = 0;

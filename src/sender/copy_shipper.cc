@@ -28,7 +28,7 @@ CopyShipper::CopyShipper(const Shipyard& yard, WallTime wall, CopyCarrier* carri
 CopyShipper::~CopyShipper() {
   const bool sent = yard_.board.With([&](Board& board) {
     board.copy = {};
-    board.copy_durable = board.copy_read = 0;
+    board.copy_durable = board.copy_read = board.copy_waits_for = 0;
     board.finished_copy.reset();
     return board.ledger.last_copy == writer_.run();
   });
@@ -176,6 +176,7 @@ Result<bool> CopyShipper::Finish(Lsn consistent_at, Instant now, uint64_t read_a
       if (resumed_at < consistent_at && header_.end - copied < kMaxInTransit + read_ahead)
         return Fail("the connection to the primary ended before the base copy's WAL had been read");
     }
+    yard_.board.With([&](Board& b) { b.copy_waits_for = consistent_at; });
     if (board.log_run != before_.log_run || board.log_durable < consistent_at) return false;
     if (board.timeline != header_.timeline)
       return Fail("the primary changed while the base copy was being taken");

@@ -53,6 +53,8 @@ Result<> Courier::TellProgress(const std::stop_token& stop) {
   sender_.yard().board.With([&](const Board& board) {
     out.U64(board.ledger.copies.on_disks ? board.copy_read : 0);
     out.U64(board.copy.estimated_bytes);
+    const Lsn sent = std::max(board.ledger.log ? board.ledger.log->sent : 0, board.log_start);
+    out.U64(board.ledger.copies.on_disks ? board.copy_waits_for - std::min(board.copy_waits_for, sent) : 0);
   });
   out.Raw(AsBytes(sender_.troubles().Text()));
   return command_.Send(kProgressMessage, message, stop);

@@ -11,8 +11,9 @@ namespace pgdiode {
 
 // The kinds of message on that connection.
 inline constexpr char kFrameMessage = 'F';
-inline constexpr char kProgressMessage =
-    'P';  // The bytes read and expected (8 each), and the sender's trouble.
+// The bytes read and expected, and those of WAL that must cross the link before the copy can end (8 each).
+// Then the sender's trouble.
+inline constexpr char kProgressMessage = 'P';
 inline constexpr char kDurableMessage =
     'D';  // From the command: a run, and how much of it is durable (8 each).
 

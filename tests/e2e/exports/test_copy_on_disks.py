@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from kits.damage import lose_wal
 from kits.exports import gap_of, said, stream
 from small_labs import FOR_COPIES, bring_up
+from steps import noise
 from story import LOSSLESS, assert_mirrored, commit, position, under_load, write
 
 from lab import copies, wait_for
@@ -88,6 +89,23 @@ def test_mirrors_go_live_from_two_disks_though_both_commands_were_killed(disks, 
     assert sender.log().count("sending base copy") == 1
     assert not copies.copy_of(sender.status())["owed"]
     assert "from disks, signed by" in receiver.run("logbook").stdout
+
+
+def test_an_export_says_that_it_waits_for_wal_to_cross(disks, new_lab):
+    lab = new_lab(FOR_COPIES, link_mbit=10)
+    h, sender = lab.historian, lab.historian.sender
+    lab.start()
+    sender.wait_until(lambda status: copies.copy_of(status)["bytes"], "begin a copy over the link")
+    noise(h, 120)  # Over two minutes of this link.
+    out = mount(disks, 100)
+    command = [sender.site.program("pgdiode"), "export", "--copy", f"--out={out}"]
+    command.append(f"--config={sender.home / sender.config_file.name}")
+    launch = launch_arguments(command, sender.site.popen_arguments()) | {"stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(**launch) as process:
+        try:
+            assert any("MB of WAL have crossed the link" in line for line in process.stdout)
+        finally:
+            process.kill()
 
 
 def test_a_reseed_from_disks_that_come_after_the_receiver_has_evicted_their_wal(disks, new_lab):
