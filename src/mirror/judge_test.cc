@@ -133,6 +133,21 @@ TEST_F(JudgeTest, AHoleIsRepairingWhileTheSenderHoldsItAndThenHaltsUntilItTurnsU
   EXPECT_EQ(Verdict(), "live");
 }
 
+TEST_F(JudgeTest, ABaseCopyDoesNotWaitForWalOfItsRunThatOnlyABackfillHas) {
+  const auto verdict = [&](RunId run, const Interval& held) {
+    Beacon beacon = Plant(0x3000);
+    beacon.plant->run_start = 0;
+    beacon.plant->sample = {run == 1 ? 0 : RunId{1}, run, Intervals(held)};
+    Hear(beacon);
+    return Verdict();
+  };
+  catalog.runs[0].held.add(Interval(0x2000, 0x3000));
+  ASSERT_EQ(verdict(1, Interval(0x800, 0x3000)), "repairing hole");
+  EXPECT_EQ(verdict(BackfillRun(3), Interval(0x800, 0x2000)), "repairing hole");
+  log.pinned = true;
+  EXPECT_EQ(verdict(BackfillRun(3), Interval(0x800, 0x2000)), "halted gap");
+}
+
 TEST_F(JudgeTest, AGapsRangeReachesThePresentAndThenStays) {
   catalog.runs[0].held.add(Interval(0x2000, 0x2400));
   catalog.runs[0].held.add(Interval(0x2C00, 0x3000));

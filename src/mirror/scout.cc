@@ -22,7 +22,9 @@ std::optional<FetchRequest> Scout::Next(const Holdings& holdings, const Catalog&
   };
   const RunSummary* next = nullptr;
   for (const RunSummary& run : catalog.runs) {
-    if (Holds(run.held, at) && open(run) && (!next || rank(run) > rank(*next))) next = &run;
+    if (Holds(run.held, at) && open(run) && !unproven_.contains(run.run) &&
+        (!next || rank(run) > rank(*next)))
+      next = &run;
   }
   if (!next && !hasher_) return std::nullopt;
 
@@ -30,7 +32,8 @@ std::optional<FetchRequest> Scout::Next(const Holdings& holdings, const Catalog&
   Intervals doubted;
   for (const auto& any : runs.catalogs) {
     for (const RunSummary& run : any->runs) {
-      if (open(run)) (vouched(run, at) ? witnessed : doubted) += run.held;
+      const Lsn from = unproven_.contains(run.run) ? at + 1 : 0;
+      if (open(run)) (vouched(run, at) ? witnessed : doubted) += run.held - Interval(0, from);
     }
   }
   if (Holds(witnessed, at)) {
@@ -41,7 +44,7 @@ std::optional<FetchRequest> Scout::Next(const Holdings& holdings, const Catalog&
   const std::optional<Lsn> goal = NextAbove(witnessed, at);
   if (!goal || *goal > ReachFrom(doubted, at)) {
     // Unless a run has refused the trail, what lies ahead may still be repaired.
-    if (hasher_ && !refused_.empty()) {
+    if (hasher_ && !(refused_.empty() && unproven_.empty())) {
       astray_.insert(last_);
       Return();
     }
@@ -75,7 +78,7 @@ Result<> Scout::Take(const Holdings& holdings, const LogHasher& at_tip, const st
         Continue(hasher, hasher_ ? timeline_ : branch.tip.point.timeline, header, TRY(frame.Open()));
     // Whether the first run is proven to continue the branch is for the branch to say.
     if (kinship == Kinship::kDiffers || (kinship == Kinship::kUnproven && hasher_ && run != last_)) {
-      refused_.insert(run);
+      (kinship == Kinship::kDiffers ? refused_ : unproven_).insert(run);
       return {};
     }
     if (vouched_.contains(run)) {
@@ -90,6 +93,7 @@ Result<> Scout::Take(const Holdings& holdings, const LogHasher& at_tip, const st
     trail_[last_ = run] = header.end;
     timeline_ = header.timeline;
     hasher_ = std::move(hasher);
+    unproven_.clear();
   }
   return {};
 }
@@ -116,6 +120,7 @@ void Scout::Return() {
   hasher_.reset();
   vouched_.clear();
   refused_.clear();
+  unproven_.clear();
 }
 
 void Scout::Restart(Lsn tip) {

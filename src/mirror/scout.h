@@ -47,6 +47,7 @@ class Scout {
   std::optional<LogHasher> hasher_;  // At the trail's end.
   std::set<RunId> vouched_;          // Of the runs that it has asked for there.
   std::set<RunId> refused_;          // They do not continue the trail.
+  std::set<RunId> unproven_;         // No commit shows whether they do, though one further on may.
   std::set<RunId> astray_;           // Nothing continues them.
   std::set<RunId> set_out_with_;     // The runs that were vouched for when the search began.
 };

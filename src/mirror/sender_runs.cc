@@ -32,6 +32,10 @@ Intervals SenderRuns::Usable(const Situation& situation) const {
     const bool doubted =
         situation.outlook.doubted.contains(run) && run != log.run && !log.proven.contains(run);
     if (situation.CanUse(run) && !doubted) usable += held;
+    // The live run still claims what it has evicted and a backfill sends again. But a base copy needs the
+    // run.
+    const bool stands_in = IsBackfillRun(run) && !held.empty() && held.begin()->lower() >= live_start_;
+    if (log.pinned && log.run == live_ && stands_in) usable -= held;
   }
   return usable;
 }

@@ -1,6 +1,7 @@
 // Two plants under one key, from their beacons at a receiver to the run that a mirror follows.
 #include <gmock/gmock.h>
 
+#include "link/wire/unknown_hash.h"
 #include "mirror/judge.h"
 #include "mirror/seed_order.h"
 #include "tests/fakes/memory_disk.h"
@@ -86,7 +87,18 @@ class TwoPlantsTest : public ::testing::Test {
     const Interval range(request->from,
                          std::min(held[request->run].upper(), std::max(request->until, request->from + 100)));
     const TestRun run{.run = request->run, .segment = segments += 2};
-    EXPECT_TRUE(follower->TakeReply(*request, CutLog(*histories[run.run % 2 == 0], run, range, 1000)));
+    const WalHistory& wal = *histories[run.run % 2 == 0];
+    EXPECT_TRUE(follower->TakeReply(
+        *request, run.run == blind ? CutBlindly(wal, run, range) : CutLog(wal, run, range, 1000)));
+  }
+  // As the first segment of a backfill, which knows nothing of the one before.
+  static std::vector<Frame> CutBlindly(const WalHistory& wal, TestRun run, const Interval& range) {
+    const Lsn start = wal.layout().SegmentStart(run.position = range.lower());
+    const Lsn end = std::min(range.upper(), range.lower() + 1000);
+    LogHasher hasher(wal.layout(), start, kUnknownHash);
+    hasher.Add(wal.Read(start, end));
+    run.mark = wal.RecordEnd(end);
+    return {run.Next(wal.Read(range.lower(), end), {}, hasher.point(wal.timeline()))};
   }
   void Name(RunId run) { receiver.Learn(receiver.Naming(FormatRun(run), now, wall()).value()); }
   void EmptyCorporateSide() {
@@ -123,6 +135,7 @@ class TwoPlantsTest : public ::testing::Test {
   std::map<RunId, RunId> copies;   // That each run names.
   std::map<RunId, RunId> shipped;  // The same.
   std::set<RunId> waiting;         // For their primary.
+  RunId blind = 0;
   Lsn run_start = 0;
   int fetches = 4;  // For each beacon.
   bool may_halt = false;
@@ -643,6 +656,21 @@ TEST_F(ProofTest, RunsThatNobodyHeardAreProvenByTheRunThatContinuesThem) {
   Hear(3, 41'000, 5s);
   EXPECT_EQ(Tip(), At(3, kEnd));
   EXPECT_EQ(health.state, State::kLive);
+}
+
+TEST_F(ProofTest, ARunThatProvesNothingAtItsStartIsTriedAgainAfterItsFirstCommit) {
+  constexpr Lsn kLast = kWalSegment + 10'000;
+  while (plant.flushed() < kFirstLsn + kLast) {
+    plant.Fill(500);
+    plant.Commit();
+  }
+  Has(102, 0, kWalSegment + 3000);
+  Pass(2s, {});
+  Has(blind = 2, kWalSegment, kLast);
+  run_start = kFirstLsn + kWalSegment;
+  may_halt = true;
+  Pass(10s, {2});
+  EXPECT_EQ(Tip(), At(2, kLast));
 }
 
 TEST_F(ProofTest, AClonesRunThatHasLeftThePlantsHistoryIsAGap) {
