@@ -133,4 +133,12 @@ They share the fourth strand, so they take no more of the link. The cost is that
 
 After 40 MB on a link of 50 Mbit/s, the first cuts of 2 s healed in 5.5, 3.6 and 2.2 s in the simulator.
 We guessed that one large visit had overdrawn the allowance, and gave ranges of up to 64 symbols an allowance of their own. All three times stayed the same to the last digit, so that was not kept.
-The next guess is untested: a lane books no repair while any of its waves is due, so a small visit waits behind the load's large blends. A cure would need a flow of its own for small repair.
+The next guess held. A lane books no repair while any of its waves is due, blends go before visits, and a wave of a large blend holds this link for 0.3 s.
+So a young range of up to 64 symbols that is 250 ms late now goes in a flow of its own, ahead of other repair, within half of the visits' allowance. While repair is on time, nothing changes.
+
+| Cuts of 2 s in the simulator, 42 s after the load | Cuts | Healed in | Over 2 s |
+|---|---|---|---|
+| With no load | 140 | 0 to 0.6 s | 0 |
+| Before | 21 | 0.1 to 3.3 s | 5 |
+| With the flow | 42 | 0.1 to 0.8 s | 0 |
+

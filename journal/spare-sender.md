@@ -79,3 +79,26 @@ So both get the same packets, and a receiver has a replay window and a meter for
 p99 was 159 to 648 ms against 80, on a machine with 7 of 8 cores busy, and mostly in checkpoints. We tried to split the lab over two virtual machines. The network between them then lost
 another 5 to 10% of each fibre's packets at 1 Gbit/s, and p99 was 2,872 ms (seed 2501). So that measured the network, and both fibres have no figure yet from separate machines.
 With one cut, the same split gave 331, 331 and 324 ms. At 20 MB/s on one machine, the second fibre by itself took p99 from 280 ms to between 20 and 60.
+
+## A spare that repairs
+
+Only the sender that worked sent repair. So a first copy that was lost before a takeover waited ten minutes or more for its repeat. And WAL that only the spare held
+waited until the other gave the work back, which it does not during a copy or for ten minutes after one. The plan was that each sender repairs its own spool in a fixed share of the link, and that the giving back goes.
+
+| Option | Verdict |
+|---|---|
+| The spare repairs all of its spool | Its frames are not the other's, so receivers would store all of a quiet plant's WAL twice, at every site with a spare |
+| It repairs what the other says that it lacks | The notice has no bit left, and a sender of 0.5.1 must still read it |
+| A share of 25%, as after a takeover | The sender that works would lose a quarter of the link for good, for a case that needs three faults |
+| A share that the other grants while it has room | A second lease, and again no bit for it |
+| The 1% that was already kept free for a sender with no lease, for what the spare did not see the other send | Chosen. It costs the other sender nothing, and changes no format |
+
+None but the last was built. At 1% of the standard link, visits carry 0.8 MB/s, and the log at peak is 7. So the share heals a short cut or a small copy, but never a long outage at peak.
+The giving back heals that with all of the link, so we kept it, against the plan. The repeat of a copy stays too, but it now keeps to the copy hours while the other sender is there to repair its own.
+The sender that works cannot tell whether that one has come back with an empty disk, and then a lost copy waits for those hours.
+
+The simulator found one fault, in 1 of the first 400 seeds with a spare. A sender that had just started sent a packet in its trickle, became the spare, and sent another at once in its share, which overran the link's rate.
+A unit test found another: the spare's muted frames filled its pacer, and left its repair under half of the share. That repair now goes first.
+Making the copy repairable also showed that a spare forgot the passes of its own last copy, and so dropped all but the last of them.
+
+The price is that a spare which restarts sends its older spool once more, and receivers store that beside the other's frames. A takeover already did so, 25 times as fast.

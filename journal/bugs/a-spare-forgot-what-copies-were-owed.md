@@ -10,6 +10,6 @@
 
 **Fixed later.** A notice does not say whether a copy was a patch, so the other's patch met an order. Now only a copy that the other sent after it heard of the order counts, which can cost one copy too many. And the repeat of a partner's copy that is over a day old waits for the copy hours. `duty_test.cc` and `copy_schedule_test.cc` show both.
 
-**Still open.** The repeat comes when the copy is ten minutes old or more, and the silent sender does not repair it meanwhile. We first repeated it at the takeover, and took that out: a sound takeover must not begin a copy at once, and the plant cannot tell the two apart.
+**Still open.** The repeat comes when the copy is ten minutes old or more. Meanwhile its sender [repairs it at 1% of the link](../spare-sender.md#a-spare-that-repairs). We first repeated it at the takeover, and took that out: a sound takeover must not begin a copy at once, and the plant cannot tell the two apart.
 
-**Tests.** `test_copies_that_are_owed.py`, `test_patch_from_a_spare.py`. `test_copies_that_never_come.py` is expected to fail.
+**Tests.** `test_copies_that_are_owed.py`, `test_patch_from_a_spare.py`.

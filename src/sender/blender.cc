@@ -71,6 +71,12 @@ void Blender::Add(const SentLog::Piece& piece) {
   sent_.With([&](SentLog& sent) { sent.Add(piece); });
 }
 
+void Blender::Skip(Instant now) {
+  sent_.With([&](const SentLog& sent) {
+    for (Tap& tap : taps_) tap.offset = std::max(tap.offset.value_or(0), sent.SentBy(now - tap.age));
+  });
+}
+
 Instant Blender::due() {
   return sent_.With([&](const SentLog& sent) {
     Instant first = Instant::max();

@@ -30,6 +30,9 @@ class Blender {
   // In the order of sending.
   void Add(const SentLog::Piece& piece);
 
+  // Moves the taps on to their ages, and blends nothing.
+  void Skip(Instant now);
+
   Instant due();
   // Whether the strands have lately had to share, or are about to.
   bool Short(Instant now);

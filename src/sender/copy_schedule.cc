@@ -11,7 +11,8 @@ constexpr Duration kFirstRepeat = 10min;
 
 }  // namespace
 
-bool CopySchedule::Due(const Ledger& ledger, Lsn flushed, bool repairable, WallTime wall) const {
+bool CopySchedule::Due(const Ledger& ledger, Lsn flushed, bool repairable, WallTime wall,
+                       bool has_partner) const {
   const Duration age = ledger.clock - ledger.last_copy_clock;
   if (interval == 0s) return false;
 
@@ -24,10 +25,11 @@ bool CopySchedule::Due(const Ledger& ledger, Lsn flushed, bool repairable, WallT
   const auto hour = static_cast<int>(wall.time_since_epoch() / 1h % 24);
   const bool allowed = from_hour <= until_hour ? from_hour <= hour && hour < until_hour
                                                : from_hour <= hour || hour < until_hour;
-  // The repair of a partner's copy ended with the takeover, so that is repeated whatever the interval. One
-  // that has had a day to arrive can wait for the hours.
+  // A partner's copy has had only a trickle of repair since the takeover, so it is repeated whatever the
+  // interval. That can wait for the hours, unless the partner is gone and the copy has not had a day to
+  // arrive.
   const bool partners = copies.last_passes.empty() && ledger.last_copy != 0;
-  if (repeat && (partners ? allowed || age < kLeastInterval : !interval)) return true;
+  if (repeat && (partners ? allowed || (age < kLeastInterval && !has_partner) : !interval)) return true;
   if (interval) return age >= *interval;
 
   const bool pays = age >= kLeastInterval && flushed >= copies.whole_start + copies.whole_bytes;

@@ -17,8 +17,8 @@ struct CopySchedule {
   int until_hour = 24;
 
   // `flushed` is the end of the plant's WAL. `repairable` says that the spool still holds all of the last
-  // copy.
-  bool Due(const Ledger& ledger, Lsn flushed, bool repairable, WallTime wall) const;
+  // copy, and `has_partner` that another sender is there to repair its own.
+  bool Due(const Ledger& ledger, Lsn flushed, bool repairable, WallTime wall, bool has_partner = false) const;
 };
 
 }  // namespace pgdiode

@@ -59,6 +59,14 @@ TEST(CopyScheduleTest, APartnersCopyThatHasHadADayToArriveIsRepeatedOnlyInTheCho
   EXPECT_TRUE(schedule.Due(ledger, 0, false, WallTime(4h)));
 }
 
+TEST(CopyScheduleTest, ACopyThatAPartnerStillRepairsIsRepeatedOnlyInTheChosenHours) {
+  const CopySchedule schedule{.from_hour = 3, .until_hour = 6};
+  Ledger ledger{.clock = 1h, .last_copy = 7, .last_copy_clock = 1min, .copies = {.needed_at = 1s}};
+  ledger.copies.whole_start = 1000;
+  EXPECT_FALSE(schedule.Due(ledger, 0, false, WallTime(12h), /*has_partner=*/true));
+  EXPECT_TRUE(schedule.Due(ledger, 0, false, WallTime(4h), /*has_partner=*/true));
+}
+
 TEST(CopyScheduleTest, AnIntervalThatIsSetRulesAlone) {
   EXPECT_THAT(Starts({24h}, 3, 0, false), ElementsAre(29, 58));
   EXPECT_THAT(Starts({0s}, 100, 100'000, false), IsEmpty());

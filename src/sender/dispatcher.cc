@@ -21,11 +21,14 @@ constexpr double kCopyWeight = 20;
 constexpr double kLogRepairWeight = 2;
 constexpr double kShortRepairWeight = 40;
 constexpr double kCopyRepairWeight = 0.5;
+constexpr double kSmallRepairWeight = 1000;  // The Repairer rations it.
 constexpr Duration kLatestEarlyWave = 30ms;  // The next wave is then as near.
 // The link's thread is not woken for a wave until it is this late, so that most leave with something else.
 constexpr Duration kSecondWavePatience = 1ms;
 constexpr Duration kEarlyWavePatience = 4ms;
 constexpr Duration kPatience = 20ms;  // For third waves, repair and copies.
+// A spare sends this much of its share at once. That keeps it within twice the share over any 10 ms.
+constexpr Duration kSparesBatch = 8ms;
 // From this many bytes a second on, the link's thread runs short before the link does.
 constexpr double kFastLink = 125e6;
 
@@ -45,10 +48,12 @@ Dispatcher::Dispatcher(Hatch& hatch, const SymbolPool& pool, const LinkBudget& b
       sealer_(
           link_key, session,
           budget.bytes_per_second >= kFastLink ? PacketSealer::Trim::kLoneSymbols : PacketSealer::Trim::kAll),
+      spares_rate_(kSparesShare * budget.bytes_per_second),
       live_{hatch.sent.live_bytes},
       second_waves_{hatch.sent.live_bytes},
       early_waves_{hatch.sent.live_bytes},
       third_waves_{hatch.sent.live_bytes},
+      small_repair_{hatch.sent.log_repair_bytes, 0.015, kSmallRepairWeight},
       log_repair_{hatch.sent.log_repair_bytes, 0.03, kLogRepairWeight},
       copy_{hatch.sent.copy_bytes, 0.04, kCopyWeight},
       copy_repair_{hatch.sent.copy_repair_bytes, 0.01, kCopyRepairWeight},
@@ -73,10 +78,12 @@ void Dispatcher::Collect() {
     while (frames->front() && frames->front()->start == WaveBlock::Start::kWithdrawn) Return(*frames->Pop());
   }
   pool_lent_ = pool_.lent_bytes();
-  muted_ = hatch_.muted;
+  // What it has just sent counts against no share, so it must not meet the first batch on the link.
+  if (!std::exchange(muted_, hatch_.muted)) spare_may_send_at_ = asked_at_ + 2 * kSparesBatch;
   waiting_wire_bytes_ = hatch_.waiting_wire_bytes;
   log_repair_.weight = hatch_.log_repair_is_short ? kShortRepairWeight : kLogRepairWeight;
   copy_repair_.weight = hatch_.copy_waits_for_repair ? kCopyWeight : kCopyRepairWeight;
+  if (muted_) log_repair_.weight = copy_repair_.weight = kLogRepairWeight;
   if (const Instant late = hatch_.blends_late_at; late != Instant())
     starved_until_ = std::max(starved_until_, late + kStarvationMemory);
 }
@@ -84,6 +91,7 @@ void Dispatcher::Collect() {
 void Dispatcher::Book(WaveBlock& block) {
   if (block.type == PacketType::kExpress) return express_.Push(block);
   if (block.type == PacketType::kFragment) return (block.of_copy ? copy_frames_ : log_frames_).Push(block);
+  if (block.overtakes) return small_repair_.waves.Add(block.main, block.main.due);
   Flow& repair = block.of_copy ? copy_repair_ : log_repair_;
   const bool is_new = block.main.sent == 0;
   repair.new_blocks += is_new;
@@ -122,24 +130,38 @@ void Dispatcher::SetShare(const Share& share) {
   early_count_ = share.early_waves;
 }
 
+Instant Dispatcher::NextWave(const Flow& flow) const {
+  const bool paced = muted_ && flow.weight > 0 && &flow != &copy_;
+  return paced ? std::max(flow.waves.due(), spare_may_send_at_) : flow.waves.due();
+}
+
 bool Dispatcher::HasWork(const Flow& flow, Instant now) const {
-  return flow.waves.due() <= now ||
+  return NextWave(flow) <= now ||
          (&flow == &copy_ && copy_frames_.front() && flow.waves.bytes() < MemoryBudget::kMostBooked &&
           memory_.Allows(Use::kCopy, flow.waves.bytes(), pool_lent_));
 }
 
+Dispatcher::Flow* Dispatcher::LeastServed(Instant now) {
+  Flow* least_served = nullptr;
+  for (Flow* flow : Background()) {
+    if (!HasWork(*flow, now)) continue;
+    flow->served = std::max(flow->served, served_);  // Idle time earns nothing.
+    if (!least_served || flow->served < least_served->served) least_served = flow;
+  }
+  return least_served;
+}
+
 Dispatcher::Choice Dispatcher::Pick(Instant now) {
   if (beacon_ || express_.front()) return {nullptr, Claim::kLive};
+  // A spare's frames go nowhere, so they must not keep its repair from its share.
+  if (Flow* const repair = muted_ ? LeastServed(now) : nullptr) return {repair, Claim::kBackground};
   if (live_.waves.due() <= now) return {&live_, Claim::kLive};
   if (second_waves_.waves.due() <= now - kMaxLateness) return {&second_waves_, Claim::kLive};
   while (third_waves_.waves.due() <= now - kMaxLateness) FinishLive(third_waves_.waves.Take().block);
   while (early_waves_.waves.due() <= now - kLatestEarlyWave) early_waves_.waves.Take();
-  Flow* least_served = nullptr;
   for (Flow* flow : Background()) {
-    if (!HasWork(*flow, now)) continue;
-    if (flow->credit > flow->floor * floor_base_ * kForbearanceSeconds) return {flow, Claim::kLive};
-    flow->served = std::max(flow->served, served_);  // Idle time earns nothing.
-    if (!least_served || flow->served < least_served->served) least_served = flow;
+    if (flow->credit > flow->floor * floor_base_ * kForbearanceSeconds && HasWork(*flow, now))
+      return {flow, Claim::kLive};
   }
   if (log_frames_.front() && flying_bytes_ < planner_.window() &&
       memory_.Allows(Use::kLive, live_.waves.bytes() + second_waves_.waves.bytes(), pool_lent_))
@@ -148,6 +170,7 @@ Dispatcher::Choice Dispatcher::Pick(Instant now) {
   if (now < starved_until_ && unused_ > 0 && HasWork(log_repair_, now)) return {&log_repair_, Claim::kLive};
   if (early_waves_.waves.due() <= now) return {&early_waves_, Claim::kSpareWave};
   if (third_waves_.waves.due() <= now) return {&third_waves_, Claim::kSpareWave};
+  Flow* const least_served = LeastServed(now);
   return {least_served, least_served ? Claim::kBackground : Claim::kNone};
 }
 
@@ -156,7 +179,8 @@ void Dispatcher::NoteStall(Duration length, std::optional<Instant> holding) {
   stalled_ += length;
   if (!holding) return;
   held_ += length;
-  for (Flow* flow : {&live_, &second_waves_, &third_waves_, &log_repair_, &copy_, &copy_repair_})
+  for (Flow* flow :
+       {&live_, &second_waves_, &third_waves_, &small_repair_, &log_repair_, &copy_, &copy_repair_})
     flow->waves.Postpone(*holding, length);
 }
 
@@ -171,15 +195,16 @@ Dispatcher::Need Dispatcher::Ask(Instant now, Instant idle_at) {
   Instant due = log_frames_.front() || copy_frames_.front() ? now + kPatience : Instant::max();
   Instant holds_until = due;
   const auto wake_for = [&](const Flow& flow, Duration patience) {
-    if (flow.waves.due() > now) holds_until = std::min(holds_until, flow.waves.due());
-    due = std::min(due - patience, flow.waves.due()) + patience;
+    const Instant next = NextWave(flow);
+    if (next > now) holds_until = std::min(holds_until, next);
+    due = std::min(due - patience, next) + patience;
   };
   wake_for(live_, 0s);
   wake_for(second_waves_, kSecondWavePatience);
   wake_for(early_waves_, kEarlyWavePatience);
   wake_for(third_waves_, kPatience);
   for (Flow* flow : Background()) {
-    wake_for(*flow, kPatience);
+    wake_for(*flow, muted_ ? kSparesBatch * 3 / 4 : kPatience);
     const double rate = flow->floor * floor_base_;
     if (HasWork(*flow, now))
       flow->credit = std::min(flow->credit + rate * waited, rate * 2 * kForbearanceSeconds);
@@ -254,12 +279,17 @@ Packet Dispatcher::Peek(const Booking& booking) {
 
 // Returns the bytes of the link that it takes.
 size_t Dispatcher::Seal(const Packet& packet, std::atomic<uint64_t>& wire_bytes, Datagrams& out) {
-  if (muted_) return packet.payload.size() + kPacketOverhead + kFramingBytes;
+  if (muted_ && packet.type != PacketType::kFountain)
+    return packet.payload.size() + kPacketOverhead + kFramingBytes;
   // It was booked before this sender took over, and the new run has the same WAL.
   if (packet.type == PacketType::kFragment && IsSpareRun(packet.range.segment.run)) return 0;
   const size_t bytes = out.sizes.emplace_back(sealer_.Seal(packet, out.bytes)) + kFramingBytes;
   Count(hatch_.sent.packets, 1);
   Count(wire_bytes, bytes);
+  if (muted_) {
+    spare_may_send_at_ = std::max(spare_may_send_at_, asked_at_ - kSparesBatch) +
+                         FromSeconds(static_cast<double>(bytes) / spares_rate_);
+  }
   return bytes;
 }
 

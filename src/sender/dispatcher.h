@@ -67,6 +67,8 @@ class Dispatcher {
   // A second wave that is this late goes ahead of new frames, lest it meet the next burst. A third is given
   // up.
   static constexpr Duration kMaxLateness = 1s;
+  // While it is muted, only visits leave, within this part of the link.
+  static constexpr double kSparesShare = 0.01;
 
   // It plans with a copy of `planner`.
   Dispatcher(Hatch& hatch, const SymbolPool& pool, const LinkBudget& budget, Planner planner,
@@ -129,8 +131,10 @@ class Dispatcher {
   void Book(WaveBlock& block);
   void ShowRepair();
   void Return(WaveBlock& block);
-  std::array<Flow*, 3> Background() { return {&log_repair_, &copy_, &copy_repair_}; }
+  std::array<Flow*, 4> Background() { return {&small_repair_, &log_repair_, &copy_, &copy_repair_}; }
+  Instant NextWave(const Flow& flow) const;
   bool HasWork(const Flow& flow, Instant now) const;
+  Flow* LeastServed(Instant now);
   Choice Pick(Instant now);
   bool StartFrame(Flow& flow, Instant now);
   Packet Peek(const Booking& booking);
@@ -147,6 +151,7 @@ class Dispatcher {
   const MemoryBudget memory_;
   Planner planner_;
   PacketSealer sealer_;
+  const double spares_rate_;  // In bytes a second.
 
   // What other threads change, as Collect() last found it.
   size_t pool_lent_ = 0;
@@ -164,12 +169,14 @@ class Dispatcher {
   Flow second_waves_;
   Flow early_waves_;
   Flow third_waves_;
+  Flow small_repair_;
   Flow log_repair_;
   Flow copy_;
   Flow copy_repair_;
   MoreParity more_parity_;
 
   Instant asked_at_;
+  Instant spare_may_send_at_;
   Duration stalled_{};  // For how long the link has stood still in all,
   Duration held_{};     // and the part of that in which it held packets of this historian.
   uint32_t early_count_ = 0;

@@ -20,7 +20,8 @@ constexpr Duration kHush = 600ms;
 // A spare that has lost the plant for this long cannot count on the other sender, which may have died with
 // it.
 constexpr Duration kAloneAfter = 3s;
-constexpr Duration kMissedAfter = 5s;  // A spare may restart without an alarm.
+constexpr Duration kMissedAfter = 5s;   // A spare may restart without an alarm.
+constexpr Duration kGoneAfter = 10min;  // Its machine may restart, and it then goes on repairing its copy.
 
 // A notice that stands still is that of a frozen server process. By now its sender has given that up, or will
 // before it acts.
@@ -70,8 +71,8 @@ bool TendsACopy(const Spool& spool, const Board& board) {
   return board.copy.run != 0 || (recent && Holds(spool.Held(ledger.last_copy), 0));
 }
 
-// Only the sender that works repairs, and a mirror may lack any WAL. But spools that are full differ only by
-// chance, and a copy would have to begin again.
+// A spare's trickle cannot heal a long outage of a busy plant, and a mirror may lack any WAL. But spools that
+// are full differ only by chance, and a copy would have to begin again.
 bool RepairsLess(const Shipyard& yard, const SenderNotice& spare) {
   const Board board = yard.board.Get();
   if (TendsACopy(yard.spool, board)) return false;
@@ -81,7 +82,8 @@ bool RepairsLess(const Shipyard& yard, const SenderNotice& spare) {
 
 }  // namespace
 
-Duty::Duty(Sender& sender, Link& link, Instant now) : sender_(sender), link_(link), lease_until_(now) {
+Duty::Duty(Sender& sender, Link& link, Instant now)
+    : sender_(sender), link_(link), has_past_(sender.yard().spool.bytes() > 0), lease_until_(now) {
   link_.SetLease(lease_until_);
 }
 
@@ -188,6 +190,7 @@ Instant Duty::Take(const Roster::Reading& reading, Instant asked, Instant now) {
   const int its_rank = other ? Rank(other->ready, other->unfit) : 0;
   Compare(other, now);
   if ((other && other->ready && !other->unfit) || !place_) backed_at_ = now;
+  sender_.yard().board.With([&](Board& board) { board.has_partner = now - backed_at_ < kGoneAfter; });
   std::string missed = "no other sender is ready to take over";
   if (other && MatchKey(*other, sender_.yard().signer) != KeyMatch::kSame)
     missed += std::string(": ") + kOtherKey;
@@ -232,8 +235,9 @@ Instant Duty::Lead(Instant asked, Instant now) {
     spdlog::info("this sender is first in line, and works");
     began_at_ = now;
     stood_by_ = false;
+    has_past_ = true;
     yield_at_ = now + kFirstYieldAfter;
-    sender_.transmitter().Mute(false);
+    sender_.transmitter().Unmute();
     BeginTerm(false);
   }
   return now + kInterval;
@@ -246,10 +250,12 @@ void Duty::Follow(const SenderNotice& first, Instant now) {
     spdlog::info("another sender is first in line, so this one is the spare");
     stood_by_ = true;
     BeginTerm(true);
-    sender_.transmitter().Mute(true);
+    followed_from_ = 0;
+    sender_.transmitter().Mute(0);
     link_.SetLease(Instant::max());
     Compare(&first, now);
   }
+  if (has_past_ && followed_from_ == 0) sender_.transmitter().Mute(followed_from_ = first.sent);
   // An order stays with us until the other has sent a copy for it, since the other may die first.
   asks_for_copy_ = !first.owes_copy && sender_.yard().board.With([&](Board& board) {
     std::optional<WallTime>& after = board.ledger.ordered_after;
@@ -269,10 +275,13 @@ void Duty::Follow(const SenderNotice& first, Instant now) {
     // The other's copy will do for us only if our log would go on from its, with no gap.
     if (first.owes_copy || !board.plant || !ledger.log || ledger.log->sent > first.sent) return;
     ledger.copy_owed = false;
-    if (std::exchange(ledger.last_copy, first.last_copy) != first.last_copy)
+    if (std::exchange(ledger.last_copy, first.last_copy) != first.last_copy) {
       ledger.last_copy_clock = ledger.clock;
+      ledger.copies.last_passes.clear();
+    }
     ledger.last_copy_time = first.last_copy_time;
-    ledger.copies = {.needed_at = ledger.copies.needed_at,
+    ledger.copies = {.last_passes = ledger.copies.last_passes,
+                     .needed_at = ledger.copies.needed_at,
                      .whole_start = first.copy_pays_from,
                      .redo = ledger.copies.redo};
   });
@@ -328,7 +337,7 @@ void Duty::Announce(Instant now, WallTime wall, const BootInfo& boot) {
       !sender_.yard().board.With([](const Board& board) { return board.plant.has_value(); })) {
     spdlog::info("this spare has lost the primary, so it repairs the WAL that it holds");
     link_.SetLease(lease_until_);
-    sender_.transmitter().Mute(false);
+    sender_.transmitter().Unmute();
     BeginTerm(false);
   }
   // Mirrors would halt on a gap that the other is about to fill.

@@ -17,8 +17,9 @@ namespace pgdiode {
 // The first gives way to one that can better go on from where the log stands. A sender that is ready can
 // ship, and one that is also fit would leave nothing out or unrepaired, repeat nothing, and be heard.
 //
-// The spare does all that the other does, with a slot and a spool of its own, except that its packets go
+// The spare does all that the other does, with a slot and a spool of its own, except that its frames go
 // nowhere, and that it counts as sent only what the other says has been. So to take over is to restart warm.
+// At Link::kTrickle, it repairs what the other may lack: its base copy, and the WAL from before it followed.
 // Each change of role begins a run: one that spoke both before and after another would be a second plant.
 // Thread-safe.
 class Duty {
@@ -80,6 +81,8 @@ class Duty {
   bool leads_ = false;  // It has worked since then.
   bool spare_ = false;
   bool stood_by_ = false;
+  bool has_past_;  // It has worked, or began with a spool. Otherwise it holds nothing that the other lacks.
+  Lsn followed_from_ = 0;  // What the other had sent when this one became its spare.
   bool asks_for_copy_ = false;
   bool silent_ = false;  // Its stream is open, but brings nothing.
   Instant read_at_;      // The roster.

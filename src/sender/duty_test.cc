@@ -31,6 +31,8 @@ class DutyTest : public ::testing::Test {
     bool stream_frozen = false;
     bool logged_in = true;
     uint64_t beacons = 0;
+    uint64_t wire_bytes = 0;
+    std::set<RunId> visited;
   };
 
   DutyTest() {
@@ -96,6 +98,8 @@ class DutyTest : public ::testing::Test {
         const Packet packet = opener.Open(datagram).value();
         if (packet.type == PacketType::kFountain && IsSpareRun(packet.range.segment.run))
           spare_repair += packet.payload.size();
+        m.wire_bytes += datagram.size() + kFramingBytes;
+        if (packet.type == PacketType::kFountain) m.visited.insert(packet.range.segment.run);
         if (packet.type == PacketType::kBlend) blended += packet.payload.size();
         if (packet.type == PacketType::kBeacon) ++m.beacons;
         if (packet.type != PacketType::kFragment || packet.id != 0) continue;
@@ -403,6 +407,41 @@ TEST_F(DutyTest, ANewSenderGivesWayOnceToOneThatCanRepairOlderWal) {
     Run(100ms);
     ASSERT_TRUE(Works(a) && !a.duty->unfitness() && IsFitSpare(b)) << step;
   }
+}
+
+TEST_F(DutyTest, ASpareRepairsWhatItHasSentWithinItsShareAndANewOneIsSilent) {
+  WriteBacklog();
+  Run(20s);
+  EXPECT_EQ(b.wire_bytes, 0);
+  const RunId sent_run = a.sender->ledger().run;
+  Stop(a);
+  Run(3s);
+  Start(a);
+  Run(3s);
+  ASSERT_TRUE(Works(b) && IsFitSpare(a));
+  a.wire_bytes = 0;
+  a.visited.clear();
+  Run(100s);
+  EXPECT_TRUE(a.visited.contains(sent_run));
+  const double share = 100 * Link::kTrickle * settings.budget.bytes_per_second;
+  EXPECT_NEAR(static_cast<double>(a.wire_bytes), share, 0.02 * share);
+}
+
+TEST_F(DutyTest, ASpareRepairsWhatItMissedButNotWhatItSawTheOtherSend) {
+  settings.budget.bytes_per_second = 25e6;
+  Stop(b);
+  Run(5s);
+  Start(b);
+  Run(200s);
+  ASSERT_TRUE(Works(a) && IsFitSpare(b));
+  EXPECT_TRUE(b.visited.contains(b.sender->ledger().run));
+  spare_repair = 0;
+  WriteBacklog();
+  Run(30s);
+  EXPECT_LT(spare_repair, 1 << 20);
+  Stop(a);
+  Run(10s);
+  EXPECT_GT(spare_repair, 2 << 20) << "it does once it works";
 }
 
 TEST_F(DutyTest, WhatTheSpareHeldIsRepairedThoughBlendsFillTheLink) {

@@ -17,7 +17,7 @@ namespace pgdiode {
 class Link {
  public:
   // The part of its budget that a sender uses without a lease. Two senders each leave twice that unused.
-  static constexpr double kTrickle = 0.01;
+  static constexpr double kTrickle = Dispatcher::kSparesShare;
 
   explicit Link(const LinkBudget& budget, Dispatcher::Fresh fresh = FreshNumber)
       : bytes_per_second_(budget.bytes_per_second),

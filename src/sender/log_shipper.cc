@@ -294,7 +294,7 @@ Result<> LogShipper::Stream(LogSource& source) {
 Result<> LogShipper::OfferBackfillTurn(LogSource& source, Instant now, WallTime wall) {
   const auto [wal, spare] =
       yard_.board.With([](const Board& board) { return std::pair(board.ledger.backfill, board.spare); });
-  // A spare's repair goes nowhere. And a slot that overflows would leave each new beginning behind.
+  // A spare has too little of the link. And a slot that overflows would leave each new beginning behind.
   if (backfill_ && (!wal || spare || backfill_->received() + layout_.segment_bytes < wal->lower()))
     backfill_.reset();
   const bool first = !backfill_;

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kFirstSpan = 500ms;
 constexpr Duration kLeastBase = 500ms;  // So the first visit comes at an age of 1 s, after the live waves.
 constexpr double kMergeRatio = 2.5;     // Of the ages of the oldest and newest frames in one range.
+constexpr uint32_t kMostSmallSymbols = 64;
+constexpr Duration kMostYoungBase = 6s;
 
 }  // namespace
 
@@ -30,7 +32,17 @@ double RepairSchedule::Unit::Urgency(Instant now) const {
   return expedited ? std::numeric_limits<double>::max() : Seconds(now - newest) / Seconds(Base());
 }
 
+bool RepairSchedule::Unit::IsSmallAndYoung() const {
+  return range.count <= kMostSmallSymbols && Base() <= kMostYoungBase && !expedited;
+}
+
+void RepairSchedule::List(Units::iterator unit) {
+  by_due_[unit->second.Level()].emplace(unit->second.Due(), unit->first);
+  if (unit->second.IsSmallAndYoung()) small_by_due_.emplace(unit->second.Due(), unit->first);
+}
+
 void RepairSchedule::Unlist(Units::iterator unit) {
+  small_by_due_.erase({unit->second.Due(), unit->first});
   const auto level = by_due_.find(unit->second.Level());
   if (level == by_due_.end()) return;
   level->second.erase({unit->second.Due(), unit->first});
@@ -62,6 +74,12 @@ void RepairSchedule::Forget(const SegmentId& id) {
   for (auto unit = units_.lower_bound({id, 0}); unit != units_.end() && unit->first.first == id;) {
     Unlist(unit);
     unit = units_.erase(unit);
+  }
+}
+
+void RepairSchedule::Absorb(RepairSchedule& other) {
+  for (const auto& [key, unit] : std::exchange(other, {}).units_) {
+    if (const auto [place, added] = units_.emplace(key, unit); added) List(place);
   }
 }
 
@@ -101,13 +119,13 @@ void RepairSchedule::MergeUnvisited(const SegmentId& id, Instant now) {
   List(unit);
 }
 
-bool RepairSchedule::MergeWithNext(Units::iterator unit, Instant now) {
+bool RepairSchedule::MergeWithNext(Units::iterator unit, Instant now, uint32_t most_symbols) {
   const auto next = std::next(unit);
   if (next == units_.end()) return false;
   Unit& older = unit->second;
   const Unit& newer = next->second;
   if (older.range.segment != newer.range.segment || older.range.end() != newer.range.first ||
-      older.visiting || newer.visiting ||
+      older.visiting || newer.visiting || older.range.count + newer.range.count > most_symbols ||
       Seconds(now - older.oldest) > kMergeRatio * Seconds(now - newer.newest)) {
     return false;
   }
@@ -136,14 +154,23 @@ std::optional<SymbolRange> RepairSchedule::Begin(Instant now) {
     if (chosen == units_.end() || unit->second.Urgency(now) > chosen->second.Urgency(now)) chosen = unit;
   }
   if (chosen == units_.end()) return std::nullopt;
+  return Begin(chosen, now, kMaxSegmentSymbols);
+}
 
+std::optional<SymbolRange> RepairSchedule::BeginSmall(Instant now, Duration patience) {
+  const auto later = small_by_due_.lower_bound({now - patience, Key{}});
+  if (later == small_by_due_.begin()) return std::nullopt;
+  return Begin(units_.find(std::prev(later)->second), now, kMostSmallSymbols);
+}
+
+SymbolRange RepairSchedule::Begin(Units::iterator chosen, Instant now, uint32_t most_symbols) {
   Unlist(chosen);
   while (chosen != units_.begin()) {
     const auto before = std::prev(chosen);
-    if (!MergeWithNext(before, now)) break;
+    if (!MergeWithNext(before, now, most_symbols)) break;
     chosen = before;
   }
-  while (MergeWithNext(chosen, now)) {
+  while (MergeWithNext(chosen, now, most_symbols)) {
   }
   chosen->second.visiting = now;
   chosen->second.expedited = false;

@@ -21,6 +21,8 @@ class RepairSchedule {
   // Frames that were sent at `sent`, and last repaired at `repaired`.
   void Add(const SymbolRange& range, Instant sent, std::optional<Instant> repaired = std::nullopt);
   void Forget(const SegmentId& id);
+  // Takes over all the ranges of `other`, none of which is being visited.
+  void Absorb(RepairSchedule& other);
   // Puts a segment's ranges ahead of all others, once.
   void Expedite(const SegmentId& id);
   // The same, but only those that are not being visited, and have had no visit at `age` or later.
@@ -33,6 +35,9 @@ class RepairSchedule {
   Instant due() const;
   // Begins a visit, if one is due.
   std::optional<SymbolRange> Begin(Instant now);
+  // Begins a visit to the newest range that is young, is small, and has been due for `patience`. Those are
+  // what a short cut takes from a quiet log.
+  std::optional<SymbolRange> BeginSmall(Instant now, Duration patience);
   // Ends it, and returns when it began. Nothing if the range was forgotten meanwhile.
   std::optional<Instant> End(const SymbolRange& range);
 
@@ -55,17 +60,20 @@ class RepairSchedule {
     int Level() const;
     Instant Due() const;
     double Urgency(Instant now) const;
+    bool IsSmallAndYoung() const;
   };
   using Units = std::map<Key, Unit>;
 
   void Unlist(Units::iterator unit);
-  void List(Units::iterator unit) { by_due_[unit->second.Level()].emplace(unit->second.Due(), unit->first); }
+  void List(Units::iterator unit);
+  SymbolRange Begin(Units::iterator chosen, Instant now, uint32_t most_symbols);
   void MergeUnvisited(const SegmentId& id, Instant now);
-  bool MergeWithNext(Units::iterator unit, Instant now);
+  bool MergeWithNext(Units::iterator unit, Instant now, uint32_t most_symbols = kMaxSegmentSymbols);
 
   Units units_;
   // Those not being visited. Within a level the first one due is the most urgent, so a choice looks at few.
   std::map<int, std::set<std::pair<Instant, Key>>> by_due_;
+  std::set<std::pair<Instant, Key>> small_by_due_;  // Those of them that are small and young.
 };
 
 }  // namespace pgdiode

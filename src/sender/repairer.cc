@@ -14,6 +14,9 @@ constexpr double kVisitShare = 0.03;
 constexpr size_t kMostWithFullShare = 4;
 constexpr double kEarnedVisits = 0.5;
 constexpr double kSpareVisitShare = 0.25;  // It lasts only until the spare's runs have been evicted.
+// A small visit that is this late overtakes other repair, whose blocks can hold the link for seconds.
+constexpr Duration kSmallPatience = 250ms;
+constexpr Duration kSmallCredit = 2s;
 constexpr double kCreditBytes = 400e6;
 constexpr double kMostCreditSeconds = 16;  // Of the link.
 // No outage that is shorter than this part of a segment's life takes both its live waves and its last repair.
@@ -92,6 +95,7 @@ Instant Repairer::Resume(const SegmentId& id, const SegmentIndex& index, Instant
   const uint32_t limit = last_added_.segment == id ? last_added_.end() : kMaxSegmentSymbols;
   RepairSchedule& schedule = Of(id).schedule;
   schedule.Forget(id);
+  withheld_.Forget(id);
   if (index.symbol_size > planner_.limits().symbol_size) return sent;
   for (const Interval& held : index.Symbols() & Interval(0, limit))
     schedule.Add(SymbolRange{id, 0, 0, index.symbol_size}.Part(held.lower(), held.upper()), sent, repaired);
@@ -102,7 +106,8 @@ void Repairer::Add(const FrameSpot& frame, Instant now) {
   if (blender_ && !IsOnlyRepaired(frame.place.segment.run))
     blender_->Add({frame.place.segment.run, frame.start, frame.end, frame.place.bytes(), now, now});
   const std::lock_guard lock(mutex_);
-  Of(frame.place.segment).schedule.Add(frame.place, now);
+  const bool waits = muted_ && IsSpareRun(frame.place.segment.run) && frame.start >= repairs_to_;
+  (waits ? withheld_ : Of(frame.place.segment).schedule).Add(frame.place, now);
   last_added_ = frame.place;
   if (blender_ && planner_.historians() > kMostWithFullShare)
     visits_.paid_at -=
@@ -112,6 +117,27 @@ void Repairer::Add(const FrameSpot& frame, Instant now) {
 void Repairer::Forget(const SegmentId& id) {
   const std::lock_guard lock(mutex_);
   Of(id).schedule.Forget(id);
+  withheld_.Forget(id);
+}
+
+void Repairer::Mute(Lsn repairs_to) {
+  const std::lock_guard lock(mutex_);
+  muted_ = true;
+  repairs_to_ = repairs_to;
+}
+
+void Repairer::Unmute() {
+  const std::lock_guard lock(mutex_);
+  if (!muted_.exchange(false)) return;
+  spare_visits_.schedule.Absorb(withheld_);
+  started_ = false;
+}
+
+void Repairer::KeepUp(Instant now) {
+  if (!muted_ || !blender_) return;
+  blender_->Skip(now);
+  const std::lock_guard lock(mutex_);
+  muted_at_ = now;
 }
 
 void Repairer::Expedite(const SegmentId& id) {
@@ -121,16 +147,15 @@ void Repairer::Expedite(const SegmentId& id) {
 
 Instant Repairer::VisitDue() const {
   const std::lock_guard lock(mutex_);
-  return muted_ ? Instant::max() : std::min(visits_.due(), spare_visits_.due());
+  return std::min(visits_.due(), spare_visits_.due());
 }
 
 std::unique_ptr<WaveBlock> Repairer::Encode(Instant now, bool copy_waits, bool starved) {
   std::unique_lock lock(mutex_);
-  const bool muted = muted_;
-  if (muted) muted_at_ = now;
-  if (!std::exchange(started_, !muted) && !muted) spare_visits_.schedule.Start(now);
-  const bool spare_due = !muted && spare_visits_.due() <= now;
+  if (!std::exchange(started_, true)) spare_visits_.schedule.Start(now);
+  const bool spare_due = spare_visits_.due() <= now;
   lock.unlock();
+  if (muted_) return VisitDue() <= now ? Visit(now) : nullptr;
   // When the link is short, only blends can keep up with the log, so they go first. But they can fill it, and
   // what is in no blend has only its visits, so those take turns with them.
   if (spare_due && blends_ahead_ > 0 && !Expedited()) {
@@ -167,20 +192,38 @@ std::unique_ptr<WaveBlock> Repairer::Visit(Instant now, bool spare_first) {
   const bool expedited = visits.due() == RepairSchedule::kExpedited;
   const auto range = visits.schedule.Begin(now);
   lock.unlock();
-  if (!range) return nullptr;
-  auto read = spool_.ReadBlock(*range);
-  lock.lock();
-  // A range that cannot be read twice running has had its turn, lest it hold up the others, and eviction.
-  if (!read && std::exchange(unreadable_, *range) == *range) return visits.schedule.End(*range), nullptr;
+  return range ? Visit(visits, *range, expedited, now) : nullptr;
+}
+
+// They count against the allowance of visits, and may take half of it even when that is spent.
+std::unique_ptr<WaveBlock> Repairer::EncodeSmall(Instant now) {
+  if (!blender_ || muted_ || now < small_paid_at_ - kSmallCredit) return nullptr;
+  std::unique_lock lock(mutex_);
+  const auto range = visits_.schedule.BeginSmall(now, kSmallPatience);
   lock.unlock();
-  if (!read || read->held.size() != range->count) {
-    Resume(range->segment, spool_.Index(range->segment), now);
+  auto block = range ? Visit(visits_, *range, false, now) : nullptr;
+  if (!block) return nullptr;
+  block->overtakes = true;
+  small_paid_at_ = std::max(small_paid_at_, now) +
+                   FromSeconds(2 * static_cast<double>(block->symbols.bytes()) / visits_.allowance);
+  return block;
+}
+
+std::unique_ptr<WaveBlock> Repairer::Visit(Visits& visits, const SymbolRange& range, bool is_free,
+                                           Instant now) {
+  auto read = spool_.ReadBlock(range);
+  std::unique_lock lock(mutex_);
+  // A range that cannot be read twice running has had its turn, lest it hold up the others, and eviction.
+  if (!read && std::exchange(unreadable_, range) == range) return visits.schedule.End(range), nullptr;
+  lock.unlock();
+  if (!read || read->held.size() != range.count) {
+    Resume(range.segment, spool_.Index(range.segment), now);
     return nullptr;
   }
   unreadable_ = {};
-  auto block = Fountain(PacketType::kFountain, *range, std::move(read->symbols));
+  auto block = Fountain(PacketType::kFountain, range, std::move(read->symbols));
   lock.lock();
-  if (!expedited) {
+  if (!is_free) {
     visits.paid_at = std::max(visits.paid_at, now) +
                      FromSeconds(static_cast<double>(block->symbols.bytes()) / visits.allowance);
   }

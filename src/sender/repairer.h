@@ -16,8 +16,8 @@ enum class Lane { kLog, kCopy };
 //
 // Both get plain visits, which any receiver can use. A log never ends, so no link could afford all of its
 // visits: they get an allowance, and blends do the rest. A spare's runs and a backfill are in no blend, and
-// have a larger one. due(), BlendDue(), Short() and Encode() are for one thread at a time, and the others are
-// thread-safe.
+// have a larger one. due(), BlendDue(), Short(), KeepUp() and the two that encode are for one thread at a
+// time, and the others are thread-safe.
 class Repairer {
  public:
   // A segment stays until it has had repair this late, when its live waves are over.
@@ -39,19 +39,25 @@ class Repairer {
   void Add(const FrameSpot& frame, Instant now);
   void Forget(const SegmentId& id);
   void Expedite(const SegmentId& id);
-  // While muted it makes no visit to the log, since none would be heard.
-  void Mute(bool muted) { muted_ = muted && blender_; }
+  // While muted it makes no blends. A spare's frames that are added from `repairs_to` on get no visit until
+  // that ends.
+  void Mute(Lsn repairs_to);
+  void Unmute();
 
   Instant due() { return std::min(VisitDue(), BlendDue()); }
-  Instant BlendDue() { return blender_ ? blender_->due() : Instant::max(); }
+  Instant BlendDue() { return blender_ && !muted_ ? blender_->due() : Instant::max(); }
+  // Call now and then. It keeps a muted repairer's taps where they would be.
+  void KeepUp(Instant now);
   // Whether an operator, or new frames, wait for a visit.
   bool Expedited() const { return VisitDue() == RepairSchedule::kExpedited; }
   // Whether the link has lately carried too little of the log's repair.
-  bool Short(Instant now) { return blender_ && blender_->Short(now); }
+  bool Short(Instant now) { return blender_ && !muted_ && blender_->Short(now); }
   // Begins a blend or a visit, if one is due. That takes up to 40 ms and may wait for the disk, with no lock
   // held. If the link is short while a copy waits for it, the log makes do with the least. While it is
   // `starved` by other historians, it makes do with blends.
   std::unique_ptr<WaveBlock> Encode(Instant now, bool copy_waits, bool starved);
+  // Begins a small visit to the log that other repair is holding up, if there is one.
+  std::unique_ptr<WaveBlock> EncodeSmall(Instant now);
   // All of its waves have left.
   void Finish(const WaveBlock& block);
   // Some of its waves never will. A visit is then due again.
@@ -84,6 +90,7 @@ class Repairer {
   Instant Resume(const SegmentId& id, const SegmentIndex& index, Instant now);
   Instant VisitDue() const;
   std::unique_ptr<WaveBlock> Visit(Instant now, bool spare_first = false);
+  std::unique_ptr<WaveBlock> Visit(Visits& visits, const SymbolRange& range, bool is_free, Instant now);
   std::unique_ptr<WaveBlock> Fountain(PacketType type, const SymbolRange& range, Bytes symbols);
 
   Spool& spool_;
@@ -93,15 +100,18 @@ class Repairer {
   std::optional<Blender> blender_;
   std::mt19937_64 random_;
   std::atomic<bool> muted_ = false;
+  Instant small_paid_at_;   // As Visits::paid_at.
   SymbolRange unreadable_;  // That of the last visit, if it was.
-  bool started_ = false;    // Whether visits have begun since it was last muted.
   // While a spare's runs or a backfill are due, by how many bytes blends are ahead of their visits.
   int64_t blends_ahead_ = 0;
 
   mutable std::mutex mutex_;
   Visits visits_;
   Visits spare_visits_;
-  Instant muted_at_;  // The last time that it was.
+  RepairSchedule withheld_;  // What waits for Unmute().
+  Lsn repairs_to_ = 0;
+  bool started_ = false;  // Whether visits have begun since the start, or since Unmute().
+  Instant muted_at_;      // The last time that it was.
   SymbolRange last_added_;
 };
 

@@ -153,7 +153,7 @@ bool Sender::CopyDue(WallTime wall, bool its_turn) {
     if (board.spare || IsSpareRun(board.log_run)) return false;
     const Ledger& ledger = board.ledger;
     if (!ledger.copy_owed && board.plant && (its_turn || settings_.copy_schedule.interval) &&
-        settings_.copy_schedule.Due(ledger, board.plant->flushed, repairable, wall))
+        settings_.copy_schedule.Due(ledger, board.plant->flushed, repairable, wall, board.has_partner))
       board.OweCopy();
     return ledger.copy_owed && !ledger.copies.on_disks && board.plant && !board.inventory.empty();
   });

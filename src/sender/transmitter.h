@@ -28,8 +28,10 @@ class Transmitter {
   void SendBeacon(Bytes beacon);
   // The caller holds these to a small share of the link.
   void SendExpress(std::vector<ExpressSymbol> symbols);
-  // While muted, it keeps to its schedule, but makes no packets and counts none.
-  void Mute(bool muted) { Of(Lane::kLog).repairer.Mute(hatch_.muted = muted); }
+  // While muted, its frames keep to their schedule but make no packets. It only repairs, in a spare's share
+  // of the link, what it held before and the WAL before `repairs_to`.
+  void Mute(Lsn repairs_to);
+  void Unmute();
 
   // The other sender has sent the log up to `lsn`, so a spare's frames of that do not wait for the link.
   void PassTo(Lsn lsn, Instant now);
@@ -103,6 +105,7 @@ class Transmitter {
   Instant LoadWaves(LaneState& lane, Instant now);
   bool MayBookRepair(const LaneState& lane, Instant now) const;
   bool BookRepair(LaneState& lane, bool copy_waits, Instant now);
+  bool BookSmallRepair(Instant now);
   void BreakLocked(LaneState& lane, RunId run);
 
   Spool& spool_;
@@ -120,6 +123,7 @@ class Transmitter {
   // Even a question settles, and so changes these.
   mutable std::unordered_map<const WaveBlock*, std::unique_ptr<WaveBlock>> blocks_;
   mutable size_t express_symbols_ = 0;  // Among those.
+  mutable size_t small_visits_ = 0;     // Likewise.
   mutable Hatch hatch_;
   mutable std::array<LaneState, 2> lanes_;
   std::set<RunId> broken_;

@@ -53,7 +53,8 @@ struct WaveBlock {
   const PacketType type;
   const SymbolRange range;
   bool of_copy = false;
-  uint32_t first_id = 0;  // That of symbol 0.
+  bool overtakes = false;  // A small visit, which does not wait for the rest of the log's repair.
+  uint32_t first_id = 0;   // That of symbol 0.
   Symbols symbols;
   bool releases_waves = false;
   Booking main{*this};

@@ -47,6 +47,13 @@ Plan WithNoBackfillOfGaps(uint64_t seed) {
   return plan;
 }
 
+// The same faults, on a link that loses other packets. The seed's own no longer lead to its events.
+Plan WithOtherLoss(uint64_t seed) {
+  Plan plan = Plan::FromSeed(seed);
+  plan.link.seed = 1;
+  return plan;
+}
+
 // two_plants_test.cc has what made it fail as a script.
 TEST(PinnedScenarioTest, ANewMirrorDoesNotBuildFromACloneThatAnotherRemembers) {
   ExpectToPassThrough(3009345,
@@ -70,7 +77,7 @@ TEST(PinnedScenarioTest, AMirrorOnAHistoryThatThePlantLeftMayHaltBesideTheNewOne
 TEST(PinnedScenarioTest, ADatabaseThatStartsOnAClonesRunFollowsItNoFurtherThanItsProof) {
   ExpectToPassThrough(
       Plan::FromSeed(43001624, /*clones_percent=*/100),
-      {"FAULT the plant is cloned", "proves the WAL up to 0/159938", "FAULT mirror-2: empty disk",
+      {"FAULT the plant is cloned", "proves the WAL up to 0/1581E8", "FAULT mirror-2: empty disk",
        "OPERATOR names the plant", "built a database from sibling mirror-1"});
 }
 
@@ -131,8 +138,8 @@ TEST(PinnedScenarioTest, ASenderWhoseAnchorIsGoneFindsAnotherInWhatItsNewSlotKee
 }
 
 TEST(PinnedScenarioTest, ACopyWhosePiecesRotOnTheMirrorIsFetchedAgain) {
-  ExpectToPassThrough(13004551, {"FAULT mirror-1: flipped bits", "base/1/5 is lost", "built a database"},
-                      /*pieces=*/true);
+  ExpectToPassThrough(WithOtherLoss(13004551),
+                      {"FAULT mirror-1: flipped bits", "base/1/5 is lost", "built a database"});
 }
 
 TEST(PinnedScenarioTest, AClockThatIsSetForwardAsADelayBeginsMakesNoMirrorLiveOnOldData) {
@@ -163,7 +170,7 @@ TEST(PinnedScenarioTest, ACloneIsNotTakenForTheSuccessorOfARunThatBeganAfterIt) 
 
 TEST(PinnedScenarioTest, ARebuildPassesNoForkThatStillLooksLikeAHole) {
   for (const uint64_t seed : {71003686, 71003942, 71004451}) {
-    ExpectToPassThrough(Plan::FromSeed(seed),
+    ExpectToPassThrough(WithOtherLoss(seed),
                         {"FAULT every mirror is to be rebuilt", "contradicts the WAL held",
                          "is being repaired Meanwhile: a new database is ready, but is not proven"},
                         /*maintenance=*/true);

@@ -498,6 +498,43 @@ TEST_F(ScenarioTest, ASenderThatCanWriteNothingGivesWayThoughEachRunBeginsWell) 
   }
 }
 
+TEST_F(ScenarioTest, AFirstCopyThatWasLostIsRepairedByItsSenderThoughTheOtherHasTakenOver) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    simulation.emplace(Plan{.seed = seed,
+                            .link = {.seed = seed, .rate_mbit = 100},
+                            .receivers = 1,
+                            .mirrors = 1,
+                            .copy_bytes = 2'000'000,
+                            .pieces = seed % 2 == 0,
+                            .wal_bytes_per_second = 1000,
+                            .spare = true});
+    site().fibre.cut_until = Instant::max();
+    simulation->RunFor(20s);
+    SenderHost& first = site().sender.role() == Duty::Role::kWorking ? site().sender : *site().spare;
+    first.Kill(5s);
+    simulation->RunFor(10s);
+    site().fibre.cut_until = {};
+    EXPECT_TRUE(CatchesUp(2min)) << seed << ": " << world().violation;
+    EXPECT_EQ(first.role(), Duty::Role::kSpare) << seed;
+    EXPECT_EQ(world().truth.backups.size(), 1) << seed;
+  }
+}
+
+// For a minute, blends and visits of the load keep the link busy for seconds at a time.
+TEST_F(ScenarioTest, AShortCutHealsInAsLongAgainAfterABulkLoad) {
+  for (uint64_t seed = 1; seed <= 2; ++seed) {
+    Start({.seed = seed, .link = {.seed = seed, .rate_mbit = 50}, .receivers = 1, .mirrors = 1});
+    Tasks heartbeat(world().scheduler, world().outside);
+    heartbeat.Every(1s, [&] { Write(1); });
+    Write(40 << 20);
+    simulation->RunFor(42s);
+    for (int cut = 0; cut < 7; ++cut) {
+      site().fibre.cut_until = world().now() + 2s;
+      EXPECT_LT(CommitLag(), 4s) << "seed " << seed << ", cut " << cut;
+    }
+  }
+}
+
 // The segment that is arriving takes a third of it, and cannot be evicted.
 TEST(OutageScenarioTest, RepairStaysWithinTheQuotaOfASmallReceiver) {
   spdlog::set_level(spdlog::level::off);

@@ -13,9 +13,14 @@ from lab import plant, wait_for
 from lab.plant import PATIENCE
 
 
-@pytest.mark.long
-def test_a_first_copy_that_was_lost_is_repeated_by_the_spare(new_lab):
+def test_a_first_copy_that_was_lost_is_repaired_by_its_sender_as_the_spare(new_lab):
     mirror = lose_the_first_copy_and_change_senders(new_lab)
+    promise(within(120, lambda: serving(mirror)), f"120 s after the fibre was mended: {brief(mirror)}")
+
+
+@pytest.mark.long
+def test_a_first_copy_that_was_lost_with_its_sender_is_repeated_by_the_spare(new_lab):
+    mirror = lose_the_first_copy_and_change_senders(new_lab, comes_back=False)
     promise(within(700, lambda: serving(mirror), 1), f"100 s after the repeat was due: {brief(mirror)}")
 
 

@@ -19,7 +19,7 @@ def base_copy(node):
     ]
 
 
-def lose_the_first_copy_and_change_senders(new_lab):
+def lose_the_first_copy_and_change_senders(new_lab, comes_back=True):
     lab = new_lab(FOR_COPIES, senders=2)
     h, mirror = lab.historian, lab.historian.mirrors[0]
     h.proxy.start()
@@ -29,8 +29,9 @@ def lose_the_first_copy_and_change_senders(new_lab):
     wait_for(lambda: not any(base_copy(s)["owed"] for s in h.senders), "the copy to leave", PATIENCE)
     working.stop()
     spare.wait_for_state("live", timeout=PATIENCE)
-    working.start()
-    h.wait_for_spare(PATIENCE)
+    if comes_back:
+        working.start()
+        h.wait_for_spare(PATIENCE)
     h.proxy.mend()
     return mirror
 
