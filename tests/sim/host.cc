@@ -68,6 +68,8 @@ void Host::Mend() {
 }
 
 void Host::CheckQuota(uint64_t quota) {
+  // The check visits every file, and a run of days has thousands.
+  if (quota >= Plan::kAmpleQuota) return;
   if (const uint64_t used = disk_.used(); used > quota)
     world_.Violation("over quota: {} bytes are used after eviction, and the quota is {}", used, quota);
 }

@@ -1,5 +1,7 @@
 #include "tests/sim/mirror_checker.h"
 
+#include "link/wire/unknown_hash.h"
+
 namespace pgdiode::sim {
 
 MirrorChecker::MirrorChecker(World& world, Site& site, MirrorHost& mirror)
@@ -144,6 +146,15 @@ bool MirrorChecker::Evicted(Lsn lsn) const {
   return some;
 }
 
+// Whether the run knows nothing of the segment before `joint`'s, and no commit precedes the joint in its own.
+bool MirrorChecker::BeginsBlind(Spool& spool, RunId run, const Moment& joint) const {
+  Spool::Cursor cursor;
+  const auto frame = spool.Read(run, joint.lsn, cursor).value_or(std::nullopt);
+  if (!frame || frame->header().digest.previous != kUnknownHash) return false;
+  return world_.plan.layout.SegmentStart(joint.lsn) == joint.lsn ||
+         !world_.plant.histories()[joint.history].PointAt(joint.lsn).anchor.here;
+}
+
 // Whether the receiver's frames lead on from `from` in `run`, through one history of the plant, to a joint
 // with a run that it vouches for, and a commit proves each joint. That history must be the mirror's.
 bool MirrorChecker::Provable(  // NOLINT(misc-no-recursion): each call is further on
@@ -165,7 +176,7 @@ bool MirrorChecker::Provable(  // NOLINT(misc-no-recursion): each call is furthe
       if (next.run == run || next.facts.is_copy || !log.CanUse(next.run) || !Holds(next.held, joint->lsn))
         continue;
       const auto beyond = in_truth(next.run, joint->lsn);
-      if (!beyond || world_.truth.Abandoned(*beyond)) continue;
+      if (!beyond || world_.truth.Abandoned(*beyond) || BeginsBlind(spool, next.run, *joint)) continue;
       if (roll.Vouched(next.run)) return true;
       onward = {next.run, joint->lsn};
     }

@@ -38,6 +38,7 @@ class MirrorChecker {
   bool Evicted(Lsn lsn) const;
   bool Contradicts(Spool& spool, RunId run, const LogPoint& tip) const;
   bool Repairable(const MirrorHost::Serving& replica) const;
+  bool BeginsBlind(Spool& spool, RunId run, const Moment& joint) const;
   bool Provable(const ReceiverHost& host, const LogView& log, RunId run, Lsn from) const;
   bool CanGet(const MirrorHost::Serving& replica) const;
   std::optional<Moment> Held(const MirrorHost::Serving& replica) const;

@@ -29,7 +29,7 @@ Outage::Measured Outage::Run() const {
   Measured measured{.slowed = std::max(1.0, log_mb_per_s * Seconds(before + 2 * length) / megabytes)};
   const double rate = log_mb_per_s * 1e6 / measured.slowed;
   const auto quota = [&](double lengths) {
-    return lengths > 0 ? static_cast<uint64_t>(rate * Seconds(length) * lengths) : uint64_t{1} << 40;
+    return lengths > 0 ? static_cast<uint64_t>(rate * Seconds(length) * lengths) : Plan::kAmpleQuota;
   };
   Plan plan{.seed = seed,
             .link = {.seed = seed, .rate_mbit = link_mbit / measured.slowed},

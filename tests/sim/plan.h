@@ -42,7 +42,8 @@ enum class Fault {
 
 // The shape of one run. The defaults are the standard link, with no load and no faults.
 struct Plan {  // NOLINT(clang-analyzer-optin.performance.Padding): its fields are in order of subject.
-  static constexpr double kClonesPercent = 15;  // Of the seeds that can have one.
+  static constexpr double kClonesPercent = 15;                // Of the seeds that can have one.
+  static constexpr uint64_t kAmpleQuota = uint64_t{1} << 40;  // No run has the memory to reach it.
 
   static Plan FromSeed(uint64_t seed, double clones_percent = kClonesPercent);
   // Another family of seeds, with a spare sender and often a second fibre.
