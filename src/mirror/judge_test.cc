@@ -133,7 +133,7 @@ TEST_F(JudgeTest, AHoleIsRepairingWhileTheSenderHoldsItAndThenHaltsUntilItTurnsU
   EXPECT_EQ(Verdict(), "live");
 }
 
-TEST_F(JudgeTest, ABaseCopyDoesNotWaitForWalOfItsRunThatOnlyABackfillHas) {
+TEST_F(JudgeTest, NoMirrorWaitsForWalThatOnlyABackfillHasWhichItCannotUse) {
   const auto verdict = [&](RunId run, const Interval& held) {
     Beacon beacon = Plant(0x3000);
     beacon.plant->run_start = 0;
@@ -145,6 +145,9 @@ TEST_F(JudgeTest, ABaseCopyDoesNotWaitForWalOfItsRunThatOnlyABackfillHas) {
   ASSERT_EQ(verdict(1, Interval(0x800, 0x3000)), "repairing hole");
   EXPECT_EQ(verdict(BackfillRun(3), Interval(0x800, 0x2000)), "repairing hole");
   log.pinned = true;
+  EXPECT_EQ(verdict(BackfillRun(3), Interval(0x800, 0x2000)), "halted gap");
+  log.pinned = false;
+  log.foreign = {BackfillRun(3)};
   EXPECT_EQ(verdict(BackfillRun(3), Interval(0x800, 0x2000)), "halted gap");
 }
 

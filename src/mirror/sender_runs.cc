@@ -28,14 +28,16 @@ Intervals SenderRuns::Usable(const Situation& situation) const {
   if (!known) return Intervals(Interval(0, UINT64_MAX));
   Intervals usable;
   if (situation.CanUse(live_)) usable = Intervals(Interval(live_start_, UINT64_MAX)) - live_lost_;
+  // The live run still claims what it has evicted and a backfill sends again. That is no help to a base copy,
+  // which needs the run itself, or to a branch that the backfill contradicts.
+  for (const auto& [run, held] : held_) {
+    if (IsBackfillRun(run) && !situation.CanUse(run) && !held.empty() && held.begin()->lower() >= live_start_)
+      usable -= held;
+  }
   for (const auto& [run, held] : held_) {
     const bool doubted =
         situation.outlook.doubted.contains(run) && run != log.run && !log.proven.contains(run);
     if (situation.CanUse(run) && !doubted) usable += held;
-    // The live run still claims what it has evicted and a backfill sends again. But a base copy needs the
-    // run.
-    const bool stands_in = IsBackfillRun(run) && !held.empty() && held.begin()->lower() >= live_start_;
-    if (log.pinned && log.run == live_ && stands_in) usable -= held;
   }
   return usable;
 }

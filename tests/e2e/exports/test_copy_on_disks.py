@@ -100,8 +100,8 @@ def test_an_export_says_that_it_waits_for_wal_to_cross(disks, new_lab):
     out = mount(disks, 100)
     command = [sender.site.program("pgdiode"), "export", "--copy", f"--out={out}"]
     command.append(f"--config={sender.home / sender.config_file.name}")
-    launch = launch_arguments(command, sender.site.popen_arguments()) | {"stdout": subprocess.PIPE, "text": True}
-    with subprocess.Popen(**launch) as process:
+    launch = launch_arguments(command, sender.site.popen_arguments())
+    with subprocess.Popen(**launch | {"stdout": subprocess.PIPE, "text": True}) as process:
         try:
             assert any("MB of WAL have crossed the link" in line for line in process.stdout)
         finally:
