@@ -82,7 +82,6 @@ class Duty {
   bool spare_ = false;
   bool stood_by_ = false;
   bool has_past_;  // It has worked, or began with a spool. Otherwise it holds nothing that the other lacks.
-  Lsn followed_from_ = 0;  // What the other had sent when this one became its spare.
   bool asks_for_copy_ = false;
   bool silent_ = false;  // Its stream is open, but brings nothing.
   Instant read_at_;      // The roster.
@@ -94,6 +93,7 @@ class Duty {
   Instant heard_alike_at_;
   // The last copy that had been sent when it last gave one up for a silent stream.
   std::optional<RunId> gave_up_copy_after_;
+  Lsn followed_from_ = 0;  // What the other had sent when this one became its spare.
   RunId announced_ = 0;
   RunId ready_run_ = 0;  // The last that was seen ready.
   int rank_ = 0;         // Of its last notice.
