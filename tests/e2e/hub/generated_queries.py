@@ -1,6 +1,7 @@
 """Random queries of the tables in test_answers.py. Each has one right answer, and cannot fail."""
 
 import random
+import re
 
 ZONES = "UTC CET America/New_York Asia/Kathmandu Australia/Lord_Howe <+03>-03 EST5EDT Japan".split()
 
@@ -146,6 +147,15 @@ _SOURCES = [
     " ORDER BY id DESC LIMIT 2) r",
 ]
 
+_NO_NAME = r"'(?!north'|south')(?:[^']|'')*'::text"
+_UNKNOWN_HISTORIAN = re.compile(rf"\(r\.historian = ({_NO_NAME})\)|\(({_NO_NAME}) = r\.historian\)")
+
+
+def _hide_constant(comparison):
+    """A hub refuses to compare `historian` with a constant that names none."""
+    constant = comparison[comparison.lastindex]
+    return comparison[0].replace(constant, f"({constant} || '')")
+
 
 class Generator:
     forms = _FORMS
@@ -176,7 +186,7 @@ class Generator:
             shared = [f"coalesce({{{kind}}}, {{{kind}}})", f"CASE WHEN {{bool}} THEN {{{kind}}} END"]
             expression = choose(self.forms[kind] + shared).format_map(self)
             self._depth -= 1
-            return expression
+            return _UNKNOWN_HISTORIAN.sub(_hide_constant, expression)
         if chance > 0.75:
             return choose(_CONSTANTS[kind]) + ("::text" if kind == "text" else "")
         return choose(_COLUMNS[kind])
