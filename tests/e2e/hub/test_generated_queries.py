@@ -8,6 +8,7 @@ import random
 import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from generated_queries import BroadGenerator
@@ -18,7 +19,12 @@ from lab.hub import major_of
 
 pytestmark = needs_hub
 
-_LOCALE = ["--locale-provider=icu", "--icu-locale=sv-SE", "--locale=C"]
+_ICU = ["--locale-provider=icu", "--icu-locale=sv-SE", "--locale=C"]
+# For initdb, by whether PostgreSQL has ICU: the usual plant's arguments, and those for another encoding.
+_LOCALES = {
+    True: ([*_ICU, "--encoding=WIN1252"], [*_ICU, "--encoding=LATIN9"]),
+    False: (["--locale=sv_SE.iso885915", "--encoding=LATIN9"], ["--locale=sv_SE.utf8", "--encoding=UTF8"]),
+}
 _SETTINGS = {"timezone": "Europe/Oslo", "datestyle": "iso, dmy", "jit": "off"}
 
 # `historian` is empty on a plant.
@@ -73,6 +79,10 @@ _TOTALS = [
 ]
 
 
+def _has_icu(server):
+    return b"ucol_open" in Path(server, "postgres").read_bytes()
+
+
 @pytest.fixture(
     scope="module",
     params=[
@@ -87,20 +97,23 @@ def site(request, create_plant):
     The server has them once more in the database `utf8`, for a hub that cannot have the plants' encoding.
     """
 
-    def create(encoding, historian=""):
+    def create(locale, historian=""):
         lab = create_plant(
             pg_bin=request.param,
-            initdb_args=[*_LOCALE, f"--encoding={encoding}"],
+            initdb_args=locale,
             primary_settings=_SETTINGS,
             audit_mirrors=1,
         )
         lab.historian.primary.sql(_TABLES.format(historian=historian))
         return lab
 
-    north, south, other_south = create("WIN1252"), create("WIN1252"), create("LATIN9")
-    whole = create("WIN1252", "historian text,")
+    has_icu = _has_icu(request.param)
+    usual, other = _LOCALES[has_icu]
+    north, south, other_south = create(usual), create(usual), create(other)
+    whole = create(usual, "historian text,")
     union = whole.historian.primary
-    union.sql("CREATE DATABASE utf8 TEMPLATE template0 ENCODING UTF8")
+    locale = "" if has_icu else "LOCALE 'sv_SE.utf8'"
+    union.sql(f"CREATE DATABASE utf8 TEMPLATE template0 ENCODING UTF8 {locale}")
     for seed, lab in (0, north), (1, south), (1, other_south):
         lab.historian.primary.sql(f"SELECT setseed({seed}); {_ROWS}")
     fleets = {"alike": {"north": north, "south": south}, "mixed": {"north": north, "south": other_south}}
@@ -133,7 +146,8 @@ def site(request, create_plant):
 def test_a_hub_answers_as_the_plants_would(site, plants, settings, reason, may_refuse, seed, count):
     """A hub that lacks the plants' rules of text may refuse that share of the queries, for that reason."""
     server, fleets, union = site
-    generator = BroadGenerator(f"{major_of(server)} {seed} {settings}", ["default", "en-x-icu"])
+    collations = ["default", "en-x-icu" if _has_icu(server) else "en_US"]
+    generator = BroadGenerator(f"{major_of(server)} {seed} {settings}", collations)
     with_rows, refused = 0, []
     with hub_over(fleets[plants], server, allow_stale=True, **settings) as hub:
         (hub.sql_dir / "kinds.sql").write_text(_KINDS)
