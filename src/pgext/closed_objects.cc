@@ -11,6 +11,7 @@
 extern "C" {
 #include <catalog/pg_inherits.h>
 #include <catalog/pg_init_privs.h>
+#include <catalog/pg_proc.h>
 #include <executor/spi.h>
 #include <utils/rls.h>
 }
@@ -32,6 +33,9 @@ struct ClosedObject {
 
 std::span<ClosedObject> closed_objects;
 bool keeps_closed_objects = false;
+
+int hooked_calls = 0;       // Those that are running.
+int outermost_definer = 0;  // The place among them of the first that is SECURITY DEFINER, from 1 on.
 
 // A session reloads between two statements, so its locks are those of earlier ones.
 void AssignClosedObjects(const char* text, void* /*extra*/) {
@@ -125,7 +129,7 @@ void RefuseIfDropped(char kind, Oid oid, const Bitmapset* columns = nullptr) {
                              "yet to replay that."));
 }
 
-bool IsClosedToUser(char kind, Oid object) {
+bool IsClosedTo(Oid user, char kind, Oid object) {
   Relation catalog = table_open(InitPrivsRelationId, AccessShareLock);
   std::array<ScanKeyData, 3> keys{};
   ScanKeyInit(keys.data(), Anum_pg_init_privs_objoid, BTEqualStrategyNumber, F_OIDEQ,
@@ -139,19 +143,29 @@ bool IsClosedToUser(char kind, Oid object) {
     bool is_null = false;
     const Datum users = SPI_getbinval(row, catalog->rd_att, Anum_pg_init_privs_initprivs, &is_null);
     // NOLINTNEXTLINE(performance-no-int-to-ptr)
-    closed = aclmask(DatumGetAclP(users), GetUserId(), BOOTSTRAP_SUPERUSERID, ACL_SELECT, ACLMASK_ANY) == 0;
+    closed = aclmask(DatumGetAclP(users), user, BOOTSTRAP_SUPERUSERID, ACL_SELECT, ACLMASK_ANY) == 0;
   }
   systable_endscan(scan);
   table_close(catalog, AccessShareLock);
   return closed;
 }
 
-void RefuseIfClosed(char kind, Oid object, char* (*name_of)(Oid)) {
-  if (StopOfThePast() == 0 || superuser() || !IsClosedToUser(kind, object)) return;
+void RefuseIfClosed(char kind, Oid object, char* (*name_of)(Oid), Oid user = GetUserId()) {
+  if (StopOfThePast() == 0 || superuser_arg(user) || !IsClosedTo(user, kind, object)) return;
   ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
           errmsg_internal("permission denied for %s on a server of the past", name_of(object)),
           errdetail_internal("It may show what the plant hides today."),
           errhint("The operator can open it with the mirror's past.allow, or pgdiode restore --allow."));
+}
+
+// InvalidOid unless the function is SECURITY DEFINER.
+Oid ResultTypeOfDefiner(Oid function) {
+  HeapTuple row = SearchSysCache1(PROCOID, ObjectIdGetDatum(function));
+  if (row == nullptr) return InvalidOid;
+  const auto* const found = reinterpret_cast<Form_pg_proc>(GETSTRUCT(row));
+  const Oid type = found->prosecdef ? found->prorettype : InvalidOid;
+  ReleaseSysCache(row);
+  return type;
 }
 
 // In the past, what is read through a view, with its owner's rights, is open if that view is.
@@ -180,6 +194,23 @@ void RefuseClosedRelations(List* range_table, bool /*report*/) {
 void RefuseClosedFunction(Oid function) {
   RefuseIfDropped('f', function);
   RefuseIfClosed('f', function, get_func_name);
+}
+
+// The function's owner is already the current user. So only the outermost one's caller is known.
+void RefuseClosedDefiner(FmgrHookEventType event, Oid function) {
+  if (event != FHET_START) {
+    if (hooked_calls-- == outermost_definer) outermost_definer = 0;
+    return;
+  }
+  const bool any_closed = StopOfThePast() != 0 || !closed_objects.empty();
+  const Oid result = any_closed ? ResultTypeOfDefiner(function) : InvalidOid;
+  // No reader can call a login trigger, and to refuse it would shut all of them out.
+  if (result != InvalidOid && result != EVENT_TRIGGEROID) {
+    RefuseIfDropped('f', function);
+    if (outermost_definer == 0) RefuseIfClosed('f', function, get_func_name, GetOuterUserId());
+  }
+  if (result != InvalidOid && outermost_definer == 0) outermost_definer = hooked_calls + 1;
+  ++hooked_calls;
 }
 
 Datum RefuseClosedLargeObject(FunctionCallInfo call, PGFunction stock) {

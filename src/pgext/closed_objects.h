@@ -19,6 +19,8 @@ void DefineClosedObjects();
 void RefuseClosedRelations(List* range_table, bool report);
 void RefuseClosedRelations(List* range_table, List* permissions, bool report);
 void RefuseClosedFunction(Oid function);
+// For fmgr_hook. The planner's estimates and the indexes call functions that no executor has set up.
+void RefuseClosedDefiner(FmgrHookEventType event, Oid function);
 // For the built-in functions whose first argument is a large object.
 Datum RefuseClosedLargeObject(FunctionCallInfo call, PGFunction stock);
 

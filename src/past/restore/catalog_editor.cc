@@ -191,9 +191,19 @@ Result<> WriteGrants(Connection& session, const std::map<ObjectId, Privileges>& 
     batches[{id.kind, row}].push_back(id.oid);
     TRY(WriteColumnGrants(session, id.oid, object, found->second));
   }
-  for (const auto& [edit, oids] : batches)
-    TRY(Update(session, CatalogOf(edit.first).name, fmt::format("oid = ANY ('{{{}}}')", fmt::join(oids, ",")),
-               edit.second));
+  for (const auto& [edit, oids] : batches) {
+    const auto& [kind, row] = edit;
+    const std::string any = fmt::format("ANY ('{{{}}}')", fmt::join(oids, ","));
+    // pg_stats shows the samples of an index's expressions to the index's owner.
+    if (kind == ObjectId::kRelation) {
+      TRY(Update(
+          session, "pg_class",
+          fmt::format("relowner <> {} AND oid IN (SELECT indexrelid FROM pg_index WHERE indrelid = {})",
+                      row.at("relowner"), any),
+          {{"relowner", row.at("relowner")}}));
+    }
+    TRY(Update(session, CatalogOf(kind).name, "oid = " + any, row));
+  }
   return {};
 }
 

@@ -44,6 +44,16 @@ _LEAKS = {
         _RAISE,
         "(SELECT a_@(1))",
     ),
+    "estimate": (  # The join is known to be empty, so only the planner calls the operator.
+        """CREATE FUNCTION f_@(text, text) RETURNS bool LANGUAGE sql SECURITY DEFINER
+            AS $$ SELECT set_config('app.seen', note, false) = '' FROM public.t_@ WHERE level = 3 $$;
+        CREATE OPERATOR === (function = f_@, leftarg = text, rightarg = text, restrict = eqsel);
+        ALTER FUNCTION f_@ STABLE; CREATE TABLE o_@ AS SELECT 'a'::text kind FROM generate_series(1, 9);
+        ANALYZE o_@; GRANT SELECT ON o_@ TO ann""",
+        _RAISE,
+        """(SELECT current_setting('app.seen', true) WHERE NOT EXISTS (
+            SELECT FROM o_@, (SELECT FROM o_@ WHERE false OFFSET 0) e WHERE kind === 'a'))""",
+    ),
     "grouped": _view("SELECT max(note) FROM t_@ GROUP BY id HAVING max(level) < 9", _WITHDRAW),
     "distinct": _view("SELECT DISTINCT ON (id) note FROM t_@ ORDER BY id, at DESC", _WITHDRAW),
     "latest": _view("SELECT note FROM t_@ ORDER BY at DESC LIMIT 1", _WITHDRAW),
@@ -133,6 +143,11 @@ _LEAKS = {
         "DROP TABLE t_@",
         "(SELECT histogram_bounds::text FROM pg_stats WHERE tablename = 't_@')",
     ),
+    "former_owner": (
+        "CREATE INDEX i_@ ON t_@ (upper(note)); ALTER TABLE t_@ OWNER TO ann; ANALYZE t_@",
+        "ALTER TABLE t_@ OWNER TO postgres",
+        "(SELECT histogram_bounds::text FROM pg_stats WHERE tablename = 'i_@')",
+    ),
     "in_c": (
         "GRANT EXECUTE ON FUNCTION pg_visibility_map(regclass) TO ann",
         "DROP TABLE t_@",
@@ -167,6 +182,28 @@ def test_the_past_shows_nothing_that_the_plant_has_since_hidden(start_lab):
             wait_for_answer(True, past, f"SELECT count(*) > 0 FROM v_{name}")
         for name in "f_dropped()", "v_grouped", "t_own_row", "v_stored", "t_sample":
             assert f"public.{name}" in past.log()
+
+
+_DEFINERS = """
+CREATE FUNCTION part() RETURNS int SECURITY DEFINER RETURN 1;
+CREATE FUNCTION whole() RETURNS int SECURITY DEFINER RETURN part() + part();
+CREATE FUNCTION greet() RETURNS event_trigger SECURITY DEFINER LANGUAGE plpgsql
+    AS 'BEGIN PERFORM public.part(); END';
+DO $$ BEGIN
+    IF current_setting('server_version_num')::int >= 170000 THEN
+        EXECUTE 'CREATE EVENT TRIGGER greet ON login EXECUTE FUNCTION greet()';
+    END IF;
+END $$"""
+
+
+@pytest.mark.three_versions
+def test_an_allowed_function_and_a_login_trigger_have_their_owners_rights(start_lab):
+    h = start_lab(lambda h: h.primary.sql(_DEFINERS), config=KEEPS_PAST).historian
+    then = wait_until_kept(h)
+    h.sync()
+    with restore(h, then, "--allow=public.whole()") as past:
+        wait_for_answer(2, past, "SELECT whole()")
+        assert answer(past, "SELECT part()") == "denied"
 
 
 def test_row_security_leaves_a_small_table_open_until_one_of_its_rows_changes(start_lab):
