@@ -188,7 +188,8 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [History in SQL](history-in-sql.md)
 - [History and rewritten columns](history-and-rewritten-columns.md)
 - [The past through a hub](the-past-through-a-hub.md)
-- [A vault waits for repair after a fork](a-vault-waits-for-repair-after-a-fork.md)
+- [A vault waits for repair after a fork](a-vault-waits-for-repair-after-a-fork.md). *Partly superseded:* an ended period now takes [WAL that comes late](wal-that-comes-late.md).
+- [WAL that comes late](wal-that-comes-late.md)
 
 ## Running a site
 
