@@ -500,3 +500,69 @@ A site of 14 historians with a hub takes 40 commands, apart from the link and th
 
 pytest --full -s tests/e2e/postgres/test_pg_rebuilt_plant.py -k pg18-20
     pytest --full -s -m long tests/e2e/sites/test_site_guides.py
+
+## The hub, before 0.6.0
+
+`scripts/bench-everyday` times 26 everyday queries over 4 historians of a million readings. The *floor* is the plant's own form of a query, sent to all mirrors at once, and `postgres_fdw` gets that form under a hand-written `UNION ALL`.
+These are from three runs on PostgreSQL 15, on 32 cores with a load average of 80 to 175.
+
+| Case | Target | Hub | 0.5.1 |
+|---|---|---|---|
+| The 26, as a geometric mean of the ratio to the floor | 1.5 | 1.47 to 1.48 | 24 |
+| The worst of them, which is now an extract of 574,000 rows | 3 | **4.3 to 5.7** | 3,700 to 4,500 |
+| Speed beside `postgres_fdw`, by geometric mean | 6 | **4.8** to 6.4 | 0.3 to 0.4 |
+| A point look-up, in ms. `postgres_fdw` takes 0.7 to 1.0 | 1.3 | 0.8 to 1.1 | 1.1 to 1.4 |
+
+[The journal](pushdown-by-one-rule.md#the-26-queries) has each query. The figures below are from `scripts/bench-hub`, before joins ran on the mirrors.
+
+The hub and `postgres_fdw` under `UNION ALL` took turns on one overloaded machine of 32 cores. It ran 14 historians of 100,000 readings, and listed each several times to make 200.
+Times are in ms. They are the median, and in brackets the worst, of 21 runs, or of 3 to 5 for faults, first queries and slow cases.
+
+| Case | Historians | Target | Hub | `postgres_fdw` |
+|---|---|---|---|---|
+| A point look-up | 14 | 1.7 | 1.5 (2.1) | 1.7 |
+| Top 20, which takes each mirror 51.6 | 14 | 60 | 60.0 (65) | 745 |
+| | 200 | 80 | **85** (106) | 10,507 |
+| An aggregate of the same cost | 14 | 60 | **63** (72) | 68 |
+| | 200 | 80 | **90** (102) | 277 |
+| A join with a local table | 14 | 60 | 24 (41) | 3,018 |
+| | 200 | 588 | 284 (339) | Not run |
+| A session's first query | 14 | 150 | 68 (87) | 338 |
+| | 200 | 1,000 | 319 (508) | 4,522 |
+| A query after its mirror was killed | 14 | 100 | 17 (21) | Not run |
+| The same, but frozen | 14 | 3,000 | 2,750 (2,755) | Not run |
+| Queries of 0.5 s that fail while all plants vacuum | 14 | Under 1% | 0 of 120 | 36 of 120 |
+| p99 with 2,000 sessions, of which 100 query every 5 s | 14 | 2,000 | 120 | Not run |
+
+The join's target is twice the hub's time with the join's keys written into the query. That form takes `postgres_fdw` 54 and 722 ms.
+
+scripts/bench-queries --dir /dev/shm/queries
+    scripts/bench-everyday --beside PROGRAM_OF_0.5.1 --fdw --tags 200
+    scripts/bench-hub --hub-bin /usr/lib/postgresql/18/bin
+
+The hub's machine had a load average of about 70. [The journal](a-wrapper-for-all-historians.md#why-an-aggregate-of-200-misses-80-ms-here) traces its misses to waiting for a core.
+
+## History, before 0.6.0
+
+`pgdiode history pack` packed 5.1 million of the lab's readings on two cores of an idle machine at 470,000, 426,000 and 508,000 a second, with the restore included. The target is 300,000.
+Each took 5.3 bytes, against a target of 6.
+
+The rest was measured at a load average of about 100 on 32 cores. There it packed 340,000, 340,000 and 218,000 a second, and the mirror's p99 lag was 25, 286 and 319 ms meanwhile, against 16, 254 and 245 ms just afterwards.
+The queries read a year of 150 tags: 7.9 million rows, or 25 MB of files. Each figure is the range of three runs on the mirror, in ms.
+
+| Query | Plain, indexed rows | History | Target |
+|---|---|---|---|
+| One tag's year, by day | 85 to 108 | 143 to 208 | No slower: **missed** |
+| The same, by a join on its name | 77 to 116 | 139 to 202 | |
+| One tag's year, with nothing cached | 748 to 1,114 | 337 to 543 | Ten times as fast: **missed** |
+| All rows, by tag | 1,324 to 1,416 | 1,065 to 1,151 | Twice as fast: **missed** |
+| The same, with two parallel workers | 481 to 513 | 428 to 483 | |
+| Planning and reading one day of seven years' files | 0.2 to 0.4 | 1.3 to 1.7 | 50 |
+
+For aggregates over years, [read the files](../docs/history.md#read-the-files) with DuckDB.
+
+scripts/bench-history packing --dir /var/tmp/history --megabytes 400
+    scripts/bench-history queries --dir /var/tmp/history --tags 150
+
+The first packs a whole table as a first start does, in days of a minute, while the plant writes 1 MB of WAL a second.
+In the second the plant keeps a whole year, so each query runs with history off and on in turn, and must give the same rows. The last 28 days come from the table either way.
