@@ -374,7 +374,7 @@ Real plants add about 1 MB each. At 397 MB/s and with no burst, an earlier build
 
 Past its capacity, the sender delays its busiest historians most, and catches up by itself. With logins and 60% of its CPU stolen for 6 s, the median historian's p99 was 0.6 s and the busiest's 5.4 s.
 
-scripts/bench-crowd --dir /dev/shm/lab --cores 0-7/8/9-12/13-15 --seconds 12 --seed 6702
+    scripts/bench-crowd --dir /dev/shm/lab --cores 0-7/8/9-12/13-15 --seconds 12 --seed 6702
 
 Add `--survey-ms 50` with `--steal 25` or `--flood 50`, or else `--historians 1 --wal-mb-s 50 --link-mbit 800 --spool-mb 2048`. The machine was an AMD EPYC, and another of these ran on its other 16 cores.
 *Before* is b3344104, with today's `tools/crowd/survey_cost.cc`. It counts the mapped recording as its own memory, and so trims its heap far more often than a real sender would.
@@ -393,7 +393,7 @@ A sender that eight such historians shared took 6.1, 6.3 and 6.2 for each. A pla
 
 The target of 5 for the sender, the receiver and the mirror together is missed. [The journal](a-quiet-receiver-and-mirror.md) says where the rest goes.
 
-scripts/lab up --dir DIR --receivers 1 --mirrors 1 --buffers-mb 16 --spool-mb 256
+    scripts/lab up --dir DIR --receivers 1 --mirrors 1 --buffers-mb 16 --spool-mb 256
     scripts/bench-quiet --dir DIR --dir DIR_OF_0.5.1 --threads
 
 The two labs ran side by side, from 45 s after their start, for three runs of 20 s. The load average was about 100 on 32 cores.
@@ -424,7 +424,7 @@ Nearby, each release had three receivers and a mirror behind one sender, at the 
 | p50 when each receiver loses 3% more, one is killed and another frozen | 33, 43, 26 | 36, 44, 25 |
 | p99 then | **971, 1,341**, 810 | 772, 1,167, 828 |
 
-scripts/bench-far --line-mbit 132 --seconds 40 --seed 5
+    scripts/bench-far --line-mbit 132 --seconds 40 --seed 5
 
 The far mirrors follow one receiver with no fibre, which follows the first site's three. With `--direct`, each fetches across the line itself.
 The other cases are those of `tests/e2e/shipping/test_far_apart.py`, at the sizes and distances that the table gives.
@@ -439,7 +439,7 @@ The other cases are those of `tests/e2e/shipping/test_far_apart.py`, at the size
 | `pgdiode export --copy` | 80% of `dd` | **229, 368, 367** |
 | `pgdiode import` | 80% of `dd` | **304, 290, 282** |
 
-scripts/bench-copies --dir /var/tmp/lab --disk /var/tmp/disk --noise --megabytes 1000
+    scripts/bench-copies --dir /var/tmp/lab --disk /var/tmp/disk --noise --megabytes 1000
 
 An export's time includes its checkpoint and the wait for its WAL. `copy.max_mb_per_s` was 1,024, which is itself below the target on this disk.
 
@@ -483,7 +483,7 @@ The two slower first answers also waited for an earlier server's files to be rem
 The worst moment's plant reached only 23 MB/s, and made a checkpoint every 2.2 GB. A snapshot starts at a checkpoint's start, and serves only moments after its end. So the worst moment replays about two checkpoints' WAL, or `past.snapshot_wal_gb` and one checkpoint's if that is more.
 A snapshot took about 40 MB, and 5% of the WAL since the last. So by extrapolation, one every 2 GB makes a vault a tenth larger than one every 20 GB. That costs nothing below 2 MB/s of WAL, where the 15 minutes come first.
 
-scripts/bench-past --parts size
+    scripts/bench-past --parts size
     scripts/bench-past --parts restore
     scripts/bench-past --parts lag
     scripts/bench-moments --dir /var/tmp/lab --parts routes sessions first worst
@@ -536,7 +536,7 @@ Times are in ms. They are the median, and in brackets the worst, of 21 runs, or 
 
 The join's target is twice the hub's time with the join's keys written into the query. That form takes `postgres_fdw` 54 and 722 ms.
 
-scripts/bench-queries --dir /dev/shm/queries
+    scripts/bench-queries --dir /dev/shm/queries
     scripts/bench-everyday --beside PROGRAM_OF_0.5.1 --fdw --tags 200
     scripts/bench-hub --hub-bin /usr/lib/postgresql/18/bin
 
@@ -561,7 +561,7 @@ The queries read a year of 150 tags: 7.9 million rows, or 25 MB of files. Each f
 
 For aggregates over years, [read the files](../docs/history.md#read-the-files) with DuckDB.
 
-scripts/bench-history packing --dir /var/tmp/history --megabytes 400
+    scripts/bench-history packing --dir /var/tmp/history --megabytes 400
     scripts/bench-history queries --dir /var/tmp/history --tags 150
 
 The first packs a whole table as a first start does, in days of a minute, while the plant writes 1 MB of WAL a second.
