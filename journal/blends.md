@@ -130,7 +130,7 @@ One more tap, at 7.7 days, would give 96 hours with room on the link, but 62 wit
 They share the fourth strand, so they take no more of the link. The cost is that a receiver needs a longer log to use that strand, though never more than 5/8 of the sender's quota.
 
 A simulated outage of 72 hours had not ended in two hours of CPU, and we suspected that repair's work grew faster than the outage. Outages of 600 and 2,400 s took 1.9 and 6.3 s, so at first it does not.
-The default run slows the link 5,000 times, which makes segments tiny, and the simulator's own check of the quota visited every file five times a second. After 2.5 minutes that was a third of the profile, and growing. It is now left out where the quota cannot be reached.
+The default run slows the link 5,000 times, which makes segments tiny, and the simulator's own check of the quota visited every file five times a second. After 2.5 minutes that was a third of the profile, and growing. It is now left out where the quota cannot be reached. Even so, that run had not ended after 31 minutes of CPU, so 72 hours at the peak's ratio of log to link have no result.
 A quiet site needs no slowing. With 2 kB/s on 10 Mbit/s and under an hour of log before the cut, 72 hours healed in 144,424 s, or 0.56 of their length. That was one seed, on the code before the change below.
 
 ## A short cut after a bulk load

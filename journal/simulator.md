@@ -187,3 +187,17 @@ A batch of 100 seeds once failed and named none. A rare path had never run, and 
 Seeds 542006296 and 542008135 ended in a needless halt, as at `b387502d`. Full receivers had evicted WAL that the mirrors needed, and that the checker held to be repairable.
 In both, a sender that was restored with the plant ships again from below the mirrors' position, with a backlog, and the mirrors halted on a gap before it reached them.
 The checker was right. Receivers refuse evicted WAL by run, but a mirror took the floor of its own run for that of the new run too. It now counts only below where the present run begins, unless the mirror cannot use that run.
+
+## Fresh seeds for 0.6.0
+
+Four of 3,000 fresh seeds failed, and one of the next 2,000. All five involved a backfill.
+
+| Seed | Fault | Cure |
+|---|---|---|
+| 9100422 | The scout met a backfill where no commit proved the joint, and never tried that run again | It tries again further on |
+| 9102510, and later 9400489 | The live run claims WAL that it has evicted while a backfill holds it. A mirror that could not use the backfill waited for ever | That claim does not count for such a mirror |
+| 9100149, 9301557 | The checker took a joint in a backfill's first segment for provable, with no commit before it there | The checker knows that limit |
+| 9101212 | A backfill ends at a commit, and the idle model made none, though a real sender makes one each second | The model commits once, if a backfill still waits after 3.5 minutes |
+
+Two of the next 12,000 are still open, and both fail without these changes too. Neither shows a wrong row. In 9407686 the mirror proves the same WAL again and again, and stays closed.
+In 9410538 it builds from one copy each minute, halts at the same gap each time, and no newer copy comes.
