@@ -1,4 +1,4 @@
-// What went into version-1.history, and must come out.
+// What went into the fixtures *.history, and must come out.
 #pragma once
 
 #include "past/history/shelf.h"
@@ -46,6 +46,21 @@ inline std::array<TableIdentity, 2> Tables() {
             {"tag", "ts"},
             {{1, "tag", 23}, {3, "ts", 1184}, {5, "quality", 21, -1, Older::kValue, "192"}}},
            {16'500, {2, 1}, {"tag", "ts"}, {{1, "ts", 1184}, {2, "tag", 20}, {3, "grade", 21}}}}};
+}
+
+// Before and after one statement has rewritten its last three columns.
+inline TableIdentity AlteredTable(bool after) {
+  const uint64_t first = uint64_t{16'400} << 32 | 750;
+  const uint64_t version = first + (after ? 1 : 0);
+  return {16'400,
+          {1, 3},
+          {"tag", "ts"},
+          {{1, "tag", 23, -1, Older::kNull, "", first},
+           {3, "ts", 1184, -1, Older::kUnknown, "", first},
+           {9, "kv", 1700, after ? 786'439 : 393'222, Older::kNull, "", version},
+           {10, "amps", after ? 701U : 700U, -1, Older::kNull, "", version},
+           {11, "value", 701, -1, Older::kNull, "", version}},
+          {16'410, after ? 16'420U : 16'410U}};
 }
 
 }  // namespace pgdiode::history::sample

@@ -21,17 +21,22 @@ void ExpectSampleRows(const Path& path, Micros day, int64_t rows) {
   }
 }
 
-TEST(HistoryFormat, Version1OpensWhole) {
+Config Unpack(const char* fixture) {
   const Path scratch = EmptyDirectory();
-  const Config config{scratch / "history", scratch / "heads"};
+  Config config{scratch / "history", scratch / "heads"};
   const auto lock = LockToWrite(config.directory).value();
   const Path records = config.directory / kRecords / "readings";
   create_directory(records);
-  const std::string packed = RealDisk().ReadFile(Path(PGDIODE_FIXTURES) / "version-1.history").value();
+  const std::string packed = RealDisk().ReadFile(Path(PGDIODE_FIXTURES) / fixture).value();
   for (ByteReader in(AsBytes(packed)); in.ok() && !in.rest().empty();) {
     const std::string name(AsText(in.Sized()));
-    ASSERT_TRUE(RealDisk().ReplaceFile(records / name, AsText(in.Sized())));
+    EXPECT_TRUE(RealDisk().ReplaceFile(records / name, AsText(in.Sized())));
   }
+  return config;
+}
+
+TEST(HistoryFormat, Version1OpensWhole) {
+  const Config config = Unpack("version-1.history");
   const Shelf shelf = Shelf::Open(config, "readings").value();
   const List& list = shelf.list();
   EXPECT_TRUE(list.CheckFits(sample::Readings()));
@@ -61,6 +66,27 @@ TEST(HistoryFormat, Version1OpensWhole) {
               ElementsAre(FieldsAre("tag", 0, Older::kNull), FieldsAre("ts", 1, Older::kNull),
                           FieldsAre("quality", 2, Older::kValue), FieldsAre("ts", 1, Older::kNull),
                           FieldsAre("tag", 0, Older::kNull), FieldsAre("grade", 5, Older::kUnknown)));
+}
+
+TEST(HistoryFormat, RewritesAndTheirDecisionsOpen) {
+  const Config config = Unpack("rewritten.history");
+  const Shelf shelf = Shelf::Open(config, "readings").value();
+  const List& list = shelf.list();
+  EXPECT_THAT(Verify(config.directory, "readings", list, [](uint64_t) {}), ElementsAre());
+  EXPECT_TRUE(HasIndexOf(config.directory, "readings", list));
+  EXPECT_EQ(list.table(), sample::AlteredTable(true));
+
+  const Micros seen = sample::kFirstDay + 2 * kDay;
+  ASSERT_THAT(list.rewrites(),
+              ElementsAre(FieldsAre(2, seen, FieldsAre(1700, 393'222), FieldsAre(1700, 786'439),
+                                    "old * length('é') * 1000"),
+                          FieldsAre(3, seen, FieldsAre(700, -1), FieldsAre(701, -1), ""),
+                          FieldsAre(4, seen, FieldsAre(701, -1), FieldsAre(701, -1), std::nullopt)));
+  EXPECT_THAT(list.UnsettledRewrites(), ElementsAre(2));
+  const TableColumn& undecided = list.ColumnOf(list.rewrites()[2])->column;
+  EXPECT_EQ(undecided, sample::AlteredTable(true).columns[4]);
+  EXPECT_EQ(list.slices().at(sample::kFirstDay).files.at(0).rewrites, 0);
+  EXPECT_EQ(list.slices().at(sample::kFirstDay + kDay).files.at(0).rewrites, 3);
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
 // Writes tests/formats/version-N.history: the list and the files of a small history, each as its name and its
-// content, both sized.
+// content, both sized. With --rewritten, it writes one like rewritten.history.
 #include "tests/formats/history_sample.h"
 
 namespace pgdiode::history {
@@ -30,18 +30,50 @@ Result<> Make(const Path& directory) {
   return shelf.Expire(sample::kFirstDay + kDay);
 }
 
+// A day is read before three columns are rewritten, and one after. The first column is kept and then
+// converted, the second is kept, and the third awaits its decision.
+Result<> MakeRewritten(const Path& directory) {
+  const auto lock = TRY(LockToWrite(directory));
+  Shelf shelf = TRY(Shelf::Open({directory, directory / "heads"}, "readings"));
+  TRY(shelf.Begin(sample::Readings()));
+  const std::vector<parquet::Field> fields = sample::Fields();
+  for (int day = 0; day < 2; ++day) {
+    const Micros from = sample::kFirstDay + day * kDay;
+    const Moment moment{1, 0x1000U + day, from + kDay};
+    const TableIdentity table = sample::AlteredTable(day == 1);
+    std::vector<Rewrite> rewrites;
+    for (uint32_t id = 2; day == 1 && id < table.columns.size(); ++id) {
+      const TableColumn before = sample::AlteredTable(false).columns[id];
+      const TableColumn& after = table.columns[id];
+      rewrites.push_back({id, moment.time, {before.type, before.typmod}, {after.type, after.typmod}});
+    }
+    TRY(shelf.Put(table, rewrites));
+    const auto draft = TRY(shelf.files().Begin(fields, {0, 1}));
+    for (int64_t row = 0; row < 3; ++row) TRY(draft->Add(sample::Row(from, row)));
+    RowFile file = TRY(draft->Finish());
+    file.table = table.oid;
+    file.rewrites = shelf.list().rewrites().size();
+    TRY(shelf.Put(Slice{from, from + kDay, true, moment, "3:0", "", {file}}));
+    TRY(shelf.Put(Step{moment, from + kDay, from + kDay, table}));
+  }
+  TRY(shelf.Decide(0, ""));
+  TRY(shelf.Decide(1, ""));
+  return shelf.Decide(0, "old * length('é') * 1000");
+}
+
 }  // namespace
 }  // namespace pgdiode::history
 
 int main(int argc, char** argv) {
   using namespace pgdiode;
-  if (argc != 2 || RealDisk().Exists(argv[1])) {
-    fmt::print(stderr, "usage: make_history_fixture NEW_FILE\n");
+  const bool rewritten = argc == 3 && std::string_view(argv[2]) == "--rewritten";
+  if ((argc != 2 && !rewritten) || RealDisk().Exists(argv[1])) {
+    fmt::print(stderr, "usage: make_history_fixture NEW_FILE [--rewritten]\n");
     return 2;
   }
   const Path work = std::string(argv[1]) + ".work";
   const Path records = work / history::kRecords / "readings";
-  CHECK(history::Make(work));
+  CHECK(rewritten ? history::MakeRewritten(work) : history::Make(work));
   const std::vector<std::string> names = RealDisk().List(records).value();
   Bytes bytes;
   for (const std::string& name : names) {
