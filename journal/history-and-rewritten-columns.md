@@ -22,8 +22,25 @@ None of the losers was built, so their outcomes are reasoned.
 The operator settles with the expression, which the scan applies to older files. Only keeping them would have left the units mixed, and rewriting the files would break the rule that a file never changes.
 A factor and an offset would have been less code, but `* 0.001` and `/ 1000` differ in a float's last digit.
 
+## What a trial found
+
+A trial compared each answer with a twin. The first build had these faults, and the seeded test now has each.
+
+| The plant or the operator did | Outcome | Cure |
+|---|---|---|
+| `USING nullif(ok, false)` | A count of 130 for 90, since a null and a zero had one hash | They differ, though neither proves likeness |
+| Swapped the values of a second key | Rows under the wrong key | Each key is paired with the other columns |
+| Settled a second rewrite before the keeper had seen it | It replaced the first decision: -24 for -24,000, beyond repair once the second was listed | A decision is replaced only by its number |
+| `--using 'CASE abs(old) WHEN -old THEN ...'` | Rows were missing, since `old` and the `CASE` shared one placeholder | `old` is a domain's placeholder |
+| A date in the expression | A count of 85 for 9, under a reader's `DateStyle` | Constants are read under fixed settings |
+| Narrowed a `numeric` as it rescaled it | The comparison overflowed, and the table was never packed again | Only a passing error stops the packing |
+| `VACUUM FULL` after adding a column with `DEFAULT 0` | A false alarm | That default counts as a zero |
+
 ## What remains
 
+- A hub does not know where each mirror's history begins. A mirror that began a day after its sibling gave a short answer. The operator must expire the earlier days there.
+- One `NaN` makes the numerics of its whole batch of days text. Two machines with other batches then had other digests for the same 160 rows. Halving such a batch should cure it, and was not built.
+- A column that awaits a decision cannot be compared, so it may be listed again at the table's next rewrite.
 - An `UPDATE` that rescales old rows is unseen in closed days, as any `UPDATE` is.
 - An expression that changes no row of the compared days, as for a tag that has been silent, passes for a widening.
 - A closed day that the plant has updated makes a later plain widening look like a rewrite. So does a column that has been null or zero of late, but not always. The operator then gives `--keep`.

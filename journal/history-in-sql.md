@@ -81,8 +81,7 @@ The keeper's invariants were then broken one at a time, under the test of days i
 | | Corrected rows are not kept | **A slice's files had fewer rows than its draft** |
 | The vault keeps what the keeper needs, or the status warns | The keeper does not hold the vault | It survived a vault of under a second, since only a later copy lets moments expire. Now **one is sent**, and days were disputed |
 | | No warning | **The test waits for it**, and the run was stopped after seven minutes |
-
-**It also damages an index now**, for the rule that an unreadable list is an error. That rule was not broken on purpose.
+| An unreadable list is an error | A table whose index is damaged counts as not kept | **An index is cut short**, and a query was answered that must fail |
 
 ## Wrong guesses
 

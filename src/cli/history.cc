@@ -1,5 +1,7 @@
 #include "cli/history.h"
 
+#include <fmt/ranges.h>
+
 #include <fstream>
 
 #include "base/units.h"
@@ -27,6 +29,7 @@ struct Options {
   std::string until;
   std::string column;
   std::string expression;
+  std::optional<size_t> rewrite;
   Path other;
   bool all = false;
   bool keep = false;
@@ -86,6 +89,10 @@ std::string Describe(const Slice& slice) {
   return text;
 }
 
+std::string SeenAt(const history::Rewrite& rewrite) {
+  return NameOfTime(rewrite.seen - rewrite.seen % 1'000'000);
+}
+
 Result<> ListHistory(const Options& options) {
   const Path directory = TRY(DirectoryOf(options));
   bool awaited = false;
@@ -108,7 +115,7 @@ Result<> ListHistory(const Options& options) {
       awaited = true;
       const history::Rewrite& rewrite = list.rewrites()[number];
       fmt::print("  column {}. REWRITTEN: the days that were read before {} may have other values\n",
-                 list.ColumnOf(rewrite)->column.name, NameOfTime(rewrite.seen - rewrite.seen % 1'000'000));
+                 list.ColumnOf(rewrite)->column.name, SeenAt(rewrite));
     }
   }
   if (awaited) fmt::print("Decide on those with `pgdiode history settle`.\n");
@@ -230,20 +237,34 @@ Result<> Change(const Options& options, const std::function<Result<std::string>(
   return changed ? Result<>() : Fail("there was nothing to do", "see `pgdiode history list`");
 }
 
-// It decides on the column's first rewrite that has no decision, or else anew on its last.
+// It decides on the column's first rewrite that has no decision, or on the one that the operator names. The
+// keeper may have yet to see the one that is meant, so no decision is replaced unasked.
 Result<std::string> SettleColumn(const Options& options, history::Shelf& shelf) {
   const List& list = shelf.list();
   const std::vector<size_t> unsettled = list.UnsettledRewrites();
   std::optional<size_t> chosen;
-  for (size_t number = 0; number < list.rewrites().size(); ++number) {
-    const List::KnownColumn* const known = list.ColumnOf(list.rewrites()[number]);
+  std::vector<std::string> decided;
+  for (size_t number = 0; number < list.rewrites().size() && !chosen; ++number) {
+    const history::Rewrite& rewrite = list.rewrites()[number];
+    const List::KnownColumn* const known = list.ColumnOf(rewrite);
     if (known == nullptr || known->column.name != options.column) continue;
     if (!options.keep &&
         known->column.attnum == list.table().value_or(history::TableIdentity()).attnums.back())
       return Fail("its days are cut by that column",
                   "give --keep, or keep the table anew under another name");
-    chosen = number;
-    if (std::ranges::count(unsettled, number) > 0) break;
+    if (options.rewrite ? number == options.rewrite : std::ranges::count(unsettled, number) > 0)
+      chosen = number;
+    if (rewrite.expression) {
+      decided.push_back(fmt::format("--rewrite {} ({}, seen at {})", number,
+                                    rewrite.expression->empty() ? "kept" : *rewrite.expression,
+                                    SeenAt(rewrite)));
+    }
+  }
+  if (!chosen && !decided.empty()) {
+    return Fail(
+        "that column has no such rewrite to settle",
+        fmt::format("for a new one, run `pgdiode history pack --now` first. To replace a decision, add {}",
+                    fmt::join(decided, " or ")));
   }
   if (!chosen) return "";
   TRY(shelf.Decide(*chosen, options.expression));
@@ -357,6 +378,9 @@ Action DeclareHistory(CLI::App& app) {
   settle->add_option("--to", options->until, "The last day, if there are several")
       ->type_name("DATE")
       ->needs(day);
+  settle->add_option("--rewrite", options->rewrite, "The column's rewrite whose decision is to be replaced")
+      ->type_name("NUMBER")
+      ->needs(column);
   CLI::Option_group* decision = settle->add_option_group("Decision");
   decision->add_flag("--keep", options->keep,
                      "Those rows belong to history, or that column's older values are right");

@@ -56,10 +56,11 @@ std::string IndexOf(const List& list) {
   std::string rest;
   for (const auto& [oid, id, column] : list.columns()) {
     constexpr size_t kText = sizeof HistoryIndex::Column().value;
+    const bool places_rows = oid == table.oid && std::ranges::count(table.attnums, column.attnum) > 0;
     Append(rest, HistoryIndex::Column{oid, column.attnum, id,
                                       column.value.size() < kText ? column.older : Older::kUnknown,
-                                      column.type, column.typmod, column.version, Padded<kText>(column.name),
-                                      Padded<kText>(column.value)});
+                                      column.type, column.typmod, places_rows ? 1U : 0U, column.version,
+                                      Padded<kText>(column.name), Padded<kText>(column.value)});
   }
   for (size_t number = 0; const auto& [id, seen, before, after, expression] : list.rewrites()) {
     using enum HistoryIndex::Rewrite::Decision;

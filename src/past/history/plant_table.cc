@@ -335,7 +335,12 @@ Result<> PlantTable::NoteFilledColumns(const List& list) {
 }
 
 Result<std::vector<Rewrite>> PlantTable::FindRewrites(const List& list, Micros now) {
-  constexpr std::string_view kFilesCannotTell = "55000";
+  // Any other error would come again, as for an old value that today's type cannot hold, and stop the packing
+  // for good.
+  const auto may_pass = [](const Error& error) {
+    constexpr std::array<std::string_view, 5> kClasses{"", "08", "53", "57", "58"};
+    return std::ranges::count(kClasses, error.code.substr(0, 2)) > 0;
+  };
   std::vector<Rewrite> rewrites;
   const TableIdentity last = list.table().value_or(TableIdentity());
   for (const List::KnownColumn& known : list.columns()) {
@@ -349,7 +354,7 @@ Result<std::vector<Rewrite>> PlantTable::FindRewrites(const List& list, Micros n
     const Result<std::string> rewritten =
         session_->QueryValue("SELECT set_config('pgdiode.history_rewritten', $1, true)",
                              {fmt::format("{} {}", identity_.oid, after->attnum)});
-    if (!rewritten && rewritten.error().code != kFilesCannotTell) return Fail(rewritten.error());
+    if (!rewritten && may_pass(rewritten.error())) return Fail(rewritten.error());
     if (rewritten != "no")
       rewrites.push_back({known.id, now, {before->type, before->typmod}, {after->type, after->typmod}});
   }

@@ -57,14 +57,19 @@ class ValueHasher {
     fmgr_info(output, &output_);
   }
 
-  // 0 for a null or a zero, which most expressions leave as it is.
+  // Most expressions leave a null or a zero as it is, so those two prove no likeness.
+  static constexpr uint64 kNull = 0;
+  static constexpr uint64 kTelling = 1;  // The bit that all other values have.
+
   uint64 Of(NullableDatum value) {
-    if (value.isnull) return 0;
+    if (value.isnull) return kNull;
     std::string_view bytes(As<char>(&value.value), by_value_ ? length_ : 0);
     if (!by_value_) bytes = OutputFunctionCall(&output_, value.value);
-    if (bytes.find_first_not_of(by_value_ ? std::string_view("\0", 1) : "0.") == std::string_view::npos)
-      return 0;
-    return hash_bytes_extended(As<unsigned char>(bytes.data()), static_cast<int>(bytes.size()), 0) | 1;
+    const bool is_zero =
+        bytes.find_first_not_of(by_value_ ? std::string_view("\0", 1) : "0.") == std::string_view::npos;
+    const uint64 hash =
+        hash_bytes_extended(As<unsigned char>(bytes.data()), static_cast<int>(bytes.size()), 0);
+    return hash << 2 | 2 | (is_zero ? 0 : kTelling);
   }
 
  private:
@@ -83,7 +88,8 @@ class Difference {
     const std::array both{own, other};
     const uint64 hash = hash_bytes_extended(As<unsigned char>(both.data()), sizeof both, 0);
     Bucket& bucket = buckets_[hash % buckets_.size()];
-    bucket = {bucket.rows + sign, bucket.sum + sign * hash, bucket.telling || own != 0};
+    bucket = {bucket.rows + sign, bucket.sum + sign * hash,
+              bucket.telling || (own & ValueHasher::kTelling) != 0};
   }
 
   Likeness Judge() const {
@@ -145,19 +151,24 @@ class SliceComparison {
     Difference paired;  // With the first part.
   };
 
-  // The column is paired with its row's key and time, and either of those with all others, so that a swap
+  // The column is paired with its row's keys and time, and each of those with all others, so that a swap
   // shows.
   void ChooseColumns() {
-    const auto places_rows = [&](AttrNumber column) { return column == table_.key || column == table_.time; };
+    const auto places_rows = [&](AttrNumber column) { return table_.Follow(column)->places_rows != 0; };
     List* chosen = list_make1_int(column_);
     for (const HistoryIndex::Column& known : table_.index().columns()) {
       if (known.table != table_.index().table) continue;
       const AttrNumber other = table_.Successor(static_cast<AttrNumber>(known.attnum));
       const Oid type = get_atttype(table_.relid, other);
       if (type == InvalidOid || !(places_rows(column_) || places_rows(other))) continue;
+      // One that needs a cast or a conversion could fail, and so put this one in doubt.
+      int32 typmod =
+          As<FormData_pg_attribute>(GETSTRUCT(SearchSysCacheCopyAttNum(table_.relid, other)))->atttypmod;
+      const Oid base = getBaseTypeAndTypmod(type, &typmod);
       if (const parquet::Field* const field = file_.FieldOf(other);
-          field != nullptr && field->type_oid == getBaseType(type) &&
-          (field->type != parquet::Type::kText || (other == table_.key && GetDatabaseEncoding() == PG_UTF8)))
+          field != nullptr && field->type_oid == base && (typmod < 0 || field->typmod == typmod) &&
+          !table_.Converts(file_.entry(), other) &&
+          (field->type != parquet::Type::kText || (places_rows(other) && GetDatabaseEncoding() == PG_UTF8)))
         chosen = list_append_unique_int(chosen, other);
     }
     parts_ = Allocate<Part>(list_length(chosen));
@@ -224,7 +235,12 @@ bool HasValues(const Table& table, AttrNumber column, const Entry& entry, OpenFi
   if (entry.kind > Entry::Kind::kAdded) return true;
   file.Open(entry, {});
   const parquet::Field* const field = file.FieldOf(column);
-  if (field == nullptr) return table.Follow(column)->older == HistoryIndex::Column::Older::kValue;
+  if (field == nullptr) {
+    const HistoryIndex::Column& known = *table.Follow(column);
+    const std::string_view value = known.value.data();
+    return known.older == HistoryIndex::Column::Older::kValue &&
+           (known.type == BOOLOID ? value != "f" : value.find_first_not_of("0.") != std::string_view::npos);
+  }
   while (!file.NextGroup().empty()) {
     const parquet::Chunk& chunk = file.ChunkOf(*field);
     if (chunk.nulls < chunk.rows && (chunk.min != parquet::Value::Of(0) || chunk.max != chunk.min))

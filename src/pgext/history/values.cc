@@ -93,10 +93,12 @@ void Converter::PrepareFor(const parquet::Field& field, const HistoryIndex::Entr
   }
   cast_ = nullptr;
   if (converts_ || stored != type || (typmod != field.typmod && typmod >= 0)) {
-    CaseTestExpr* const value = makeNode(CaseTestExpr);
+    // A CaseTestExpr would take another value within an operator's CASE.
+    CoerceToDomainValue* const value = makeNode(CoerceToDomainValue);
     value->typeId = stored;
     value->typeMod = field.typmod;
     value->collation = get_typcollation(stored);
+    value->location = -1;
     Node* cast = As(value);
     for (const HistoryIndex::Rewrite& rewrite : table_->index().rewrites().subspan(rewrites_)) {
       if (rewrite.decision == HistoryIndex::Rewrite::Decision::kConvert && table_->Concerns(rewrite, column_))
@@ -121,7 +123,7 @@ Node* Converter::Widened(Node* value, Oid type, int32 typmod) const {
   return cast;
 }
 
-// As ALTER TABLE takes its USING, but that no reader's search_path chooses its functions.
+// As ALTER TABLE takes its USING, but that no reader's settings choose its functions or read its constants.
 Node* Converter::Converted(Node* value, const HistoryIndex::Rewrite& rewrite) const {
   ErrorContextCallback where{
       error_context_stack,
@@ -130,8 +132,15 @@ Node* Converter::Converted(Node* value, const HistoryIndex::Rewrite& rewrite) co
                        PG_UTF8)};
   error_context_stack = &where;
   const int level = NewGUCNestLevel();
-  set_config_option("search_path", "pg_catalog, pg_temp", PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true,
-                    0, false);
+  for (const auto& [name, setting] :
+       {std::pair<const char*, const char*>{"search_path", "pg_catalog, pg_temp"},
+        {"timezone", "UTC"},
+        {"datestyle", "ISO, MDY"},
+        {"intervalstyle", "postgres"},
+        {"standard_conforming_strings", "on"},
+        {"transform_null_equals", "off"},
+        {"array_nulls", "on"}})
+    set_config_option(name, setting, PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
   ParseState* const state = make_parsestate(nullptr);
   state->p_ref_hook_state = Widened(value, rewrite.type_before, rewrite.typmod_before);
   state->p_pre_columnref_hook = [](ParseState* parsing, ColumnRef* name) -> Node* {
@@ -139,7 +148,7 @@ Node* Converter::Converted(Node* value, const HistoryIndex::Rewrite& rewrite) co
                           strcmp(strVal(linitial(name->fields)), "old") == 0;
     return is_value ? CopyOf(As(parsing->p_ref_hook_state)) : nullptr;
   };
-  const List* const parsed = raw_parser(psprintf("(%s)", As<char>(where.arg)), RAW_PARSE_PLPGSQL_EXPR);
+  const List* const parsed = raw_parser(psprintf("(%s\n)", As<char>(where.arg)), RAW_PARSE_PLPGSQL_EXPR);
   const auto* const select = As<SelectStmt>(linitial_node(RawStmt, parsed)->stmt);
   Node* result = list_length(select->targetList) != 1
                      ? nullptr
@@ -206,8 +215,8 @@ Datum Converter::Stored(const parquet::Value& value) {
 
 NullableDatum Converter::Cast(NullableDatum stored) {
   if (cast_ == nullptr) return stored;
-  context_->caseValue_datum = stored.value;
-  context_->caseValue_isNull = stored.isnull;
+  context_->domainValue_datum = stored.value;
+  context_->domainValue_isNull = stored.isnull;
   NullableDatum cast;
   cast.value = ExecEvalExpr(cast_, context_, &cast.isnull);
   if (cast.isnull && !converts_) Fail("had another type");

@@ -12,7 +12,7 @@ namespace pgdiode {
 // Times are in microseconds since 1970. The columns follow it in the file, then the rewrites and the entries.
 struct HistoryIndex {
   static constexpr const char* kFileName = "index";
-  static constexpr uint32_t kVersion = 2;
+  static constexpr uint32_t kVersion = 3;
   using Hash = std::array<char, 72>;  // Each text ends with a zero byte.
 
   // A column of the table, or of an earlier one of its name.
@@ -25,6 +25,7 @@ struct HistoryIndex {
     Older older;  // What it is in the rows from before it was added.
     uint32_t type;
     int32_t typmod;
+    uint64_t places_rows;         // 1 for a key or the time.
     uint64_t version;             // As of the keeper's last look. It changes with any ALTER COLUMN.
     std::array<char, 256> name;   // Empty once it is dropped.
     std::array<char, 256> value;  // As that type's text. Both are in UTF-8.

@@ -27,7 +27,9 @@ MANUAL = code_blocks("history.md")
 @pytest.mark.every_version
 @pytest.mark.parametrize("pg_bin", servers())
 def test_it_equals_the_twin_through_retention_and_changes_of_columns(create_lab, cleanup, pg_bin):
-    site = Site(create_lab, cleanup, seed=major_of(pg_bin), pg_bin=pg_bin)
+    # The first key tells no rows apart, so only the other columns can show a swap of the second.
+    keys = {"history.tables.kinds.keys": "code, id"}
+    site = Site(create_lab, cleanup, seed=major_of(pg_bin), pg_bin=pg_bin, settings=keys)
     site.compare()
     changes = [
         "ALTER TABLE readings DROP gone, ADD note text, ADD source int DEFAULT 7",
@@ -63,6 +65,7 @@ def test_it_equals_the_twin_through_retention_and_changes_of_columns(create_lab,
     site.refuses("SET array_nulls = off; SELECT list FROM kinds", "while array_nulls is off")
     check_pruning(site)
     check_rewritten_columns(site)
+    check_awkward_rewrites(site)
     check_columns_that_were_filled(site)
     check_rewritten_keys_and_times(site)
     check_what_is_closed(site)
@@ -115,12 +118,13 @@ def check_rewritten_columns(site):
     history(site.mirror, "settle", "--table=kinds", "--column=small", "--keep")
     with site.session() as session:
         assert session.execute("SELECT max(small), min(small) FROM kinds").fetchone() == (-1, -20000)
-    history(site.mirror, "settle", "--table=kinds", "--column=small", "--using=old * random()")
+    again = "settle", "--table=kinds", "--column=small", "--using=old * random()"
+    (first,) = re.findall(r"--rewrite (\d+) \(kept", history(site.mirror, *again, check=False).stderr)
+    history(site.mirror, *again, f"--rewrite={first}")
     site.refuses(large, "not immutable")
     for (table, column), (_, using) in changed.items():
-        history(
-            site.mirror, "settle", f"--table={table}", f"--column={column}", f"--using={using.format('old')}"
-        )
+        decision = f"--table={table}", f"--column={column}", f"--using={using.format('old')}"
+        history(site.mirror, "settle", *decision, *([f"--rewrite={first}"] if column == "small" else []))
     site.hub.reload()
     site.equals(large)
     site.compare()
@@ -139,10 +143,42 @@ def check_rewritten_columns(site):
     site.equals("SELECT * FROM kinds")
 
 
+def check_awkward_rewrites(site):
+    changed = {
+        "ok": ("bool", "nullif({}, false)"),
+        "odd": ("numeric(2, 2)", "{} / 10"),
+        "small": ("int", "CASE abs({0}) WHEN -{0} THEN {0} * 2 END"),
+        "since": ("timestamp", "nullif({}, '02/03/1901')"),
+    }
+    site.both("ALTER TABLE kinds ADD flag int DEFAULT 0, ADD seen bool DEFAULT false")
+    site.days.store(site.mirror)
+    history(site.mirror, "pack", "--now")
+    site.h.primary.sql("VACUUM FULL kinds")
+    site.equals("SELECT * FROM kinds")
+    for column, (kind, using) in changed.items():
+        site.both(f"ALTER TABLE kinds ALTER {column} TYPE {kind} USING {using.format(column)}")
+    site.refuses("SELECT ok FROM kinds", "rewritten column ok")
+    site.equals("SELECT id, day FROM kinds")
+    # The keeper has yet to see it, so this must not replace the decision on the column's first rewrite.
+    early = history(site.mirror, "settle", "--table=kinds", "--column=small", "--using=old * 2", check=False)
+    assert "pack --now" in early.stderr
+    site.days.store(site.mirror)
+    history(site.mirror, "pack", "--now")
+    for column, (_, using) in changed.items():
+        history(
+            site.mirror, "settle", "--table=kinds", f"--column={column}", f"--using={using.format('old')}"
+        )
+    site.equals("SELECT * FROM kinds")
+    with site.session() as session:
+        session.execute("SET datestyle = 'ISO, DMY'")
+        assert session.execute("SELECT count(*) FROM kinds WHERE isfinite(since)").fetchone() == (0,)
+    site.both("ALTER TABLE kinds DROP flag, DROP seen")
+
+
 def check_rewritten_keys_and_times(site):
     """Each closed day has the same keys and times as before, but for other rows."""
     site.h.primary.sql(
-        """ALTER TABLE kinds ALTER id TYPE uuid USING md5((21 - odd * 10)::int::text)::uuid;
+        """ALTER TABLE kinds ALTER id TYPE uuid USING md5((21 - odd * 100)::int::text)::uuid;
            ALTER TABLE events ALTER stamp TYPE int8 USING stamp + 1440000"""
     )
     site.refuses("SELECT id FROM kinds", "rewritten column id")
