@@ -14,4 +14,5 @@ That went round `Holdings::Limit`, which follows a run that was taken on proof o
 
 **Cost.** Up to a second at such a start, if a receiver is silent.
 
-**Test.** `PinnedScenarioTest.ADatabaseThatStartsOnAClonesRunFollowsItNoFurtherThanItsProof`. It was not shown on real processes.
+**Test.** `RecorderTest.AStartThatWouldChangeRunsFetchesNothingUntilTheReceiversHaveBeenHeard`. It was not shown on real processes.
+The seed is pinned too. But by release 0.6.0 it passed without the fix, as it did with each of 76 other patterns of loss.

@@ -87,6 +87,21 @@ TEST_F(RecorderTest, WalThatWaitsForReplayNeedsNoReceiverAfterARestart) {
   EXPECT_TRUE(recorder->Begin(false).value());
 }
 
+// Beyond its tip, its run may be a clone's.
+TEST_F(RecorderTest, AStartThatWouldChangeRunsFetchesNothingUntilTheReceiversHaveBeenHeard) {
+  ASSERT_TRUE(recorder->TakeReply(Ask(), More()));
+  const Lsn tip = follower->end().lsn;
+  RunSummary other{.run = 2, .held = Intervals(Interval(kFirstLsn, tip + 8192))};
+  other.facts.system_id = FakePlant::kSmallLayout.system_id;
+  const auto next = [&] { return recorder->Next({.runs = {other}}, {.latest = 2}); };
+  LostTail tail(tip, /*maybe_shown=*/true, kStart);
+  recorder->Expect(tail);
+  EXPECT_FALSE(next());
+  tail.Observe({{.answering = 1}, follower->view(), {}, kStart}, {State::kCatchingUp});
+  recorder->Expect(tail);
+  EXPECT_EQ(next().value().run, 2);
+}
+
 TEST_F(RecorderTest, AfterARestartItNeedsAReceiverOnlyIfItHasMoved) {
   Open();
   Start();
