@@ -141,4 +141,10 @@ class VolatileDisk:
     def _orphans(self) -> list[psutil.Process]:
         """The standby of a mirror that was killed may still be stopping."""
         home = str(self._mirror.data_dir.resolve())
-        return [p for p in psutil.process_iter(["cwd"]) if (p.info["cwd"] or "").startswith(home)]
+        found = []
+        for pid in psutil.pids():
+            # psutil.process_iter() can fail if any process of the machine ends meanwhile.
+            with contextlib.suppress(psutil.NoSuchProcess, OSError):
+                if os.readlink(f"/proc/{pid}/cwd").startswith(home):
+                    found.append(psutil.Process(pid))
+        return found
