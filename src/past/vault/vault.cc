@@ -211,7 +211,20 @@ class OpenVault final : public Vault {
     return Distrust::kNone;
   }
 
+  // The last period after `cover`'s that has the very same moment, or 0.
   template <typename At>
+  uint32_t LaterPeriodWith(const Cover& cover, At at) const {
+    const Result<StopPoint> stop = StopAt(cover, at);
+    for (const Cover& other : boost::adaptors::reverse(covers_)) {
+      if (!stop || stop->last_commit == WallTime() || other.span.period <= cover.span.period) break;
+      if (!CoversOf({other}, at).empty() && StopAt(other, at).value_or(StopPoint()) == *stop)
+        return other.span.period;
+    }
+    return 0;
+  }
+
+  template <typename At>
+  // NOLINTNEXTLINE(misc-no-recursion): once at most
   Result<RestoreAnswer> Resolve(At at, uint32_t period) const {
     const std::vector<Cover> covers = Within(covers_, period);
     Meanings meanings;
@@ -243,6 +256,10 @@ class OpenVault final : public Vault {
     const Lsn reach = std::is_same_v<At, WallTime> ? limit + 1 : stop.lsn;
     // Damage to earlier WAL must not take this moment with it.
     SettingsOfMoment settings = FindSettings(cover, reach, time).value_or(SettingsOfMoment{limit});
+    // An export has no settings, and an ended period that has taken one gets no later word of them.
+    if (period == 0 && settings.gap && settings.gap->changed.empty()) {
+      if (const uint32_t later = LaterPeriodWith(cover, at)) return Resolve(at, later);
+    }
     if constexpr (std::is_same_v<At, WallTime>) {
       const bool is_last = cover.wal == periods_.back() && cover.clock.number == covers_.back().clock.number;
       if (!settings.gap && is_last && AwaitsLook(cover, at, WallNow())) settings.gap.emplace();

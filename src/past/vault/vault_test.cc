@@ -295,6 +295,27 @@ TEST_F(SettingsTest, MomentsOfASendersAbsenceWaitForItsFirstInventory) {
   EXPECT_EQ(ZoneAt(33s), "UTC");
 }
 
+TEST_F(SettingsTest, AnExportInAnEndedPeriodHidesNoMomentOfTheNext) {
+  ASSERT_TRUE(writer_->Close(plant_.keeper));
+  const Period ended = writer_->period();
+  plant_.Work(200);
+  ++plant_.run.run;
+  writer_ = plant_.Begin(store_, plant_.wal.end());
+  Tick(1);
+  SendZone("Japan");
+  Tick(10);
+  TakeSnapshot();
+  Tick(10);
+  const Duration before_snapshot = plant_.clock - kNoon - 15s, after = before_snapshot + 10s;
+  EXPECT_EQ(ZoneAt(after), "Japan");
+
+  ++plant_.run.run;
+  ASSERT_TRUE(plant_.Record(*WalWriter::Resume(ended, kSmallFiles).value()));
+  EXPECT_EQ(ZoneAt(before_snapshot), "Japan");
+  EXPECT_EQ(ZoneAt(after), "Japan");
+  EXPECT_EQ(ZoneAt(100s), "refused");
+}
+
 TEST_F(SettingsTest, TheLatestMomentsWaitForABeaconOnlyWhileFramesCome) {
   const auto awaits = [&](Duration moment, Duration now) {
     const auto wal = PeriodWal::Open(writer_->period()).value();
