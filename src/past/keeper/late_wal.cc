@@ -37,6 +37,26 @@ Result<bool> HasAllItsFiles(const vault::Period& period, Lsn end) {
   return wal->CheckUnbroken() && (receipts.empty() || receipts.back() <= TRY(wal->FileHolding(end - 1)));
 }
 
+// A crash can leave a period in a free number with only the frames of the one before. The abandoned history
+// would then continue it, and the one that it was begun for would have no place.
+Result<> RemoveFalseStarts(const vault::Store& store) {
+  const std::vector<vault::Period> periods = TRY(vault::Period::List(store));
+  for (size_t i = 1; i + 1 < periods.size(); ++i) {
+    const vault::Period& before = periods[i - 1];
+    const vault::Period& period = periods[i];
+    if (period.number() != before.number() + 1 || !before.LeavesNumberFree() ||
+        !TRY(period.WalReceipts()).empty() || !TRY(period.SnapshotsAndPatches()).empty())
+      continue;
+    const auto wal = TRY(vault::PeriodWal::Open(period));
+    const auto earlier = TRY(vault::PeriodWal::Open(before));
+    const std::optional<vault::WalSummary>& total = wal->total();
+    if (wal->CheckUnbroken() &&
+        (!total || earlier->SharesHistory(total->context.run, total->end).value_or(false)))
+      TRY(store.disk->Remove(store.directory / period.name()));
+  }
+  return {};
+}
+
 }  // namespace
 
 // The sender may have been restarted since the fork.
@@ -142,7 +162,10 @@ Result<LateWal::Opened> LateWal::Resume(Ended& ended, const RunSummary& log, con
 
 Result<std::optional<std::string>> LateWal::Step(const Outlook& outlook, const Fetch& fetch,
                                                  const vault::KeeperTime& now) {
-  if (!ended_) ended_ = TRY(Survey());
+  if (!ended_) {
+    TRY(RemoveFalseStarts(store_));
+    ended_ = TRY(Survey());
+  }
   if (ended_->empty() || outlook.plants == Plants::kTwo) return std::nullopt;
   std::vector<RunSummary> logs = outlook.catalog.runs;
   std::erase_if(logs, [&](const RunSummary& run) {

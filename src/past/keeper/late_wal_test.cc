@@ -121,6 +121,26 @@ TEST_F(LateWalTest, ARunThatBeginsRightAtTheForkIsJoinedByAnEarlierCommit) {
   for (const size_t commit : {100, 101, 250, 399, 400, 401}) EXPECT_TRUE(Restores(plant_, commit)) << commit;
 }
 
+TEST_F(LateWalTest, APeriodThatACrashLeftWithOnlyTheOldHistoryIsBegunAgain) {
+  const TestPlant abandoned = plant_;
+  const vault::Period first = writer_->period();
+  const Lsn fork = plant_.commits[50].after;
+  Fork(50);
+  plant_.Work(300);
+  BeginPeriod(/*leave_number_free=*/true);
+  {
+    const auto wal = vault::PeriodWal::Open(first).value();
+    const Lsn start = plant_.wal.layout().SegmentStart(fork);
+    vault::WalWriter begun(first.CreateInFreeNumber().value(), wal->ContextAt(start).value(), start, {});
+    ASSERT_TRUE(begun.Add(*wal->FrameHolding(start).value(), plant_.keeper) && begun.Sync(plant_.keeper));
+  }
+  Arrives(abandoned, abandoned.wal.begin());
+  Arrives(plant_, plant_.wal.begin());
+  EXPECT_EQ(Numbers(), (std::vector<uint32_t>{1, 2, 3}));
+  EXPECT_TRUE(Restores(abandoned, 98));
+  for (const size_t commit : {50, 200, 349}) EXPECT_TRUE(Restores(plant_, commit)) << commit;
+}
+
 TEST_F(LateWalTest, WalFromAfterTheForkNeitherContinuesThePeriodNorTakesTheFreeNumber) {
   const Lsn end = writer_->end();
   Fork(20);
