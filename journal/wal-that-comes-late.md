@@ -30,7 +30,20 @@ The wait for repair stays, since it saves a period in the common case. It lasts 
 - That a late period could begin like any other, at a segment's start in its own run. That failed in the third case above. It now begins with the ended period's own frames, which also gives it the settings of that time, so a change of settings between the fork and the copy no longer costs those moments.
 - That a copy on disks begins a period whenever the fibre is cut. A mirror that has not heard of the fork takes no such copy, and neither does its vault.
 
+## What an independent trial found
+
+No restore gave a wrong answer, but three things could lose or hide moments.
+
+| What happened | Why | The cure |
+|---|---|---|
+| A gap was imported from the plant's archive after the reseed, up to the present. Three noted moments of the next period had been restorable, and were now refused | The ended period took all of the export, which has no settings, and a restore chose the first period that had its moment | A restore takes a later period that has the same moment, if the first has no word of the settings |
+| A crash came while a period was begun in a free number | It had only the old history's frames, so the abandoned run continued it | Such a period is removed and begun again |
+| A halted mirror was started after the end of its own history had been imported. The vault began a period of that history, `verify` told of a gap, and one moment was refused as ambiguous | Until the mirror had found the fork again, its database seemed to have a history that the vault lacked | A database of an earlier period's history begins no period, unless it has a frame from after the last one began |
+
 ## Not covered
+
+A gap that is filled late from a WAL directory can be restored only by position, since its period never hears of the settings again.
+If the mirror restarts while a receiver still holds the next period's base copy, a period that has taken that copy's WAL late stores the copy too.
 
 One number is kept for each new period. If a cut hides two forks, the history between them has no period. And if the plant is restored to a point that the vault had not reached, the new history simply continues the period, so the abandoned WAL beyond that point has none either.
 No mirror served those moments, and the plant itself has given them up.

@@ -30,6 +30,15 @@ bool Follows(const Branch& branch, RunId run) {
   return std::ranges::count(branch.legs, run, &Branch::Leg::run) > 0;
 }
 
+Result<bool> HasRunOf(const vault::Store& store, const Branch& branch) {
+  for (const vault::Period& period : TRY(vault::Period::List(store))) {
+    for (const vault::ContextId& context : TRY(period.Contexts())) {
+      if (Follows(branch, context.run)) return true;
+    }
+  }
+  return false;
+}
+
 // Whether the receivers have the WAL from `from` to `goal`, or a patch for what they lack.
 bool LeadsOn(const Outlook& outlook, uint64_t system_id, Lsn from, Lsn goal) {
   const Intervals log = HeldLog(outlook.catalog.runs, system_id);
@@ -170,9 +179,10 @@ Result<bool> VaultRecorder::IsDoneWithDatabase() {
   const bool follows = Follows(branch, writer_->run());
   if (follows && !forked) return false;
   if (stored_tip_ == tip) return true;
-  // The database's own period may have expired.
+  // The database's own period may have expired, or have yet to take the end of its history.
   if (!TRY(FindPeriodsWith(branch.legs.back().run, Interval(tip - 1, tip), store_)).empty() ||
-      (forked && !follows && TimeOfFirstFrame(writer_->period()).value_or(WallTime()) > branch.tip.time))
+      (!follows && TimeOfFirstFrame(writer_->period()).value_or(WallTime()) > branch.tip.time &&
+       (forked || TRY(HasRunOf(store_, branch)))))
     stored_tip_ = tip;
   return stored_tip_ == tip;
 }

@@ -219,7 +219,9 @@ def test_after_a_fork_whose_wal_comes_only_once_the_next_period_has_begun(new_la
         lambda: sum(bool(period["signed_copies"]) for period in periods(mirror)) == 2, "the copy", PATIENCE
     )
 
+    mirror.stop()  # It takes the end of its own history before it finds the fork again.
     receiver.run("import", abandoned, check=False)
+    mirror.start()
     h.proxy.mend()
 
     def kept():
