@@ -43,7 +43,7 @@ No restore gave a wrong answer, but three things could lose or hide moments.
 ## Not covered
 
 A gap that is filled late from a WAL directory can be restored only by position, since its period never hears of the settings again.
-If the mirror restarts while a receiver still holds the next period's base copy, a period that has taken that copy's WAL late stores the copy too.
+A period that takes late WAL up to the end of the next one's base copy can store that copy too, while a receiver holds it.
 
 One number is kept for each new period. If a cut hides two forks, the history between them has no period. And if the plant is restored to a point that the vault had not reached, the new history simply continues the period, so the abandoned WAL beyond that point has none either.
 No mirror served those moments, and the plant itself has given them up.

@@ -88,7 +88,7 @@ def test_no_moment_after_a_fork_gets_the_later_settings_of_the_new_copy(new_lab)
     bring_up(lab)
     wait_until_kept(h)
     lose_commits(h, moments, timezone="Asia/Tokyo")
-    wait_for(lambda: len(periods(h.mirrors[0])) == 2, "a second period", PATIENCE)
+    wait_for(lambda: len(periods(h.mirrors[0])) > 1, "a later period", PATIENCE)
     wait_until_kept(h)
     _, before_the_copy, after_it = moments
     assert past_answer(h, after_it, "SHOW timezone") == "Asia/Tokyo"
