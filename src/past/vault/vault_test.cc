@@ -306,7 +306,8 @@ TEST_F(SettingsTest, AnExportInAnEndedPeriodHidesNoMomentOfTheNext) {
   Tick(10);
   TakeSnapshot();
   Tick(10);
-  const Duration before_snapshot = plant_.clock - kNoon - 15s, after = before_snapshot + 10s;
+  const Duration before_snapshot = plant_.clock - kNoon - 15s;
+  const Duration after = before_snapshot + 10s;
   EXPECT_EQ(ZoneAt(after), "Japan");
 
   ++plant_.run.run;
