@@ -199,5 +199,5 @@ Four of 3,000 fresh seeds failed, and one of the next 2,000. All five involved a
 | 9100149, 9301557 | The checker took a joint in a backfill's first segment for provable, with no commit before it there | The checker knows that limit |
 | 9101212 | A backfill ends at a commit, and the idle model made none, though a real sender makes one each second | The model commits once, if a backfill still waits after 3.5 minutes |
 
-Two of the next 12,000 are still open, and both fail without these changes too. Neither shows a wrong row. In 9407686 the mirror proves the same WAL again and again, and stays closed.
-In 9410538 it builds from one copy each minute, halts at the same gap each time, and no newer copy comes.
+Two of the next 12,000 failed, and both did so without these changes too. Neither showed a wrong row. In 9407686 [the scout proved one run without end](bugs/a-scout-proved-one-run-without-end.md).
+In 9410538 [a backfill passed for a copy's WAL](bugs/a-backfill-passed-for-a-copys-wal.md) in the model of the operator. Both seeds now pass.

@@ -20,9 +20,13 @@ std::optional<FetchRequest> Scout::Next(const Holdings& holdings, const Catalog&
   const auto rank = [&](const RunSummary& run) {
     return std::tuple(vouched(run, at), run.run == last_, ReachFrom(run.held, at));
   };
+  // The branch may have passed such a run over for the plant's latest. The same proof would not change that.
+  const auto proven_already = [&](const RunSummary& run) {
+    return !hasher_ && proven_.contains(run.run) && proven_.at(run.run) > at;
+  };
   const RunSummary* next = nullptr;
   for (const RunSummary& run : catalog.runs) {
-    if (Holds(run.held, at) && open(run) && !unproven_.contains(run.run) &&
+    if (Holds(run.held, at) && open(run) && !unproven_.contains(run.run) && !proven_already(run) &&
         (!next || rank(run) > rank(*next)))
       next = &run;
   }

@@ -1,5 +1,7 @@
 #include "tests/sim/operator.h"
 
+#include "link/spool/backfill_run.h"
+
 namespace pgdiode::sim {
 namespace {
 
@@ -67,12 +69,14 @@ bool Operator::CopyComing() const {
     if (run.run == copy.run) copy.facts = run.facts;
   }
   std::vector<RunSummary> runs;
+  bool starts = false;  // A backfill cannot stand in for the run that the copy names.
   for (const auto& host : site_.receivers) {
-    std::ranges::copy_if(Reaches(*host, copy.facts.log_start), std::back_inserter(runs),
-                         [&](const RunSummary& run) {
-                           return std::ranges::count(ledger.copies.last_passes, run.run) > 0 ||
-                                  run.run == copy.run || site_.Vouchable(*host, run.run);
-                         });
+    for (const RunSummary& run : Reaches(*host, copy.facts.log_start)) {
+      starts |= !run.facts.is_copy && !IsBackfillRun(run.run) && Holds(run.held, copy.facts.log_start);
+      if (std::ranges::count(ledger.copies.last_passes, run.run) > 0 || run.run == copy.run ||
+          site_.Vouchable(*host, run.run))
+        runs.push_back(run);
+    }
     if (host->receiver()->retention().LostLastCopy()) return false;
   }
   std::erase_if(runs, [&](const RunSummary& run) { return world_.truth.disowned.contains(run.run); });
@@ -87,7 +91,7 @@ bool Operator::CopyComing() const {
     if (ReachFrom(held, 0) < pass.bytes) return false;
   }
   const Intervals log = HeldLog(runs, copy.facts.system_id);
-  return copy.CompleteCopy() && !log.empty() &&
+  return copy.CompleteCopy() && starts && !log.empty() &&
          ReachFrom(log, copy.facts.log_start) >= world_.truth.present().lsn &&
          world_.plant.histories().size() == 1;
 }

@@ -10,11 +10,7 @@ namespace pgdiode::sim {
 namespace {
 
 // If a change to the simulator's draws loses one of `events`, find another seed that has them all.
-void ExpectToPassThrough(Plan plan, std::initializer_list<std::string_view> events,
-                         bool maintenance = false) {
-  if (!maintenance) plan.maintenance = Plan::Maintenance::kNone;  // As when the seed failed.
-  plan.machines = plan.quiet_upkeep = false;
-  plan.mirror_free_bytes = 256 << 20;  // No WAL waits on a mirror, where rot would find other files.
+void ExpectToPassUnchanged(const Plan& plan, std::initializer_list<std::string_view> events) {
   std::ostringstream stream;
   const auto usual = spdlog::default_logger();
   spdlog::set_default_logger(
@@ -32,6 +28,14 @@ void ExpectToPassThrough(Plan plan, std::initializer_list<std::string_view> even
     at = log.find(event, at);
     ASSERT_NE(at, std::string::npos) << "the seed no longer has: " << event;
   }
+}
+
+void ExpectToPassThrough(Plan plan, std::initializer_list<std::string_view> events,
+                         bool maintenance = false) {
+  if (!maintenance) plan.maintenance = Plan::Maintenance::kNone;  // As when the seed failed.
+  plan.machines = plan.quiet_upkeep = false;
+  plan.mirror_free_bytes = 256 << 20;  // No WAL waits on a mirror, where rot would find other files.
+  ExpectToPassUnchanged(plan, events);
 }
 
 void ExpectToPassThrough(uint64_t seed, std::initializer_list<std::string_view> events, bool pieces = false) {
@@ -299,6 +303,18 @@ TEST(PinnedScenarioTest, TheCheckerTellsAMirrorsHistoryByItsCopyWhereAnImportWas
                       {"FAULT the plant is restored to 0/10050", "and does the same again",
                        "was found to have left the WAL held here", "OPERATOR reseeds"},
                       /*maintenance=*/true);
+}
+
+// The plant is idle, and an abandoned history goes on from the very end of its WAL.
+TEST(PinnedScenarioTest, AMirrorOpensThoughItHasProvenARunThatItDoesNotTake) {
+  ExpectToPassUnchanged(Plan::FromSeed(9407686), {"FAULT the plant is restored to 0/5C098, with its sender",
+                                                  "FAULTS END", "proves the WAL up to 0/68000"});
+}
+
+// This seed's sender sends no copy unasked.
+TEST(PinnedScenarioTest, TheOperatorAsksForACopyThoughABackfillHoldsTheWalOfItsLostRun) {
+  ExpectToPassUnchanged(Plan::FromSeed(9410538), {"shipping earlier WAL from 0/20000 to 0/1EA200",
+                                                  "halted at 0/1B0000", "OPERATOR asks for a base copy"});
 }
 
 }  // namespace
