@@ -81,7 +81,7 @@ void Attempt::Start(const Question& question, const MirrorAddress& mirror, uint6
   store_ = &store;
   keys_tried_ = 0;
   failure_ = nullptr;
-  earlier_members_ = std::exchange(members_, 0);
+  members_ = 0;
   stale_from_ = stale_from;
   batch_ = store.BeginBatch(question.historian);
   answer_ = {.historian = question.historian, .mirror = pstrdup(mirror.label)};
@@ -440,7 +440,7 @@ void Attempt::TakeState(const PGresult* result) {
 
 void Attempt::TakeMembers(const PGresult* result) {
   if (PQnfields(result) != kAlikeMembersColumns) return;  // It is of another statement of the step.
-  members_ = DigestOfRows(result) + 1;
+  members_ = (DigestOfRows(result) ^ DigestOf(mirror_->label)) | 1;
   question_ = New<Question>(FleetTable::WithMembers(*question_, result));
 }
 
@@ -527,8 +527,10 @@ void Attempt::TakeError(const PGresult* result) {
     question_->historian->hides_catalog = true;  // The next attempt makes the coarse check.
     return Fail(Outcome::kInterrupted, message);
   }
-  // No such table, column or schema. If the members are those of the last attempt, another table is meant.
-  if (members_ != 0 && members_ != earlier_members_ && IsOneOf(code, {"42P01", "42703", "3F000"})) {
+  // No such table, column or schema. If this mirror has failed so with these members, another table is meant.
+  // A sibling's failure says nothing, since each replays a drop in its own time.
+  if (members_ != 0 && !failed_members_.Has(members_) && IsOneOf(code, {"42P01", "42703", "3F000"})) {
+    failed_members_.Add(members_);
     answer_.lost_member = true;
     return Fail(Outcome::kInterrupted, message);
   }

@@ -5,6 +5,7 @@
 // members.
 #pragma once
 
+#include "hub/fdw/digests.h"
 #include "hub/fdw/liveness.h"
 #include "hub/fdw/question.h"
 #include "hub/fdw/row_store.h"
@@ -101,9 +102,9 @@ class Attempt {
   int preparations_left_ = 0;
   int members_statements_left_ = 0;
   int check_statements_left_ = 0;
-  // Digests of the families' members, as this attempt has found them, and as the one before has.
+  // Digests of a mirror with its families' members: this attempt's, and those that met a missing table.
   uint64 members_ = 0;
-  uint64 earlier_members_ = 0;
+  RecentDigests failed_members_;
   const char* changes_ = "";  // The mirror's pgdiode.changes, before the question's snapshot.
   uint64 stale_from_ = kOnlyLive;
   Step step_ = Step::kEnded;

@@ -13,6 +13,7 @@ from generated_shapes import ShapeGenerator
 from hub_tools import HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows, warnings_of
 from same_answers import compare, compare_unordered
 
+from lab import wait_for
 from lab.build import CHECKOUT
 
 pytestmark = needs_hub
@@ -193,6 +194,33 @@ def test_a_member_that_goes_between_two_scans_fails_nothing(labs, alice):
         assert rows(alice, "FETCH 1 FROM c") == [(3,)]
         change(labs["north"], "DROP TABLE data_2")
         assert rows(alice, "FETCH 1 FROM c") == [(1,)]
+
+
+def test_a_member_that_goes_from_one_mirror_after_the_other_fails_nothing(create_plant):
+    def waits(mirror):
+        return any("waiting" in title and "startup" not in title for title in mirror.titles().values())
+
+    lab = create_plant(mirrors=2)
+    h = lab.historian
+    h.primary.sql(f"{member('data_1')}; {member('data_2', 2)}")
+    with (
+        hub_over({"north": lab}, HUB_SERVERS[-1], allow_stale=True, family=_FAMILIES[-1:]) as hub,
+        ThreadPoolExecutor() as pool,
+        h.primary.connect() as plant,
+    ):
+        plant.execute("BEGIN; DROP TABLE data_1")
+        change(lab, "CREATE TABLE flushed ()")
+        total = pool.submit(hub.value, "SELECT sum(n) FROM data")
+        first = wait_for(lambda: next(filter(waits, h.mirrors), None), "the query to wait for the lock")
+        (sibling,) = (mirror for mirror in h.mirrors if mirror is not first)
+        replay = sibling.process_titled("startup")
+        replay.suspend()
+        try:
+            plant.execute("COMMIT")
+            wait_for(lambda: total.done() or waits(sibling), "the sibling to be asked")
+        finally:
+            replay.resume()
+        assert total.result() == 2
 
 
 def test_a_condition_on_time_reads_only_the_members_whose_rows_may_meet_it(hub, labs, alice):
