@@ -40,6 +40,19 @@ No restore gave a wrong answer, but three things could lose or hide moments.
 | A crash came while a period was begun in a free number | It had only the old history's frames, so the abandoned run continued it | Such a period is removed and begun again |
 | A halted mirror was started after the end of its own history had been imported. The vault began a period of that history, `verify` told of a gap, and one moment was refused as ambiguous | Until the mirror had found the fork again, its database seemed to have a history that the vault lacked | A database of an earlier period's history begins no period, unless it has a frame from after the last one began |
 
+## A hole between the sender's runs
+
+The test of a copy on disks after a fork failed once on an overloaded machine: a moment of the first run since the fork lay in a gap. The nodes' logs were not kept, and 12 more runs under load passed, three of them with that run's end cut off. So that failure's own cause is not proven.
+Reading found three ways to the same refusal. A test with a hole that nothing can repair then showed the first as a loss for good, though the mirror had the moment's WAL.
+
+| What happened | The cure |
+|---|---|
+| The sender was restarted after the fork, and a hole parted the two runs. Only the copy's own run could make the vault leave a number free, so the first run had no place | Any run since the fork counts |
+| The mirror removed its waiting WAL once the last period had caught up, whether or not the late writer had read it | It waits for a step of that writer which finds nothing. So the directory's removal still means that the vault has all of it |
+| A late period began with the run's first stretch. If a hole followed before the fork, it never got further | It begins with the last stretch that joins the ended period |
+
+A longer wait for repair would not have helped, since no repair comes for such a hole.
+
 ## Not covered
 
 A gap that is filled late from a WAL directory can be restored only by position, since its period never hears of the settings again.

@@ -122,22 +122,27 @@ Result<std::vector<LateWal::Ended>> LateWal::Survey() const {
 // The new period begins with the old one's own frames, back to a commit, by which a restore joins the two.
 Result<LateWal::Opened> LateWal::BranchOff(Ended& ended, const RunSummary& log, const Fetch& fetch,
                                            const vault::KeeperTime& now) {
-  const Lsn from = std::max(log.held.begin()->lower(), ended.wal.lower() + 1);
-  if (from > ended.wal.upper() || ended.apart.contains({log.run, from})) return Opened();
-  const auto wal = TRY(vault::PeriodWal::Open(ended.period));
-  Lsn joint = TRY(wal->FrameHolding(from - 1))->header().end;
-  std::vector<Frame> frames = TRY(ended.FramesFrom(joint, log, fetch));
-  // The proof needs a commit.
-  if (frames.empty() && ended.refuted.contains({log.run, joint}) && joint < ended.wal.upper()) {
-    const auto commit =
-        TRY(vault::NextCommit(*wal, ended.layout, ended.wal.lower(), joint, ended.wal.upper()));
-    if (commit) joint = TRY(wal->FrameHolding(commit->end - 1))->header().end;
+  std::shared_ptr<vault::PeriodWal> wal;
+  Lsn joint = 0;
+  std::vector<Frame> frames;
+  // The last stretch that joins it, since an earlier one ends before the fork.
+  for (const Interval& stretch : boost::adaptors::reverse(log.held)) {
+    const Lsn from = std::max(stretch.lower(), ended.wal.lower() + 1);
+    if (from > ended.wal.upper() || ended.apart.contains({log.run, from})) continue;
+    wal = TRY(vault::PeriodWal::Open(ended.period));
+    joint = TRY(wal->FrameHolding(from - 1))->header().end;
     frames = TRY(ended.FramesFrom(joint, log, fetch));
-  }
-  if (frames.empty()) {
+    // The proof needs a commit.
+    if (frames.empty() && ended.refuted.contains({log.run, joint}) && joint < ended.wal.upper()) {
+      const auto commit =
+          TRY(vault::NextCommit(*wal, ended.layout, ended.wal.lower(), joint, ended.wal.upper()));
+      if (commit) joint = TRY(wal->FrameHolding(commit->end - 1))->header().end;
+      frames = TRY(ended.FramesFrom(joint, log, fetch));
+    }
+    if (!frames.empty()) break;
     if (ended.refuted.contains({log.run, joint})) ended.apart.emplace(log.run, from);
-    return Opened();
   }
+  if (frames.empty()) return Opened();
   const Lsn start = TRY(SegmentOfLastCommit(*wal, ended.layout, joint));
   vault::WalContext context = TRY(wal->ContextAt(start));
   context.served_from = UINT64_MAX;

@@ -39,7 +39,7 @@ class LateWalTest : public testing::Test {
   }
 
   // A receiver gets that WAL of the plant's run, and the vault takes what it will.
-  void Arrives(const TestPlant& plant, Lsn from, Lsn to = UINT64_MAX) {
+  void Arrives(const TestPlant& plant, Lsn from, Lsn to = UINT64_MAX, const Intervals& holes = {}) {
     const Interval range(from, std::min(to, plant.wal.end()));
     const TestRun cut{.run = plant.run.run, .time = plant.clock};
     const std::vector<Frame>& frames = frames_[cut.run] = CutLog(plant.wal, cut, range, 1100);
@@ -47,7 +47,7 @@ class LateWalTest : public testing::Test {
     RunSummary& run = outlook_.catalog.runs.emplace_back();
     run.run = plant.run.run;
     run.facts = RunFacts::Of(frames.back().header());
-    run.held = Intervals(range);
+    run.held = Intervals(range) - holes;
     const auto fetch = [&](RunId id, Lsn at, Lsn /*until*/) -> Result<std::vector<Frame>> {
       const auto holds = [&](const Frame& frame) { return frame.header().end > at; };
       return std::vector{*std::ranges::find_if(frames_.at(id), holds)};
@@ -119,6 +119,17 @@ TEST_F(LateWalTest, ARunThatBeginsRightAtTheForkIsJoinedByAnEarlierCommit) {
   BeginPeriod(/*leave_number_free=*/true);
   Arrives(plant_, fork);
   for (const size_t commit : {100, 101, 250, 399, 400, 401}) EXPECT_TRUE(Restores(plant_, commit)) << commit;
+}
+
+TEST_F(LateWalTest, HolesOnEitherSideOfAForkDoNotHideIt) {
+  Fork(50);
+  plant_.Work(300);
+  BeginPeriod(/*leave_number_free=*/true);
+  const auto hole = [&](size_t commit) {
+    return Interval(plant_.commits[commit].end, plant_.commits[commit + 5].end);
+  };
+  Arrives(plant_, plant_.wal.begin(), UINT64_MAX, Intervals(hole(10)) + hole(80));
+  for (const size_t commit : {50, 60, 70}) EXPECT_TRUE(Restores(plant_, commit)) << commit;
 }
 
 TEST_F(LateWalTest, APeriodThatACrashLeftWithOnlyTheOldHistoryIsBegunAgain) {

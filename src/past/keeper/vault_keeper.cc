@@ -224,6 +224,7 @@ void VaultKeeper::Maintain(Lifecycle& lifecycle, const std::stop_token& stop) {
       next_survey = Now() + (Now() - began) * kRestPerFailure;
     }
     bool copy_waits = false;
+    bool has_all = false;
     if (recording && recording->period.name() != state.surveyed) next_copy_ = {};
     if (recording && Now() >= next_copy_) {
       const Instant began = Now();
@@ -234,7 +235,15 @@ void VaultKeeper::Maintain(Lifecycle& lifecycle, const std::stop_token& stop) {
         next_expiry = {};
       }
       copy_waits = !settled.value_or(true);
-      if (settled && state.caught_up && recording->replica != nullptr)
+      has_all = settled && state.caught_up && recording->replica != nullptr;
+    }
+    if (recording && Now() >= next_late_wal_) {
+      // Expiry records how far the keys vouch for it.
+      const bool stored = StoreLateWal(lifecycle.context().sources, stop);
+      if (stored) next_expiry = std::min(next_expiry, Now() + kAfterLateWal);
+      const bool failed = stop.stop_requested() || next_late_wal_ > Now() + kBetweenLateWal;
+      // An ended period may need the waiting WAL too, and only a survey finds that it has ended.
+      if (has_all && !stored && !failed && recording->period.name() == state_.Get().surveyed)
         waiting_wal_.NoteStored(state.caught_up_at);
     }
     // That WAL may take the very room that the vault lacks.
@@ -242,9 +251,6 @@ void VaultKeeper::Maintain(Lifecycle& lifecycle, const std::stop_token& stop) {
     // A first snapshot waits for a copy whose WAL is being stored, so as to share its pages.
     const bool waits = copy_waits && !state.caught_up && !state.full && !state_.Get().snapshot;
     if (!waits && SnapshotIfDue(lifecycle, stop)) next_expiry = {};
-    // Expiry records how far the keys vouch for it.
-    if (recording && StoreLateWal(lifecycle.context().sources, stop))
-      next_expiry = std::min(next_expiry, Now() + kAfterLateWal);
     if (Now() < next_expiry) changed_.Wait(seen, Now() + kBetweenSteps, stop);
   }
 }
@@ -323,7 +329,6 @@ vault::SnapshotWriter::Options VaultKeeper::WriterOptions() const {
 }
 
 bool VaultKeeper::StoreLateWal(const Sources& sources, const std::stop_token& stop) {
-  if (Now() < next_late_wal_) return false;
   next_late_wal_ = Now() + kBetweenLateWal;
   HeldFrames held(config_, inbox_, stop);
   const auto stored =

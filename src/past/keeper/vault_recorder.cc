@@ -426,11 +426,18 @@ bool VaultRecorder::MayLackFork(const Beginning& beginning, const Outlook& outlo
   if (!writer_ || beginning.is_patch || run == writer_->run() ||
       beginning.context.layout != writer_->layout())
     return false;
-  const RunSummary* log = outlook.catalog.Find(run);
   const Lsn end = writer_->end();
-  if (!IsCutOff() && (log == nullptr || beginning.of_the_branch ||
-                      !intersects(log->held, Interval(0, std::min(beginning.start, end)))))
-    return false;
+  const WallTime fork = outlook.heard ? outlook.heard->beacon.forked_at : WallTime();
+  const bool follows_fork =
+      TimeOfFirstFrame(writer_->period()).value_or(fork) < fork && fork <= beginning.first.header().time;
+  // The sender may have been restarted since the fork, and a hole may part its earlier runs from this one.
+  const auto reaches_back = [&](const RunSummary& log) {
+    const bool since_fork = follows_fork && !log.facts.is_copy && !IsBackfillRun(log.run) &&
+                            log.run != writer_->run() && log.facts.time >= fork;
+    return (log.run == run ? !beginning.of_the_branch : since_fork) &&
+           intersects(log.held, Interval(0, std::min(beginning.start, end)));
+  };
+  if (!IsCutOff() && std::ranges::none_of(outlook.catalog.runs, reaches_back)) return false;
   const auto wal = vault::PeriodWal::Open(writer_->period());
   const Lsn from = std::max(beginning.start, wal && (*wal)->total() ? (*wal)->total()->start : 0);
   return from >= end ||

@@ -126,12 +126,17 @@ def forge(start_lab, schema, changes):
     return harmed, sound
 
 
-def lose_wal(h):
-    before = wait_for_copy(h)
+def outrun_the_sender(h):
+    """Stops it, and has the primary remove WAL that it has not read."""
     h.sender.stop()
     drop = "SELECT count(pg_drop_replication_slot(slot_name)) FROM pg_replication_slots"
     wait_for(lambda: ask(h.primary, drop)[0], "the slot to be dropped")
     for _ in range(3):
         h.primary.sql("SELECT pg_logical_emit_message(true, 'lost', ''); SELECT pg_switch_wal(); CHECKPOINT")
+
+
+def lose_wal(h):
+    before = wait_for_copy(h)
+    outrun_the_sender(h)
     h.sender.start()
     wait_for(lambda: wait_for_copy(h) != before, "the copy that follows a gap", 120)

@@ -1,6 +1,6 @@
 """A vault gets the moments whose WAL the receivers evict while its mirror waits for an operator."""
 
-from kits.damage import lose_wal
+from kits.damage import lose_wal, outrun_the_sender
 from kits.vaults import fork, periods, store_wal_after_a_backup, verify, wait_until_stored
 from restore_tools import KEEPS_PAST, now, past_answer
 from small_labs import FOR_READERS, bring_up
@@ -134,7 +134,25 @@ def test_after_a_fork_until_a_copy_comes_on_disks_that_the_receiver_only_passes_
     mirror.run("reseed")
     assert "Imported all" in h.receivers[0].run("import", disk).stdout
     assert_kept(h, moments)
-    assert periods(mirror)[1]["signed_copies"]
+    assert periods(mirror)[-1]["signed_copies"]
+
+
+def test_after_a_fork_until_a_hole_that_parts_the_senders_runs(new_lab):
+    """Only the mirror has the first run since the fork, and nothing can join that to the copy's."""
+    h, mirror = start(new_lab, {})
+    moments = {}
+    fork_with_a_slow_copy(h)
+    note(h, moments)
+    outlast_the_receiver(h)
+
+    outrun_the_sender(h)
+    h.sender.configure({"copy.max_mb_per_s": 200})
+    h.sender.start()
+    disk = export_a_copy(h)
+    note(h, moments)
+    mirror.run("reseed")
+    assert "Imported all" in h.receivers[0].run("import", disk, check=False).stdout
+    assert_kept(h, moments)
 
 
 def test_after_a_fork_whose_wal_is_repaired_later_than_a_copy_comes_on_disks(new_lab):
