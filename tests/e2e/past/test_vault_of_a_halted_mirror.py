@@ -1,5 +1,7 @@
 """A vault gets the moments whose WAL the receivers evict while its mirror waits for an operator."""
 
+from datetime import datetime
+
 from kits.damage import lose_wal, outrun_the_sender
 from kits.vaults import fork, periods, store_wal_after_a_backup, verify, wait_until_stored
 from restore_tools import KEEPS_PAST, now, past_answer
@@ -84,6 +86,14 @@ def wait_until_heard(h, since):
         return start <= since and end > written and has_shipped(status, written)
 
     h.receivers[0].wait_until(heard, "hear of that WAL", PATIENCE)
+
+
+def is_listed(mirror, moment):
+    return any(
+        datetime.fromisoformat(span["from"]) <= moment <= datetime.fromisoformat(span["to"])
+        for period in periods(mirror)
+        for span in period["spans"]
+    )
 
 
 def assert_kept(h, moments):
@@ -187,6 +197,8 @@ def test_after_a_fork_whose_wal_is_repaired_later_than_a_copy_comes_on_disks(new
     restart_with_fast_copies(h, {"link.rate_mbit": 200})
     wait_until_sent(h)
     h.proxy.mend()
+    # If the second cut outlasts the vault's wait, the mirror can be live before that repair has come.
+    wait_for(lambda: all(is_listed(mirror, moment) for moment in moments), "that WAL", PATIENCE, 1)
     assert_kept(h, moments)
 
 
