@@ -27,12 +27,14 @@ class DirectorySource final : public RestoreSource {
   }
   Result<std::optional<WalFeed::Chunk>> ReadWal(Lsn from) override {
     if (from > wal_damaged_from) return Fail("the file of that WAL is damaged");
+    if (from >= stop) return std::nullopt;  // As a vault's does, though the plant may have gone on.
     return wal_.Read(from, Now(), {});
   }
 
   Guarded<std::set<std::string>> read;
   Guarded<std::string> damaged;
   Lsn wal_damaged_from = UINT64_MAX;
+  std::atomic<Lsn> stop = 0;
 
  private:
   const Path backup_;
@@ -64,6 +66,7 @@ class PastServerTest : public StandbyTest {
                            .timeline = 1,
                            .inventory = EncodeInventory(inventory_)};
     config_.port = port;
+    source_->stop = plan.stop;
     return PastServer::Restore(plan, *source_, {config_, scratch_.path(), scratch_.path()},
                                [](uint64_t, uint64_t) {}, {});
   }
