@@ -89,3 +89,17 @@ The keeper's invariants were then broken one at a time, under the test of days i
 - That a bad disk could be tried just after a crash. If only the step's own line was left to write, the disk damaged the list, and the test failed for no fault of the keeper's.
 - That libfaketime could turn a plant's calendar. A postmaster starts autovacuum's workers from a signal handler, where that library gives the true time, for good. Two runs in six then had a commit from 60 days ahead.
 - That a policy's functions need only be noted while history is on. A reader can open a cursor first, and turn it on before fetching.
+
+## A sibling that began later
+
+A trial gave a second mirror a history after the plant had dropped a day. The hub asked either mirror, and 4 of 6 answers lacked that day. The options were judged by reading.
+
+| Option | Outcome |
+|---|---|
+| Have the operator expire the younger's early days | It gave 12 of 12 right answers, but nothing tells the operator to do it |
+| The hub prefers the mirror with the earliest day | Routes and balancers would stay wrong, and so would the hub while that mirror is down |
+| Refuse any query that reaches before a mirror's first day | `SELECT count(*)` would always fail |
+| Siblings compare their first days | One reading with a wrong clock gives both the same first day, with a hole after it |
+| **Siblings compare the rows of each day that the younger closed at its first step** | Chosen. It refuses nothing if the plant had dropped nothing, and only the younger ever refuses |
+
+The younger still answers short until it has heard the older once, as when that one is down at its first packing.

@@ -24,6 +24,7 @@ class ReceiverClient {
   Result<WatchPart> NextWatchPart() { return WatchPart::Parse(TRY(Receive())); }
   void HangUp() { channel_.reset(); }
   Result<Bytes> History() { return Ask(HistoryRequest{}); }
+  Result<Bytes> Outlines() { return Ask(OutlinesRequest{}); }
   Result<ExpressReply> Express(const ExpressRequest& request) {
     return ExpressReply::Parse(TRY(Ask(request)));
   }

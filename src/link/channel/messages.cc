@@ -23,7 +23,8 @@ enum RequestType : uint8_t {
   kPresence = 10,
   kHistory = 11,
   kExpress = 12,
-  kWatch = 13
+  kWatch = 13,
+  kOutlines = 14
 };
 
 void WriteTestimony(ByteWriter& out, const std::optional<Testimony>& testimony) {
@@ -154,6 +155,8 @@ Bytes EncodeRequest(const Request& request) {
     out.U8(kPresence);
   } else if (std::holds_alternative<HistoryRequest>(request)) {
     out.U8(kHistory);
+  } else if (std::holds_alternative<OutlinesRequest>(request)) {
+    out.U8(kOutlines);
   } else if (const auto* express = std::get_if<ExpressRequest>(&request)) {
     out.U8(kExpress);
     out.U64(express->after);
@@ -214,6 +217,9 @@ Result<Request> ParseRequest(ByteView bytes) {
       break;
     case kHistory:
       request = HistoryRequest{};
+      break;
+    case kOutlines:
+      request = OutlinesRequest{};
       break;
     case kExpress:
       request = ExpressRequest{in.U64()};

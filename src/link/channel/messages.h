@@ -148,6 +148,9 @@ struct MoveOnRequest {};
 // Asks a mirror for its Branch, or a receiver for the runs that it has heard, the last heard last.
 struct HistoryRequest {};
 
+// Asks a mirror for its history::Outlines.
+struct OutlinesRequest {};
+
 // Asks a receiver for the express reports that it has taken since an earlier reply.
 struct ExpressRequest {
   uint64_t after = 0;  // That reply's cursor, or 0.
@@ -161,9 +164,9 @@ struct ExpressReply {
   static Result<ExpressReply> Parse(ByteView bytes);
 };
 
-using Request =
-    std::variant<DescribeRequest, FetchRequest, ImportRequest, SeedRequest, DigestRequest, UpkeepRequest,
-                 PresenceRequest, MoveOnRequest, HistoryRequest, ExpressRequest, WatchRequest>;
+using Request = std::variant<DescribeRequest, FetchRequest, ImportRequest, SeedRequest, DigestRequest,
+                             UpkeepRequest, PresenceRequest, MoveOnRequest, HistoryRequest, ExpressRequest,
+                             WatchRequest, OutlinesRequest>;
 
 // How a node also refuses a kind of request that its release does not know.
 inline constexpr const char* kMalformedRequest = "a request is malformed";

@@ -6,6 +6,7 @@
 
 #include "base/resident_code.h"
 #include "link/channel/catalog_stream.h"
+#include "link/channel/client.h"
 #include "link/channel/server.h"
 #include "link/plants/primary_clock.h"
 #include "mirror/node/mirror_status.h"
@@ -47,7 +48,8 @@ class MirrorNode final : public Node {
     if (archives.history) {
       history_.emplace(*archives.history, archives.config_file,
                        history::Keeper::Vault{std::bind_front(&VaultKeeper::until, vault_.get()),
-                                              std::bind_front(&VaultKeeper::KeepSince, vault_.get())});
+                                              std::bind_front(&VaultKeeper::KeepSince, vault_.get())},
+                       std::bind_front(&MirrorNode::AskForOutlines, this));
     }
     machine_.Serve(lifecycle_->context(), vault_.get());
     prover_.emplace(config_, *lifecycle_, machine_.early_digests(), lull_);
@@ -143,12 +145,24 @@ class MirrorNode final : public Node {
       const Replica::Loan database = TRY(lifecycle_->Lend());
       return channel.Send(database.replica.follower().branch().Encode());
     }
+    if (std::holds_alternative<OutlinesRequest>(request))
+      return channel.Send(history::EncodeOutlines(history_ ? history_->outlines() : history::Outlines()));
     if (std::holds_alternative<UpkeepRequest>(request))
       return channel.Send(machine_.siblings().upkeep().Encode());
     if (std::holds_alternative<PresenceRequest>(request)) return channel.Send(OwnPresence().Encode());
     if (std::holds_alternative<MoveOnRequest>(request))
       return channel.Send(Bytes{static_cast<uint8_t>(TRY(lifecycle_->ReseedIfAtGap()))});
     return Fail(Siblings::kNoReceiver, "list it under channel.siblings");
+  }
+
+  std::vector<history::Outlines> AskForOutlines(const std::stop_token& stop) const {
+    std::vector<history::Outlines> all;
+    for (const Endpoint& sibling : config_.siblings) {
+      const Result<Bytes> reply = ReceiverClient(sibling, *config_.keys.channel, stop).Outlines();
+      if (!reply) continue;
+      if (auto outlines = history::ParseOutlines(*reply)) all.push_back(std::move(*outlines));
+    }
+    return all;
   }
 
   Presence OwnPresence() const {

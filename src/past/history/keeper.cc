@@ -16,6 +16,7 @@ namespace pgdiode::history {
 namespace {
 
 constexpr Duration kLongestRest = 10min;
+constexpr Duration kBetweenOutlines = 15s;
 constexpr int kLateDays = 2;
 
 // Its output comes through `output`, and it gets SIGTERM if this thread ends.
@@ -40,8 +41,11 @@ Result<pid_t> StartPacking(const Path& config_file, Fd& output) {
 
 }  // namespace
 
-Keeper::Keeper(Config config, Path config_file, Vault vault)
-    : config_(std::move(config)), config_file_(std::move(config_file)), vault_(std::move(vault)) {
+Keeper::Keeper(Config config, Path config_file, Vault vault, AskSiblings ask_siblings)
+    : config_(std::move(config)),
+      config_file_(std::move(config_file)),
+      vault_(std::move(vault)),
+      ask_siblings_(std::move(ask_siblings)) {
   vault_.keep_since(WallTime());  // Until the lists have been read.
 }
 
@@ -49,7 +53,11 @@ void Keeper::Run(const std::stop_token& stop) {
   const Duration day = config_.series.front().day * 1us;
   const Duration round = std::min<Duration>(day / 20, 5s);
   Duration rest = round;
-  for (Instant next_try; Sleep(round, stop);) {
+  for (Instant next_try, next_outlines; Sleep(round, stop);) {
+    if (Now() >= next_outlines) {
+      siblings_ = ask_siblings_(stop);
+      next_outlines = Now() + kBetweenOutlines;
+    }
     const Micros due = ReadLists();
     const std::optional<WallTime> until = vault_.until();
     if (Now() < next_try || !until || ToTime(due) > std::min(*until, WallNow())) continue;
@@ -77,6 +85,8 @@ Micros Keeper::ReadLists() {
       const List list = ReadList(config_.directory, series.name).value_or(List());
       summary = {changed_at, list.step()};
       summary.has_index = HasIndexOf(config_.directory, series.name, list);
+      summary.outline = Outline::Of(list);
+      summary.expired_until = list.expired_until();
       summary.rewritten = !list.UnsettledRewrites().empty();
       for (const auto& [from, slice] : list.slices()) {
         for (const RowFile& file : slice.files) summary.bytes += file.bytes;
@@ -84,12 +94,34 @@ Micros Keeper::ReadLists() {
         summary.late_rows += slice.Rows(RowFile::Role::kLate);
       }
     }
+    troubles_.Note("history of " + series.name, NoteWhatItLacks(series.name, summary));
     due = std::min(due, summary.step && summary.has_index ? summary.step->drafted_until + series.day : 0);
     needed = std::min(needed.value_or(INT64_MAX), summary.step ? summary.step->moment.time : 0);
   }
   summaries_.Set(std::move(summaries));
   vault_.keep_since(ToTime(needed.value_or(0)));
   return due;
+}
+
+// The note outlasts the sibling, since those days stay short.
+Result<> Keeper::NoteWhatItLacks(const std::string& series, const Summary& summary) const {
+  Micros until = 0;
+  for (const Outlines& sibling : siblings_) {
+    if (const auto other = sibling.find(series); other != sibling.end())
+      until = std::max(until, summary.outline.LacksUntil(other->second));
+  }
+  if (until <= summary.expired_until) return {};
+  const Path note = IndexPath(config_.directory, series).replace_filename(HistoryIndex::kLacksUntilFileName);
+  if (until <= std::strtoll(RealDisk().ReadFile(note).value_or("").c_str(), nullptr, 10)) return {};
+  spdlog::info("history: a sibling has more of {} before {}, so this mirror refuses those times", series,
+               NameOfTime(until));
+  return RealDisk().ReplaceFile(note, fmt::format("{}\n", until));
+}
+
+Outlines Keeper::outlines() const {
+  Outlines all;
+  for (const auto& [name, summary] : summaries_.Get()) all[name] = summary.outline;
+  return all;
 }
 
 Result<> Keeper::Pack(const std::stop_token& stop) {

@@ -2,7 +2,7 @@
 
 #include "base/text/json.h"
 #include "base/troubles.h"
-#include "past/history/list.h"
+#include "past/history/outline.h"
 
 namespace pgdiode::history {
 
@@ -16,12 +16,16 @@ class Keeper {
     std::function<void(WallTime)> keep_since;
   };
 
-  Keeper(Config config, Path config_file, Vault vault);
+  // The outlines of the siblings that answer.
+  using AskSiblings = std::function<std::vector<Outlines>(const std::stop_token&)>;
+
+  Keeper(Config config, Path config_file, Vault vault, AskSiblings ask_siblings);
 
   // Needs a thread of its own.
   void Run(const std::stop_token& stop);
   // Adds `history`, and any warnings, to the mirror's status. It never waits for the disk.
   void Describe(Json& status) const;
+  Outlines outlines() const;
 
  private:
   struct Summary {
@@ -32,15 +36,20 @@ class Keeper {
     uint64_t late_rows = 0;
     bool has_index = true;
     bool rewritten = false;
+    Outline outline;
+    Micros expired_until = 0;
   };
 
   // Returns when the next step is due.
   Micros ReadLists();
+  Result<> NoteWhatItLacks(const std::string& series, const Summary& summary) const;
   Result<> Pack(const std::stop_token& stop);
 
   const Config config_;
   const Path config_file_;
   const Vault vault_;
+  const AskSiblings ask_siblings_;
+  std::vector<Outlines> siblings_;  // Only for Run().
   Guarded<std::map<std::string, Summary>> summaries_;
   Guarded<std::string> doing_;
   Troubles troubles_;

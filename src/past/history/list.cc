@@ -250,6 +250,7 @@ void List::Apply(const Json& entry) {
     const Json& step = entry["step"];
     step_ = {ReadMoment(step.at("moment")), TimeAt(step, "closed_until_us"),
              TimeAt(step, "drafted_until_us")};
+    if (!first_step_) first_step_ = step_;
     if (const Json& table = step.at("table"); !table.is_null())
       Follow(step_->table.emplace(ReadTable(table)));
   } else if (entry.contains("alter")) {

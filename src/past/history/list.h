@@ -134,6 +134,7 @@ class List {
   Micros day() const { return day_; }
   const std::map<Micros, Slice>& slices() const { return slices_; }  // By their starts.
   const std::optional<Step>& step() const { return step_; }
+  const std::optional<Step>& first_step() const { return first_step_; }
   // As of the last step at which the plant had it.
   const std::optional<TableIdentity>& table() const { return table_; }
   Micros expired_until() const { return expired_until_; }
@@ -173,6 +174,7 @@ class List {
   Micros day_ = kDay;
   std::map<Micros, Slice> slices_;
   std::optional<Step> step_;
+  std::optional<Step> first_step_;
   std::optional<TableIdentity> table_;
   std::vector<KnownColumn> columns_;
   std::vector<Rewrite> rewrites_;

@@ -117,6 +117,11 @@ void RefuseHoles(const Table& table, std::span<const Bound> bounds) {
     Refuse(psprintf("the history of %s before %s has been expired", name, TimeText(index.expired_until)),
            "Ask only for later times.");
   }
+  if (table.lacks_until > 0 && MayTouch(table, bounds, 0, table.lacks_until)) {
+    Refuse(psprintf("this mirror began the history of %s late, and lacks rows before %s", name,
+                    TimeText(table.lacks_until)),
+           "Ask the sibling that began earlier, or only for later times.");
+  }
   for (const Entry& entry : index.entries()) {
     if (entry.kind < Entry::Kind::kDisputed || !MayTouch(table, bounds, entry.from, entry.to)) continue;
     Refuse(psprintf("the history of %s from %s to %s %s", name, TimeText(entry.from), TimeText(entry.to),

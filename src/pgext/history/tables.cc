@@ -66,6 +66,17 @@ char* ReadIndex(const char* series, size_t room, bool whole) {
   return sound ? bytes : nullptr;
 }
 
+int64 ReadLacksUntil(const char* series) {
+  std::array<char, 24> digits{};
+  if (const int fd = OpenTransientFile(PathIn(series, HistoryIndex::kLacksUntilFileName), O_RDONLY);
+      fd >= 0) {
+    std::ignore = read(fd, digits.data(), digits.size() - 1);
+    CloseTransientFile(fd);
+  }
+  errno = 0;
+  return static_cast<int64>(strtoul(digits.data(), nullptr, 10));
+}
+
 // None in another database than the history's.
 std::span<Series> ReadSettings() {
   constexpr size_t kWords = 5;
@@ -110,8 +121,8 @@ const char* ShowCoverage() {
     if (index != nullptr && index->cut > 0) {
       const auto entries = index->entries();
       AppendTime(json, "kept_from",
-                 std::max(index->expired_until,
-                          entries.empty() ? index->cut : std::min(index->cut, entries[0].from)));
+                 std::max({index->expired_until, ReadLacksUntil(series.name),
+                           entries.empty() ? index->cut : std::min(index->cut, entries[0].from)}));
       AppendTime(json, "files_until", index->cut);
       const auto in_doubt = [](const auto& entry) {
         return entry.kind >= HistoryIndex::Entry::Kind::kDisputed;
@@ -317,6 +328,7 @@ Const* Tables::Load(Oid relation) const {
   SET_VARSIZE(table, sizeof(Table) + table->index().bytes());
   table->relid = relation;
   table->plant_keeps = series.plant_keeps;
+  table->lacks_until = ReadLacksUntil(series.name);
   namestrcpy(&table->series, series.name);
   table->key = table->Successor(static_cast<AttrNumber>(table->index().key));
   FindTimeColumn(*table, series.unit);

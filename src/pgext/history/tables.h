@@ -21,6 +21,7 @@ struct Table {
   Oid time_type;  // A domain's base type.
   int64 unit;     // The microseconds that one step of the time column stands for.
   int64 plant_keeps;
+  int64 lacks_until;  // See HistoryIndex::kLacksUntilFileName.
   NameData series;
 
   const HistoryIndex& index() const { return *reinterpret_cast<const HistoryIndex*>(this + 1); }

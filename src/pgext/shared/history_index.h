@@ -12,6 +12,8 @@ namespace pgdiode {
 // Times are in microseconds since 1970. The columns follow it in the file, then the rewrites and the entries.
 struct HistoryIndex {
   static constexpr const char* kFileName = "index";
+  // Beside it, in digits: a sibling that began earlier has rows before this time which this history lacks.
+  static constexpr const char* kLacksUntilFileName = "lacks-until";
   static constexpr uint32_t kVersion = 3;
   using Hash = std::array<char, 72>;  // Each text ends with a zero byte.
 

@@ -395,6 +395,33 @@ def test_days_in_doubt_fail_the_queries_that_touch_them_until_they_are_settled(c
     assert site.outcomes["equal"] > 150 and site.outcomes["refused"] > 30, site.outcomes
 
 
+def test_a_mirror_that_began_later_refuses_the_days_that_only_its_sibling_has(create_lab, cleanup):
+    site = Site(create_lab, cleanup, seed=2, mirrors=2)
+    older, younger = site.h.mirrors
+    site.retain(-5)
+    site.live_a_day()
+    site.days.pack(older)
+    site.days.store(younger)
+    younger.stop()
+    younger.configure(SETTINGS)
+    younger.start()
+    site.days.pack(younger)
+    wait_for(lambda: "a sibling has more of readings" in younger.log(), "it to compare", PATIENCE)
+    site.h.sync(PATIENCE)
+    count = "SELECT count(*) FROM readings"
+    for _ in range(8):
+        with site.session(on_hub=True) as session:
+            site.judge(session, count, site.twins("reader", count), False)
+
+    older.stop()
+    with younger.connect(options="-cpgdiode.history=on") as session:
+        with pytest.raises(psycopg.Error, match="began the history of readings late"):
+            session.execute(count)
+        since = f"{count} WHERE ts >= '{site.days.date(-4)} UTC'"
+        assert as_text(session.execute(since)) == site.twins("reader", since)
+    assert "a sibling has more" not in older.log()
+
+
 def test_a_hub_asks_only_mirrors_that_keep_the_table_and_the_manual_holds(create_lab, cleanup):
     site = Site(create_lab, cleanup, seed=2, mirrors=2)
     keeper, other = site.h.mirrors
