@@ -70,7 +70,7 @@ int64 ReadLacksUntil(const char* series) {
   std::array<char, 24> digits{};
   if (const int fd = OpenTransientFile(PathIn(series, HistoryIndex::kLacksUntilFileName), O_RDONLY);
       fd >= 0) {
-    std::ignore = read(fd, digits.data(), digits.size() - 1);
+    if (read(fd, digits.data(), digits.size() - 1) < 0) digits = {};
     CloseTransientFile(fd);
   }
   errno = 0;
