@@ -30,6 +30,9 @@ constexpr uint64 kDistancePerWaitingImage = 128 << 10;
 constexpr int kEagerDrafts = 16;
 constexpr size_t kMostBridgedPages = 8;
 constexpr TimestampTz kBetweenBridgeSyncs = 20'000;
+// 16 MB. With 4 GB of memory, the kernel queues all dirty pages at once when they reach 200 MB, and the
+// spool's sync then waits for seconds. A stop, too, waits for the sync that is under way.
+constexpr int kMostUnsyncedPages = 2048;
 
 // The postmaster maps it as it loads the extension, so all of the server's processes share it.
 struct WaypointDraft {
@@ -147,6 +150,7 @@ bool WriteColdPages(WaypointBoard& board, XLogRecPtr waypoint) {
   XLogRecPtr synced_to = SyncUpToNow(board);
   TimestampTz synced_at = GetCurrentTimestamp();
   bool wrote = false;
+  int written = 0;
   for (size_t at = 0; at < dirty.size(); ++at) {
     if (DraftIsOver()) return false;
     if (at % 1000 == 0) AbsorbSyncRequests();
@@ -163,6 +167,7 @@ bool WriteColdPages(WaypointBoard& board, XLogRecPtr waypoint) {
     wrote = page.lsn() <= (bridges ? synced_to : waypoint) || page.tag.forkNum == VISIBILITYMAP_FORKNUM;
     if (wrote) FlushOneBuffer(page.buffer);
     UnlockReleaseBuffer(page.buffer);
+    if (wrote && ++written % kMostUnsyncedPages == 0) ProcessSyncRequests();
   }
   return true;
 }
@@ -191,8 +196,8 @@ bool Complete(WaypointBoard& board) {
   WriteReplayedLogs();
   // A page that was left out is right only once replay has passed the record that changed it.
   waypoint_draft->file.header.logged_to = SyncUpToNow(board);
+  ProcessSyncRequests();  // First, since it goes piece by piece.
   SyncWhatIsOwed();
-  ProcessSyncRequests();
   return Commit(board);
 }
 
