@@ -165,6 +165,8 @@ ImageJournals ImageJournals::Scan(Disk& disk, const Path& pgdata, Lsn waypoint) 
     Journal& journal = found.journals_.emplace_back(Journal{begin, *file});
     while (const std::optional<BatchHead> head = ReadBatch(**file, begin, journal.sound_bytes, batch)) {
       journal.sound_bytes += batch.size();
+      const uint64_t unpacked = ZSTD_getFrameContentSize(batch.data() + sizeof *head, head->packed_bytes);
+      if (unpacked < ZSTD_CONTENTSIZE_ERROR) found.most_images_ += unpacked / sizeof(PriorImage);
       found.logged_to_ = std::max(found.logged_to_, head->logged_to);
     }
   }

@@ -50,6 +50,7 @@ class ImageJournals {
 
   // They hold the images of all records from the waypoint up to here.
   Lsn logged_to() const { return logged_to_; }
+  uint64_t most_images() const { return most_images_; }
 
   // Calls `use` with each page's image for the waypoint, if a record up to `until` has changed that page.
   Result<> ForEachImage(Lsn until, const std::function<Result<>(PriorImage&)>& use) const;
@@ -71,6 +72,7 @@ class ImageJournals {
   Path pgdata_;
   Lsn waypoint_;
   Lsn logged_to_;
+  uint64_t most_images_ = 0;
   std::vector<Journal> journals_;
 };
 

@@ -1,5 +1,8 @@
 #include "pagestore/waypoint.h"
 
+#include <fstream>
+#include <set>
+
 #include "pagestore/comparison.h"
 #include "pgformat/format.h"
 #include "pgformat/native.h"
@@ -20,6 +23,14 @@ bool IsLongEnough(const Manifest& manifest, const std::string& path, const Expec
 }
 
 }  // namespace
+
+uint64_t PagesThatMayWait() {
+  std::ifstream vmstat("/proc/vmstat");
+  std::map<std::string, uint64_t> counts;
+  for (std::string name; vmstat >> name;) vmstat >> counts[name];
+  const uint64_t threshold = counts["nr_dirty_background_threshold"] * sysconf(_SC_PAGESIZE);
+  return std::max<uint64_t>(threshold / 4 * 3, 1 << 30) / kPageBytes;
+}
 
 std::optional<WaypointHeader> ParseWaypoint(ByteView bytes) {
   if (bytes.size() < sizeof(WaypointHeader)) return std::nullopt;
@@ -46,8 +57,11 @@ Result<> Waypoint::Remove(Disk& disk, const Path& pgdata) {
   return RemoveImageJournals(disk, pgdata);
 }
 
+// The images are in no order. If the kernel began to write them while their neighbours were still to come,
+// each page would take a request of its own. So a pass restores whole stripes of the files.
 Result<size_t> Waypoint::RestorePages(Disk& disk, const Path& pgdata, const EffectReader& names, Lsn until,
-                                      PageLedger& ledger) const {
+                                      PageLedger& ledger, uint64_t may_wait) const {
+  constexpr uint32_t kStripePages = 1024;
   constexpr size_t kMostOpenFiles = 100;
   constexpr std::array<std::string_view, 4> kForks = {"", "_fsm", "_vm", "_init"};
   struct Target {
@@ -56,8 +70,9 @@ Result<size_t> Waypoint::RestorePages(Disk& disk, const Path& pgdata, const Effe
     PageLedger::File in_ledger;
   };
   std::map<PriorImage::Place, Target> targets;  // By the segment's first block.
+  std::set<Path> unsynced;
   size_t restored = 0;
-  TRY(journals.ForEachImage(until, [&](PriorImage& image) -> Result<> {
+  const auto restore = [&](PriorImage& image) -> Result<> {
     PriorImage::Place first = image.place;
     const uint32_t index = first.block % kPagesPerSegment;
     first.block -= index;
@@ -74,6 +89,7 @@ Result<size_t> Waypoint::RestorePages(Disk& disk, const Path& pgdata, const Effe
       target.file = TRY(disk.Open(pgdata / path, Disk::Mode::kWrite));
       target.pages = TRY(target.file->Size()) / kPageBytes;
       target.in_ledger = ledger.Find(path);
+      unsynced.insert(pgdata / path);
     }
     // Replay has cut it off since, and will do that again before it is consistent.
     if (index >= target.pages) return {};
@@ -84,7 +100,20 @@ Result<size_t> Waypoint::RestorePages(Disk& disk, const Path& pgdata, const Effe
     ledger.EndWrite(target.in_ledger, index, image.page.data());
     ++restored;
     return {};
-  }));
+  };
+  uint64_t images = 0;
+  if (journals.most_images() > may_wait)
+    TRY(journals.ForEachImage(until, [&](PriorImage&) { return ++images, Result<>(); }));
+  const uint64_t passes = images / may_wait + 1;
+  for (uint64_t pass = 0; pass < passes; ++pass) {
+    targets.clear();
+    for (const Path& path : std::exchange(unsynced, {}))
+      TRY(TRY(disk.Open(path, Disk::Mode::kWrite))->Sync());
+    TRY(journals.ForEachImage(until, [&](PriorImage& image) {
+      const uint64_t stripe = uint64_t{image.place.number} + image.place.block / kStripePages;
+      return stripe % passes == pass ? restore(image) : Result<>();
+    }));
+  }
   return restored;
 }
 

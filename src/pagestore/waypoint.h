@@ -11,6 +11,9 @@ namespace pgdiode {
 // Nothing unless the bytes are a whole waypoint.
 std::optional<WaypointHeader> ParseWaypoint(ByteView bytes);
 
+// How many pages may wait in the page cache before the kernel begins to write them, and at least 1 GB.
+uint64_t PagesThatMayWait();
+
 struct Waypoint {
   WaypointHeader header;
   ImageJournals journals;
@@ -21,9 +24,10 @@ struct Waypoint {
   static Result<> Remove(Disk& disk, const Path& pgdata);
 
   // Puts each page that the records up to `until` change back as it was at the waypoint, unless the first of
-  // them gives it whole. Such a page then counts as written in `ledger`. Nothing is synced. Returns how many.
+  // them gives it whole. Such a page then counts as written in `ledger`. Returns how many. If there are more
+  // than `may_wait`, it goes in passes, and syncs all but the last.
   Result<size_t> RestorePages(Disk& disk, const Path& pgdata, const EffectReader& names, Lsn until,
-                              PageLedger& ledger) const;
+                              PageLedger& ledger, uint64_t may_wait = PagesThatMayWait()) const;
 };
 
 // A table's or an index's pages are verified as they are read. So if the WAL after `since` has changed its

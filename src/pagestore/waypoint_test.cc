@@ -196,6 +196,33 @@ TEST_F(WaypointTest, ARestoredPageCountsAsWrittenAndNoFileGrows) {
   EXPECT_FALSE(ledger.Fits(table, ledger.Expected(table, 1, reader), AsText(PageAt(110)).data()));
 }
 
+TEST_F(WaypointTest, MorePagesThanMayWaitAreRestoredInStripesAndOnlyTheLastStayUnsynced) {
+  constexpr uint32_t kStripe = 1024;
+  const std::vector<uint32_t> blocks = {2 * kStripe, 1, kStripe + 1, 0, 2 * kStripe + 1, kStripe};
+  Draft(100);
+  for (const uint32_t block : blocks) Change(block, 90, 110);
+  Commit(100);
+  const auto restored = [&] {
+    const std::string file = disk_.ReadFile(pgdata_ / kTable).value();
+    std::set<uint32_t> found;
+    for (const uint32_t block : blocks) {
+      if (StateOfPage(AsBytes(file).subspan(block * kPageBytes, kPageBytes), block) == PageState::kSound)
+        found.insert(block);
+    }
+    return found;
+  };
+  // The table's number puts its second stripe in the last of three passes.
+  for (const auto& [may_wait, synced] :
+       std::map<uint64_t, std::set<uint32_t>>{{3, {0, 1, 2 * kStripe, 2 * kStripe + 1}}, {6, {}}}) {
+    ASSERT_TRUE(disk_.ReplaceFile(pgdata_ / kTable, std::string(3 * kStripe * kPageBytes, 'x')));
+    const Waypoint waypoint = Waypoint::Read(disk_, pgdata_).value();
+    EXPECT_EQ(waypoint.RestorePages(disk_, pgdata_, {15, 0}, 110, publisher_->shared(), may_wait).value(), 6);
+    EXPECT_EQ(restored().size(), 6);
+    disk_.CutPower(MemoryDisk::Unsynced::kForgotten);
+    EXPECT_EQ(restored(), synced);
+  }
+}
+
 TEST_F(WaypointTest, EachImageThatWasCalledDurableOutlastsAnyPowerCut) {
   std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   Draft(100);
