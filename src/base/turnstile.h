@@ -18,8 +18,10 @@ class Turnstile {
   auto Pass(Work work) {
     std::unique_lock lock(mutex_);
     const auto mine = line_.emplace(line_.end());
-    while (!MayEnter(mine)) mine->called.wait_for(lock, patience_ / 4);
+    // Only the first that waits looks at the time, since there may be a thousand.
+    while (!MayEnter(mine)) mine->called.wait_for(lock, std::prev(mine)->Waits() ? 1h : patience_ / 4);
     mine->expiry = Now() + patience_;
+    if (std::next(mine) != line_.end()) std::next(mine)->called.notify_one();
     lock.unlock();
     auto result = work();
     lock.lock();
@@ -32,6 +34,8 @@ class Turnstile {
   struct Visitor {
     Instant expiry = Instant::max();  // When it stops counting, which one that still waits never does.
     std::condition_variable called;
+
+    bool Waits() const { return expiry == Instant::max(); }
   };
 
   bool MayEnter(std::list<Visitor>::const_iterator visitor) const {

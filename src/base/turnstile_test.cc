@@ -29,5 +29,16 @@ TEST(TurnstileTest, OneThatIsStuckHoldsNobodyUp) {
   mended.count_down();
 }
 
+TEST(TurnstileTest, NorDoesAWholeLineOfThem) {
+  constexpr int kStuck = 8;
+  Turnstile turnstile(1, 20ms);
+  std::latch entered(kStuck);
+  std::vector<std::jthread> threads(kStuck);
+  for (std::jthread& thread : threads)
+    thread = std::jthread([&] { turnstile.Pass([&] { return entered.arrive_and_wait(), 0; }); });
+  threads.clear();
+  EXPECT_TRUE(entered.try_wait());
+}
+
 }  // namespace
 }  // namespace pgdiode

@@ -164,21 +164,35 @@ bool HasOneAddress(Keywords keywords) {
          (!keywords["hostaddr"].empty() || host.empty() || host.starts_with('/') || host.starts_with('@'));
 }
 
-PostgresPollingStatusType Authenticate(PGconn* conn) {
-  return LoginTurnstile().Pass([conn] { return PQconnectPoll(conn); });
+// The wait for our own turn does not count against the server. Otherwise logins that a long line had made
+// late would be tried again, and would keep it long.
+PostgresPollingStatusType ProvePassword(PGconn* conn, Turnstile& line, std::atomic<Instant>& deadline) {
+  constexpr Duration kLongestLine = 1min;  // The default of authentication_timeout.
+  const Instant came = Now();
+  const Instant due = deadline;
+  if (came < due) deadline = due + kLongestLine;
+  return line.Pass([&] {
+    if (came < due) deadline = due + std::min(Now() - came, kLongestLine);
+    return PQconnectPoll(conn);
+  });
 }
 
 // Waits for a login to end, however long that takes. But one that has not even named its database by the
 // deadline waits for no lock: that is given up, with false.
-bool SeeThrough(PGconn* conn, Instant deadline) {
+bool SeeThrough(PGconn* conn, Turnstile& line, std::atomic<Instant>& deadline) {
+  bool proved = false;
   PostgresPollingStatusType next = PGRES_POLLING_WRITING;
   while (PQstatus(conn) != CONNECTION_BAD && next != PGRES_POLLING_OK && next != PGRES_POLLING_FAILED) {
     pollfd socket{PQsocket(conn), static_cast<int16_t>(next == PGRES_POLLING_READING ? POLLIN : POLLOUT), 0};
     const ConnStatusType status = PQstatus(conn);
     if (poll(&socket, 1, kStopCheckInterval / 1ms) > 0) {
-      next = status == CONNECTION_AWAITING_RESPONSE ? Authenticate(conn) : PQconnectPoll(conn);
-    } else if (Now() >= deadline && (status == CONNECTION_STARTED || status == CONNECTION_SSL_STARTUP ||
-                                     status == CONNECTION_GSS_STARTUP)) {
+      // The proof is the step after the request for a password. By the next, the session's idle time counts.
+      const bool proves = status == CONNECTION_AWAITING_RESPONSE && PQconnectionUsedPassword(conn) &&
+                          !std::exchange(proved, true);
+      next = proves ? ProvePassword(conn, line, deadline) : PQconnectPoll(conn);
+    } else if (Now() >= deadline.load() &&
+               (status == CONNECTION_STARTED || status == CONNECTION_SSL_STARTUP ||
+                status == CONNECTION_GSS_STARTUP)) {
       return false;
     }
   }
@@ -285,14 +299,12 @@ Result<Connection> Connection::Open(const std::string& conninfo, const ConnectOp
   Connection connection;
   connection.keywords_ = TRY(AllKeywords(conninfo, options));
   Keywords keywords = connection.keywords_;
-  Instant deadline = Instant::max();
   WaitingLogins::Ticket ticket;
   if (options.sees_login_through && HasOneAddress(keywords)) {
     static WaitingLogins logins;
-    deadline = Now() + options.timeout;
     ticket = logins.Admit({keywords["host"], keywords["hostaddr"], keywords["port"], keywords["dbname"],
                            std::to_string(options.life), options.server_tag},
-                          Now(), deadline);
+                          Now(), Now() + options.timeout);
     if (!ticket) return Unanswered(keywords, "an earlier login is still unanswered");
     keywords.try_emplace("tcp_user_timeout", std::to_string(options.timeout / 1ms));
   }
@@ -301,21 +313,22 @@ Result<Connection> Connection::Open(const std::string& conninfo, const ConnectOp
     return Unanswered(keywords, "given up due to lock timeout");
   };
   TRY(heed_locks());
-  auto connecting = TRY(InBackground(keywords, [ticket, deadline](auto keys, auto values) {
+  Turnstile* const line = options.holds_up_wal ? &WalLoginTurnstile() : &LoginTurnstile();
+  auto connecting = TRY(InBackground(keywords, [ticket, line](auto keys, auto values) {
     if (!ticket) return Handle(PQconnectdbParams(keys, values, /*expand_dbname=*/0));
     Handle begun(PQconnectStartParams(keys, values, /*expand_dbname=*/0));
-    if (!SeeThrough(begun.get(), deadline)) begun.reset();
+    if (!SeeThrough(begun.get(), *line, *ticket)) begun.reset();
     return begun;
   }));
   for (Instant now = Now(); connecting.wait_for(kStopCheckInterval) != std::future_status::ready;
        now = Now()) {
     if (stop.stop_requested()) return Fail(Stopped());
-    if (now >= deadline) return Unanswered(keywords, "timeout expired");
+    if (ticket && now >= ticket->load()) return Unanswered(keywords, "timeout expired");
     TRY(heed_locks());
   }
   connection.conn_ = connecting.get();
   PGconn* conn = connection.conn_.get();
-  if (!conn && Now() >= deadline) return Unanswered(keywords, "timeout expired");
+  if (!conn && ticket && Now() >= ticket->load()) return Unanswered(keywords, "timeout expired");
   if (PQstatus(conn) != CONNECTION_OK || PQsetnonblocking(conn, 1) != 0) return NotConnected(conn);
   PQsetNoticeReceiver(conn, TakeNotice, connection.warnings_.get());
   connection.keywords_["host"] = PQhost(conn);

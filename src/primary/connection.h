@@ -70,6 +70,8 @@ struct ConnectOptions {
   // server. With this, one that has timed out is seen through in the background, and few others follow it
   // meanwhile.
   bool sees_login_through = false;
+  // WAL waits for this login, so it does not queue behind those of surveys.
+  bool holds_up_wal = false;
   // Those that follow are held back only if they have the same `life` and tag, since one address may lead to
   // several servers in turn.
   std::string server_tag;

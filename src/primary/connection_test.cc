@@ -6,6 +6,7 @@
 #include <fstream>
 #include <thread>
 
+#include "primary/login_turnstile.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode {
@@ -113,6 +114,48 @@ TEST(Connection, FrozenHostIsPassedOverForTheNext) {
       fmt::format("host=127.0.0.1,127.0.0.1 port={},{} user=postgres", frozen.port(), healthy.port());
   EXPECT_EQ(Connection::Open(both, {.timeout = 2s}).value().ServerKeywords()["port"],
             std::to_string(healthy.port()));
+}
+
+// Returns a connection string that has one.
+std::string RequirePassword(const PostgresServer& server) {
+  server.Sql("CREATE ROLE alice LOGIN PASSWORD 'sesame'");
+  std::ofstream(server.data_directory() / "pg_hba.conf") << "host all all 127.0.0.1/32 scram-sha-256\n";
+  kill(server.pid(), SIGHUP);
+  CHECK(Eventually([&] { return !Connection::Open(server.Conninfo("alice")); }));
+  return server.Conninfo("alice") + " password=sesame";
+}
+
+TEST(Connection, ALoginsWaitForItsTurnCountsAgainstNeitherTimeout) {
+  const PostgresServer server;
+  const std::string conninfo = RequirePassword(server);
+  // Each holds its place for 100 ms, so the line takes 3 s, and always fills up again.
+  std::vector<std::jthread> others(30 * LoginPlaces());
+  for (std::jthread& other : others) {
+    other = std::jthread([](const std::stop_token& stop) {
+      while (LoginTurnstile().Pass([&] { return Sleep(100ms, stop); })) {
+      }
+    });
+  }
+  Result<Connection> sql = Connection::Open(
+      conninfo, {.settings = {{"idle_session_timeout", "2s"}}, .timeout = 2s, .sees_login_through = true});
+  ASSERT_TRUE(sql) << sql.error().Text();
+  EXPECT_EQ(sql->QueryValue("SELECT current_user").value(), "alice");
+  for (std::jthread& other : others) other.request_stop();
+}
+
+TEST(Connection, ALoginThatHoldsUpWalPassesTheOthers) {
+  const PostgresServer server;
+  const std::string conninfo = RequirePassword(server);
+  std::atomic<size_t> passed = 0;
+  std::vector<std::jthread> others(200 * LoginPlaces());  // They take 20 s.
+  for (std::jthread& other : others) {
+    other = std::jthread([&](const std::stop_token& stop) {
+      passed += LoginTurnstile().Pass([&] { return Sleep(100ms, stop); });
+    });
+  }
+  EXPECT_TRUE(Connection::Open(conninfo, {.sees_login_through = true, .holds_up_wal = true}));
+  EXPECT_LT(passed, others.size() * 3 / 4);
+  for (std::jthread& other : others) other.request_stop();
 }
 
 TEST(Connection, StopEndsEveryWait) {

@@ -4,12 +4,20 @@
 
 namespace pgdiode {
 
+inline size_t LoginPlaces() { return std::max(2U, std::thread::hardware_concurrency() / 8); }
+
 // Proving a password takes milliseconds of CPU, and more when threads contend for OpenSSL's locks. That is
 // nearly all that a survey of a plant costs. Hundreds of plants may need a login at the same moment, and must
 // leave cores for their WAL. So all of a process's logins take turns.
 inline Turnstile& LoginTurnstile() {
   // A login may outlive main().
-  static auto* const kTurnstile = new Turnstile(std::max(2U, std::thread::hardware_concurrency() / 8), 100ms);
+  static auto* const kTurnstile = new Turnstile(LoginPlaces(), 100ms);
+  return *kTurnstile;
+}
+
+// With 200 remote plants, that line is seconds long. So the logins that WAL waits for have one of their own.
+inline Turnstile& WalLoginTurnstile() {
+  static auto* const kTurnstile = new Turnstile(LoginPlaces(), 100ms);
   return *kTurnstile;
 }
 

@@ -12,12 +12,12 @@ WaitingLogins::Ticket WaitingLogins::Admit(const std::vector<std::string>& door,
   for (auto [at, end] = tickets_.equal_range(door); at != end; ++at) {
     const Ticket other = at->second.lock();
     if (!other) continue;
-    overdue |= *other <= now;
-    latest = std::max(latest, *other);
+    overdue |= other->load() <= now;
+    latest = std::max(latest, other->load());
     rest = std::min<Duration>(4 * rest, 24h);
   }
   if (overdue && now < latest + rest) return nullptr;
-  Ticket ticket = std::make_shared<const Instant>(deadline);
+  Ticket ticket = std::make_shared<std::atomic<Instant>>(deadline);
   tickets_.emplace(door, ticket);
   return ticket;
 }

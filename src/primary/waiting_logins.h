@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <string>
@@ -12,8 +13,8 @@ namespace pgdiode {
 // Keeps logins from piling up behind one that a server does not answer. Thread-safe.
 class WaitingLogins {
  public:
-  // Held until the login has ended, one way or the other.
-  using Ticket = std::shared_ptr<const Instant>;
+  // Held until the login has ended, one way or the other. It has the deadline, which its holder may move.
+  using Ticket = std::shared_ptr<std::atomic<Instant>>;
 
   // Gives no ticket while another login at the same `door` is past its deadline. But that one's server
   // process may be frozen, so another is let through after a minute, and then after four times as long each
@@ -22,7 +23,7 @@ class WaitingLogins {
 
  private:
   std::mutex mutex_;
-  std::multimap<std::vector<std::string>, std::weak_ptr<const Instant>> tickets_;
+  std::multimap<std::vector<std::string>, Ticket::weak_type> tickets_;
 };
 
 }  // namespace pgdiode

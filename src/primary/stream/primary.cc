@@ -81,7 +81,9 @@ Result<Primary> Primary::Connect(const PrimaryConfig& config, const std::stop_to
 
 // SQL sessions are short, because a smart shutdown waits for them.
 Result<Connection> Primary::OpenSql() const {
-  return OpenPlantSession(config_.conninfo, PlantSessionBeside(replication_), Need::kEssential, stop_);
+  ConnectOptions options = PlantSessionBeside(replication_);
+  options.holds_up_wal = true;
+  return OpenPlantSession(config_.conninfo, options, Need::kEssential, stop_);
 }
 
 Result<Slot> Primary::EnsureSlot() {
