@@ -22,7 +22,8 @@ constexpr Duration kShortestNap = 5ms;
 // backfilled.
 constexpr uint64_t kRecentPromotionSegments = 8;
 constexpr uint64_t kRecentPromotionBytes = 128 << 20;
-// The live log and a backfill each have the connection for this long. A change costs the plant a login.
+// The live log and a backfill each have the connection for this long, from its first event. A change costs a
+// login, which may itself take longer.
 constexpr Duration kTurn = 500ms;
 
 // No checkpoint lies at a segment's first byte, and that is where a sender puts its slot.
@@ -313,7 +314,7 @@ Result<> LogShipper::OfferBackfillTurn(LogSource& source, Instant now, WallTime 
   TRY(CutFrames(true, SIZE_MAX, now, wall));
   if (waiting_) return {};
   backfills_turn_ = true;
-  turn_ends_ = now + kTurn;
+  turn_ends_ = Instant::max();
   return backfill_->Stream(source);
 }
 
@@ -323,7 +324,7 @@ Result<> LogShipper::TakeBackfill(LogSource& source, const StreamEvent& event, I
   if (now < turn_ends_ && event.start + event.bytes.size() < event.server_end && backfill_->WantsWal())
     return {};
   backfills_turn_ = false;
-  turn_ends_ = now + kTurn;
+  turn_ends_ = Instant::max();
   return Stream(source);
 }
 
@@ -369,6 +370,7 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
     return Fail("the spool lost WAL that was not yet safe, so it is read from the primary again",
                 "check the disk");
   }
+  turn_ends_ = std::min(turn_ends_, now + kTurn);
   if (backfills_turn_) return TakeBackfill(source, event, now, wall);
   if (event.kind == StreamEvent::Kind::kData) TRY(TakeWal(source, event, now, wall));
   if (leftovers_ && checks_.empty()) TRY(Reissue(source, event.server_end, now, wall));

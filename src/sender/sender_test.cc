@@ -645,6 +645,26 @@ TEST_F(SenderTest, WalThatAFloodEvictsWithNoRepairIsSentAgainFromUpToHalfTheSlot
 }
 
 // A mirror takes every hole in the live run's description for WAL that will never come.
+TEST_F(SenderTest, LoginsThatTakeLongerThanATurnStarveNeitherTheLiveLogNorABackfill) {
+  plant.KeepAllWal();
+  plant.Fill(30 * kWalSegment);
+  plant.DropSlot();
+  plant.Checkpoint();
+  settings.data_dir = "/new";
+  Restart();
+  Run(10ms);
+  ASSERT_TRUE(ledger().backfill);
+  const Lsn end = plant.Fill(30 * kWalSegment);
+  for (const Instant deadline = now + 30s; ledger().backfill || !Holds(Spooled(), end - 1);) {
+    ASSERT_LT(now, deadline);
+    const uint64_t streams = plant.streams_begun();
+    Run(10ms);
+    log_stalls = true;
+    if (plant.streams_begun() != streams) Run(1s);
+    log_stalls = false;
+  }
+}
+
 TEST_F(SenderTest, TheLiveRunClaimsNothingOfABackfillThatARestoreHasLeftAheadOfIt) {
   InstallAnew("/restored");
   sender->NotePlant("{}", 0, 100 << 20);

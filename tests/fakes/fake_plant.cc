@@ -84,6 +84,7 @@ class FakePlant::Stream final : public LogSource {
           fmt::format("{} on timeline {} is not in this server's history", FormatLsn(start), timeline));
     }
     if (start == span->end) return Fail(fmt::format("timeline {} ends at {}", timeline, FormatLsn(start)));
+    ++plant().streams_begun_;
     span_ = span - spans.begin();
     position_ = start;
     behind_slot_ = false;

@@ -37,6 +37,7 @@ class FakePlant {
   // Fails while the plant is stopped. Read() never waits, and takes its deadline for the time.
   Result<std::unique_ptr<LogSource>> Connect(size_t slot = 0);
   void DropConnections() { ++connections_; }
+  uint64_t streams_begun() const { return streams_begun_; }
   // The connections so far go on with `copy`, which has just been made of this plant.
   void HandConnectionsTo(FakePlant& copy) {
     if (server_) *server_ = &copy;
@@ -104,7 +105,8 @@ class FakePlant {
   bool running_ = true;
   bool crashing_ = false;
   std::shared_ptr<FakePlant*> server_;  // Of its connections.
-  uint64_t connections_ = 0;            // Connections made under an earlier value are dead.
+  uint64_t streams_begun_ = 0;
+  uint64_t connections_ = 0;  // Connections made under an earlier value are dead.
 };
 
 }  // namespace pgdiode
