@@ -566,3 +566,126 @@ For aggregates over years, [read the files](../docs/history.md#read-the-files) w
 
 The first packs a whole table as a first start does, in days of a minute, while the plant writes 1 MB of WAL a second.
 In the second the plant keeps a whole year, so each query runs with history off and on in turn, and must give the same rows. The last 28 days come from the table either way.
+
+# Runs before 0.6.0
+
+These stood in the manual until the same cases [were measured with 0.6.0](release-0.6.0-on-separate-machines.md). *Measured* is 0.5.0 or 0.5.1 in the first and third parts, and an early build of 0.6.0 in the others.
+
+## Beyond memory, beside 0.4.0
+
+Each mirror had 4 cores, 4 GB of memory, 18.5 GB of old data, and a disk capped at 250 MiB/s and 3,000 IOPS. Its scrub ran at the pace of 1 TB.
+Each run had two mirrors of this release and two of 0.4.0 behind one sender, and a cell gives the worse of the two.
+
+| Case | Target | Measured | 0.4.0 |
+|---|---|---|---|
+| p99 in ms at 52 MB/s, with autovacuum | 500 | 378, 353, **924** | 1,614 to 2,625 |
+| The same with 8 trend queries and a report | 1,000 | **1,451, 1,760**, 452 | 38,889 to 70,948 |
+| p99 in ms at 22 MB/s, with 32 trends and 3 reports | 1,000 | 384, **1,011**, 451 | 6,438 to 27,791 |
+| The same with 256 trends | 1,000 | 510, 411, 319 | 1,068 to 7,472 |
+| Seconds to replay a vacuum of 2.1 GB that [must read each page](../docs/performance.md#vacuums) | 10 | 9.0, 9.9, **10.7** | 48 to 49 |
+| Seconds until a first copy is `live`, with `copy.max_mb_per_s` lifted | 120 | 91, 92, 89 | 165 to 167 |
+| The same from a sibling, over a network of 61, 225 and 232 MB/s | 120 | **191, 137**, 120 | 274 to 409 |
+| p50 in ms of the worst of 14 uneven historians, at 57 to 66 MB/s | 25 | **34, 88, 34** | 97 to 214 |
+| Their p99 | 450 | 427, **4,804, 518** | 644 to 4,581 |
+
+The first copies, and 0.4.0's copies from a sibling, are from [an earlier round](beyond-memory-side-by-side.md). Its worst p99 with 32 and 256 trends was **2,869** and **1,139** ms.
+
+With 8 cores and 32 GB on the same disk, one historian at 120 to 136 MB/s, half of it without an index, had a p99 of 485, 386 and 416 ms, against a target of 500.
+With the primary and the sender on separate machines, both releases had **2.5 to 17 s**, and the delay arose before the mirrors.
+
+In one run with 10 TB of sparse files in memory, a mirror started in 1.3 s, or 6.2 s after `kill -9`. pgdiode used at most 259 MB of memory.
+
+[`scripts/bench-large`](../docs/internals/lab.md#a-database-beyond-memory) ran with 1 GB of buffers on each mirror. Disks were capped from outside the virtual machine, and no real disk was measured.
+[The journal](replay-first-at-the-disk.md) has the seeds and the builds. This adds 10,240 sparse files of 1 GB to a mirror:
+
+    scripts/bench-page-map --seconds 80
+
+## Vacuums on an uncapped disk
+
+A plant vacuums a table of 2 GB at full speed, while 5 MB/s of other commits are timed over the standard link. The table is in none of the mirror's caches, except for 256 MB of buffers.
+The disk was not capped, and the machine was overloaded. The target is a p99 of 500 ms.
+
+| The vacuum | p99, ms | 0.5.1 | MB read | 0.5.1 |
+|---|---|---|---|---|
+| [Only marks the pages](../docs/internals/vacuums.md), on a plant without checksums, in 2 s | 33, 332, 34 | 1,267, 2,040, 1,671 | 0 | 2,000 |
+| The same with checksums, which logs 2 GB of images in 22 to 26 s | **547** | 274 | 1 | 202 |
+| Freezes pages that were written since the plant's checkpoint, in 18 to 20 s | 31 | 55 | 1,843 | 1,753 |
+
+Freezing such pages still reads and writes them, at about 4 s for each GB on the capped disk. Commits wait if the plant freezes faster than that. A table of 20 GB has not been measured.
+
+    scripts/bench-vacuum --dir /var/tmp/lab --beside PROGRAM_OF_0.5.1
+
+For the other rows add `--runs 1`, and `--checksums` or `--case freeze`. The load average was 67 to 114 on 32 cores. A burst of loss that falls into the vacuum adds 300 ms.
+
+## 200 historians with 0.5.1
+
+These are figures of 0.5.1, and have not been measured again. They ran on 12 to 17 machines of 8 cores, with files in memory. A p99 is that of the worst historian.
+With one sender, the link had 1,250 Mbit/s. The target is 200 MB/s on twice that, which its machine's network could not carry.
+
+| One sender | WAL, MB/s | Target | Measured |
+|---|---|---|---|
+| Seconds until all mirrors are `live` | | 180 | 57 |
+| p99, ms | 57 to 63 | 500 | **642, 506**, 447 |
+| p99, ms | 110 to 116 | 500 | **12,201, 15,141, 13,933** |
+| p99, ms | 200 | 500 | **Over 73,000** |
+| p99 of 50 historians that get a flood of writes | 83 to 96 | 3,000 | **5,116, 28,112**, 1,385 |
+| p99 of the others meanwhile | | 500 | **4,653, 20,166, 977** |
+| The slowest commit when the sender stalls for 1 s, ms | 56 to 88 | About 1,000 | 1,497, **9,808**, 1,671 |
+| The same for the receiver | | About 1,000 | 1,098, 1,167, **4,707** |
+| The sender's memory, MB | | 512 | **639 to 793** |
+
+With a sender for each historian, they divided 2.5 Gbit/s:
+
+| 200 senders | WAL, MB/s | Target | Measured |
+|---|---|---|---|
+| Seconds until all mirrors are `live` | | 180 | 31, 41 |
+| p99, ms | 190 to 220 | 500 | **5,128, 884, 1,637** |
+| p99, ms | 233 to 247 | 500 | **2,141, 3,921, 3,233** |
+| p99 of 50 that get a flood | 324 to 353 | 3,000 | 2,390, **11,475**, 2,184 |
+| p99 of the others meanwhile | | 500 | **1,824, 3,754, 3,665** |
+| The receiver's memory, MB | | 512 | 417, or **539** in a flood |
+
+With a receiver for each sender too, and rates near those that `pgdiode plan` advises, p99 at about 210 MB/s was **1,653, 513 and 1,322** ms.
+
+    scripts/lab create --dir DIR --historians 200 --shared-link --receivers 1 --mirrors 1 --buffers-mb 32 --link-mbit 1250 --spool-mb 256 \
+      --initdb-args=--wal-segsize=4 --primary-setting max_wal_size=1GB --first-port 11000 --tunnel --host ...
+    scripts/bench-fleet --running --dir DIR --historians 200 --skew 1 --tags 2000 --poll-ms 20 --bursts 0 --wal-mb-s 50 --seconds 60 --seed 4341
+
+That is [a lab on several machines](../docs/internals/lab.md#on-several-machines). The sender and the receiver had one each, the primaries five and the mirrors five. Their hosts withheld up to 2.4 cores of a machine.
+Every run has a checkpoint of each historian, and all change partitions together every 30 s. A quiet historian's p99 is its slowest commit. The flood is `--disturbed 50 --disturbance-noise-mb 250`.
+
+For 200 senders, which shared seven machines with their primaries, add `--own-senders --link-mbit 2500`, and `--wal-mb-s 200 --swap-seconds 1000`. The k-th busiest had a `link.rate_mbit` of 4 + 300/k.
+For the flood it had 3 + 190/k, and 20 more if it was hit. [The journal](two-hundred-historians.md) has the seeds and the builds.
+
+## Restarts on an uncapped disk
+
+These are the seconds for which a mirror at peak answers no reader, and then until it is `live`, both from the event. The two releases followed one plant on an idle machine of 32 cores, with an uncapped disk.
+Each event came 2.3 GB of WAL after the plant's checkpoint.
+
+| Event | Target | Closed | Until `live` | 0.5.1: closed | Until `live` |
+|---|---|---|---|---|---|
+| `kill -9` of pgdiode | 3 | **3.4** | 3.4 | 6.8 | 6.9 |
+| A crash of PostgreSQL | 7 | 2.7, 3.0, 2.6 | 2.8, 3.1, 2.7 | 11.1, 12.0, 11.1 | 11.5, 12.3, 11.8 |
+| All its processes are killed, and the page cache is emptied | 7 | 4.2, 3.9, 3.3 | 6.0, **7.5**, 4.1 | 13.9, 13.9, 14.2 | 14.0, 15.7, 14.2 |
+
+In one run on an overloaded machine, a stop and a start closed a mirror for 1.6 s, against a target of 2 and 1.5 for 0.5.1.
+The targets are for the capped disk, on which these times have not been measured, nor has an update of PostgreSQL. There, a crash [without a waypoint](../docs/internals/waypoints.md#when-there-is-none) closed a mirror for 128 to 160 s, 13.7 GB after the checkpoint.
+
+With 127,000 hot index leaves at 26 MB/s, one run of the last event closed a mirror for 9.2 s. A million leaves have not been measured.
+
+These are the costs of waypoints for each 50 MB of WAL, between checkpoints and once 1 GB of buffers are full. The mirror had an uncapped device of its own on an overloaded machine, and each figure is one run. That device lay on a disk that others kept busy, so the lag says little.
+
+| Cost | Target | With waypoints | Without |
+|---|---|---|---|
+| Write requests | No more | 1,430, 1,688, 1,545 | 2,013, 1,648 |
+| MB written | 30% more | **70, 70, 68** | 58, 49 |
+| The mirror's memory, MB | | 116, 149, 94 | 74, 77 |
+| p99 on a lossless link, ms | 50 more | **304, 738**, 55 | 100, 182 |
+| Seconds closed by `kill -9` afterwards | 3 | 2.0, **4.9**, 2.0 | 7.3 |
+
+    scripts/bench-restarts --dir /var/tmp/lab --beside PROGRAM_OF_0.5.1 --seconds 45 --retain-seconds 0 --events power-cut crash
+    scripts/bench-restarts --dir /var/tmp/lab --beside PROGRAM_OF_0.5.1 --seconds 45 --retain-seconds 0 --events kill --runs 1
+
+Both mirrors shared the plant's disk, and were struck together. The time of 0.5.1 grows with `--seconds`. The stop is from `--events stop --retain-seconds 15`, at a load average of 60 to 117.
+
+To count what waypoints cost, give `--mirrors-on` a device that nothing else uses, and run with and without `--no-waypoints`. [The journal](waypoints.md#what-they-cost) has the runs, and [the load of many hot leaves](late-images.md#results).
