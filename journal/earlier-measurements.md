@@ -689,3 +689,37 @@ These are the costs of waypoints for each 50 MB of WAL, between checkpoints and 
 Both mirrors shared the plant's disk, and were struck together. The time of 0.5.1 grows with `--seconds`. The stop is from `--events stop --retain-seconds 15`, at a load average of 60 to 117.
 
 To count what waypoints cost, give `--mirrors-on` a device that nothing else uses, and run with and without `--no-waypoints`. [The journal](waypoints.md#what-they-cost) has the runs, and [the load of many hot leaves](late-images.md#results).
+
+## Lag at peak, before 0.6.0
+
+The plant, three receivers and two mirrors shared one fast disk on an idle machine of 32 cores. The database fitted in memory, and the two releases took turns.
+
+| The worse mirror, ms | Target | Measured | 0.5.1 |
+|---|---|---|---|
+| p50 | 6 | **9.3, 10.3, 10.5** | 10.0, 9.3, 11.2 |
+| p99 | 260 | **314, 313, 296** | 313, 312, 317 |
+| p99.9 | 315 | **354, 342, 330** | 325, 319, 328 |
+| p50 with one receiver killed and another frozen | 50 | 10.0, 10.3, 11.0 | 9.3, 10.4, 10.2 |
+| p99 then | 500 | 299, 315, 314 | 313, 314, 314 |
+| p99.9 then | 1,000 | 321, 323, 325 | 323, 324, 323 |
+
+The first three targets are close to what the link allows, and the promise is a p99 under 3 s.
+
+| The cost, without faults | Target | Measured | 0.5.1 |
+|---|---|---|---|
+| The sender's cores | 0.6 | **0.72, 0.76, 0.77** | 0.81, 0.74, 0.80 |
+| The sender's memory, MB | 512 | 404, 384, 385 | 380, 324, 350 |
+| A mirror's cores, without its PostgreSQL | | 0.64, 0.67, 0.67 | 0.64, 0.60, 0.64 |
+| Its memory, MB | 512 | 269, 272, 274 | 95, 97, 87 |
+| IOPS of the plant and all nodes together | | 5,100, 5,000, 5,000 | 3,600, 3,700, 3,500 |
+
+Those runs had all of a waypoint's images pass through the mirror's memory, which they [no longer do](../docs/performance.md#restarts), and were too short for 0.5.1 to fill its buffers and begin writing.
+
+hairgap, a one-way transfer tool, had a p99 of 1,564, 1,597 and 1,641 ms and a p50 of about 630 with this load and link, without any disk or replay.
+It [was measured](#beside-others) on 8 cores beside pgdiode 0.1.0, whose p99 was 341 to 362, and has not been run beside this release.
+
+    scripts/bench-lag --case peak --mirrors 2 --spool-mb 2048 --seconds 45 --seed 90317
+    scripts/bench-lag --case faults --mirrors 2 --spool-mb 2048 --seconds 45 --seed 90317
+
+Each release ran from its own checkout. A run had a checkpoint and six bursts, but the one with a p99 of 296 ms had five. In the third round of `peak`, the host withheld 0.2 core from this release and 0.9 from 0.5.1.
+Many of the IOPS are for each mirror's sync before it shows a commit.
