@@ -95,8 +95,8 @@ Result<> DiskSet::Gather(const std::vector<Path>& paths) {
   std::erase_if(parts_, [&](const Part& part) { return part.label.copy != copy; });
   const auto number = [](const Part& part) { return part.label.part; };
   std::ranges::stable_sort(parts_, {}, number);
-  const auto repeated = std::ranges::unique(parts_, {}, number);
-  parts_.erase(repeated.begin(), repeated.end());
+  const auto alike = [&](const Part& one, const Part& other) { return number(one) == number(other); };
+  parts_.erase(std::unique(parts_.begin(), parts_.end(), alike), parts_.end());
   return {};
 }
 

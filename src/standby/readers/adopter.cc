@@ -124,7 +124,8 @@ void Adopter::NoteLocalesHeld() {
   BulletinPage::Locales locales{};
   directory_.bulletin().page().locales.Read([&](const BulletinPage::Locales& posted) { locales = posted; });
   if (!first_locales_) first_locales_ = locales.count;
-  stale_locales_ = std::ranges::any_of(locales.Tried() | std::views::drop(*first_locales_),
+  const auto tried = locales.Tried();
+  stale_locales_ = std::ranges::any_of(tried.subspan(std::min<size_t>(*first_locales_, tried.size())),
                                        [](const auto& locale) { return locale.digest == 0; });
 }
 
