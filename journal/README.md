@@ -86,6 +86,7 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [A database beyond memory, side by side with 0.4.0](beyond-memory-side-by-side.md)
 - [Looking ahead in the WAL](looking-ahead.md)
 - [Measuring lag](measuring-lag.md)
+- [Release 0.6.0 on separate machines](release-0.6.0-on-separate-machines.md)
 - [Earlier measurements](earlier-measurements.md). *Superseded:* [Performance](../docs/performance.md) has the present figures.
 
 ## One history, and its age
