@@ -1,4 +1,4 @@
-"""A running mirror's page map is damaged together with a page that it describes."""
+"""A running mirror's page map is damaged, alone or together with a page that it describes."""
 
 import os
 
@@ -13,18 +13,41 @@ HARMS = {
 }
 
 
-@pytest.mark.parametrize("harm", HARMS)
-def test_a_damaged_page_map_lets_no_wrong_page_through(start_lab, harm):
+def restarted(start_lab):
+    """Returns a historian whose standby has yet to read the tables, and the right answer."""
     h = start_lab(fill, receivers=1).historian
     (mirror,) = h.mirrors
-    right, table, built = ask(h.primary), file_of(h, mirror, "samples"), builds(mirror)
+    right = ask(h.primary)
     settle(h)
     mirror.stop()
     mirror.start()
     mirror.wait_for_state("live")
+    return h, right
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_a_damaged_page_map_lets_no_wrong_page_through(start_lab, harm):
+    h, right = restarted(start_lab)
+    (mirror,) = h.mirrors
+    table, built = file_of(h, mirror, "samples"), builds(mirror)
+
+    # The mirror could find the page by the tags in its cache, before any reader has needed the file's.
+    with mirror.frozen(children=False):
+        HARMS[harm](pgdata(mirror) / "pgdiode.pagemap")
+        overwrite(table, 7 * PAGE, bytes(PAGE))
+        assert ask(mirror) is None
+    wait_for_right_answer(mirror, right)
+    assert "whose block of the page map is damaged" in mirror.log()
+    assert builds(mirror) == built + 1
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_a_damaged_page_map_is_named_and_rebuilt(start_lab, harm):
+    h, right = restarted(start_lab)
+    (mirror,) = h.mirrors
+    built = builds(mirror)
 
     HARMS[harm](pgdata(mirror) / "pgdiode.pagemap")
-    overwrite(table, 7 * PAGE, bytes(PAGE))
     wait_for_right_answer(mirror, right)
     assert "pgdiode.pagemap fails its checksum" in mirror.log()
     assert builds(mirror) == built + 1
