@@ -323,6 +323,9 @@ def test_more_hot_pages_than_the_ring_holds_get_a_waypoint_unless_they_leave_the
         h.sync()
         return waypoint_of(mirror).position > lsn_number(primary.lsn()) - 500_000
 
+    def nothing_commits():
+        return not primary.value("SELECT count(backend_xid) FROM pg_stat_activity")
+
     @contextlib.contextmanager
     def draft_after_making(table, pages):
         pass_waypoint(h, mirror)
@@ -330,19 +333,25 @@ def test_more_hot_pages_than_the_ring_holds_get_a_waypoint_unless_they_leave_the
         checkpointer, before = mirror.process_titled("checkpointer"), waypoint_of(mirror)
         suspend_when_idle(checkpointer)
         rows = f"SELECT 0 n, repeat('x', 900) FROM generate_series(1, {pages})"
-        primary.sql(f"CREATE TABLE {table} WITH (fillfactor = 10) AS {rows}")
+        with h.sender.frozen():  # A heartbeat's commit would put the draft in the middle of the table.
+            wait_for(nothing_commits, "the last heartbeat to end")
+            primary.sql(f"CREATE TABLE {table} WITH (fillfactor = 10) AS {rows}")
         filler(h, 3)
         h.sync()
         yield before
         checkpointer.resume()
 
-    with primary.connect() as unfinished:  # With no commit, no later draft is made.
+    replay = mirror.process_titled("startup")
+    with primary.connect() as unfinished:
         with draft_after_making("t", 5000) as before, disk.suffering("stall", then=lambda: filler(h, 10)):
             unfinished.execute("BEGIN; UPDATE t SET n = 1")
             changed = lsn_number(unfinished.execute("SELECT pg_switch_wal()::text").fetchone()[0])
             mirror.wait_for_lsn(f"0/{changed:X}")
+            suspend_when_idle(replay)  # Or the next heartbeat would bring a later draft.
         wait_for(lambda: waypoint_of(mirror) != before, "the next waypoint", PATIENCE)
         table = file_of(h, mirror, "t")
+        mirror.send_signal(signal.SIGSTOP)
+        replay.kill()
         kill(mirror)
         overwrite(table, 0, bytes(5000 * PAGE))
         assert start_and_resume(mirror)
