@@ -7,7 +7,7 @@ from datetime import UTC, datetime
 from history import copies
 from history.events import Fault, ShutOut, now
 from history.guests import LEAVER
-from lab import Historian, Lab, Mirror, Options, wait_for
+from lab import Historian, Lab, LabError, Mirror, Options, wait_for
 from lab.hub import PERSON, Hub
 from lab.node import Json
 from lab.plant import PATIENCE
@@ -78,9 +78,12 @@ def settle_forks(mirror: Mirror, faults: list[Fault]) -> None:
             "close the days of the fork",
             PATIENCE + copies.KEEPS_DAYS * mirror.config()["history.day_seconds"],
         )
-        if mirror.status()["history"]["disputed_slices"]:
-            first, last = (datetime.fromtimestamp(at, UTC) for at in (fork.start - _FORK_REACHES, fork.end))
+        first, last = (datetime.fromtimestamp(at, UTC) for at in (fork.start - _FORK_REACHES, fork.end))
+        try:
             _history(mirror, "settle", f"--day={first:%FT%H%M%S}", f"--to={last:%FT%H%M%S}", "--leave-out")
+        except LabError as error:
+            if "nothing to do" not in str(error):  # Not every fork undoes rows that a draft has.
+                raise
 
 
 def audit(mirror: Mirror) -> None:
