@@ -219,3 +219,4 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [Checks that fit in 15 minutes](fast-checks.md)
 - [Checking release 0.5.0](checking-release-0.5.0.md)
 - [What the fixes after 0.5.0 cost](what-the-fixes-cost.md)
+- [Checking release 0.6.0](checking-release-0.6.0.md)
