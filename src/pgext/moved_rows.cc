@@ -80,8 +80,10 @@ class ClassWrites {
 
   // The catalog cache hashes a key of one OID by murmurhash32().
   bool Explain(Oid relation) const {
-    return std::ranges::equal_range(written_, murmurhash32(relation)).size() >=
-           std::ranges::equal_range(named_, relation).size();
+    const auto count = [](const auto& sorted, uint32 value) {
+      return std::ranges::upper_bound(sorted, value) - std::ranges::lower_bound(sorted, value);
+    };
+    return count(written_, murmurhash32(relation)) >= count(named_, relation);
   }
 
  private:

@@ -265,8 +265,10 @@ bool HasItsKeptValues(const Table& table, AttrNumber column, Snapshot snapshot, 
     MemoryContextReset(scratch);
     MemoryContext caller = MemoryContextSwitchTo(scratch);
     SliceComparison comparison(table, column, file, context);
-    found = std::max(
-        found, comparison.Run(std::ranges::equal_range(index.entries(), from, {}, &Entry::from), snapshot));
+    const auto entries = index.entries();
+    const std::span<const Entry> files(std::ranges::lower_bound(entries, from, {}, &Entry::from),
+                                       std::ranges::upper_bound(entries, from, {}, &Entry::from));
+    found = std::max(found, comparison.Run(files, snapshot));
     rows += comparison.plants_rows();
     MemoryContextSwitchTo(caller);
     return comparison.plants_rows() > 0;

@@ -121,7 +121,7 @@ class Surveyor {
       };
       if (visit.silence ? std::ranges::any_of(visits, answers_for_it) : !visit.is_first) continue;
       SlotSurvey::Other& other =
-          survey.others.emplace_back(NameOf(visit.address), visit.silence, visit.faults);
+          survey.others.emplace_back(SlotSurvey::Other{NameOf(visit.address), visit.silence, visit.faults});
       for (Error& fault : other.faults) fault.message = other.name + ": " + fault.message;
       std::ranges::copy(visit.streams.served, std::back_inserter(streams.served));
       streams.received += visit.streams.received;
