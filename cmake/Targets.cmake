@@ -43,6 +43,7 @@ function(pgdiode_library name)
     if(PGDIODE_FUZZ)
       add_executable(${fuzzer}_fuzz ${source})
       target_link_options(${fuzzer}_fuzz PRIVATE -fsanitize=fuzzer)
+      target_link_libraries(${fuzzer}_fuzz PRIVATE atomic)  # clang 14 calls it for a structure.
       set_target_properties(${fuzzer}_fuzz PROPERTIES
         OUTPUT_NAME ${fuzzer} RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/fuzzers)
       add_dependencies(fuzzers ${fuzzer}_fuzz)
