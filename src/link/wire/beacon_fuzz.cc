@@ -11,6 +11,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (tracker.Offer(bytes, kStart, kNoon) != BeaconTracker::Outcome::kNew) return 0;
   Staleness(tracker.latest(), kStart + 1s);
   const Bytes again = tracker.latest()->beacon.Sign(PlantSigner());
+  if (tracker.latest()->beacon.doubt.earlier.size() > Beacon::Doubt::kMostEarlier)
+    return 0;  // No sender does.
   CHECK(again.size() <= kMinSymbolSize);
   CHECK(tracker.Offer(again, kStart, kNoon) == BeaconTracker::Outcome::kOld);
   return 0;

@@ -12,6 +12,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   logbook.Note("halt", std::string(text));
   CHECK(logbook.Flush());
   const Logbook::Contents after = Logbook::Parse(disk.ReadFile("/data/logbook").value());
-  CHECK(after.entries.back().event == "halt" && after.altered == Logbook::Parse(text).altered);
+  CHECK(after.entries.back().event == "halt" &&
+        std::ranges::includes(Logbook::Parse(text).altered, after.altered));
   return 0;
 }

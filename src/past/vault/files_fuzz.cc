@@ -35,7 +35,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   ByteReader in({data, size});
   const Path& path = sample.files[in.U8() % sample.files.size()];
   Bytes content = Copy(AsBytes(sample.disk.ReadFile(path).value()));
-  content.resize(content.size() - in.U16() % content.size());
+  content.resize(content.size() - in.U16() % std::max<size_t>(content.size(), 1));
   ApplyEdits(in.rest(), content);
   CHECK(sample.disk.ReplaceFile(path, AsText(content)));
 
