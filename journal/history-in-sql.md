@@ -103,3 +103,6 @@ A trial gave a second mirror a history after the plant had dropped a day. The hu
 | **Siblings compare the rows of each day that the younger closed at its first step** | Chosen. It refuses nothing if the plant had dropped nothing, and only the younger ever refuses |
 
 The younger still answers short until it has heard the older once, as when that one is down at its first packing.
+
+A second trial found what this leaves. If the older has already expired all the days that the younger lacks, nothing differs, and a hub gave 1,440 of 1,761 rows where the older refuses.
+A hub's join failed in 6 of 12 sessions, since its first scan had tied it to the younger, and a route went to the younger 24 times of 24. One `DELETE` in a closed day between the two beginnings makes the younger refuse every day up to that one.
