@@ -7,7 +7,7 @@ from kits.vaults import fork, periods, store_wal_after_a_backup, verify, wait_un
 from restore_tools import KEEPS_PAST, now, past_answer
 from small_labs import FOR_READERS, bring_up
 from steps import lsn_number, noise, serving
-from story import LOSSLESS, commit, send_a_copy, wait_for_cause, write
+from story import LOSSLESS, commit, send_a_copy, wait_for_cause, wait_for_copy, write
 
 from lab import plant, wait_for
 from lab.disk import Snapshot, used_bytes
@@ -144,7 +144,8 @@ def test_after_a_fork_until_a_copy_comes_on_disks_that_the_receiver_only_passes_
     mirror.run("reseed")
     assert "Imported all" in h.receivers[0].run("import", disk).stdout
     assert_kept(h, moments)
-    assert periods(mirror)[-1]["signed_copies"]
+    # The earlier period's snapshots serve those moments too, so the copy may still be in the inbox.
+    wait_for(lambda: periods(mirror)[-1]["signed_copies"], "the vault to store the copy", PATIENCE)
 
 
 def test_after_a_fork_until_a_hole_that_parts_the_senders_runs(new_lab):
@@ -217,6 +218,7 @@ def test_after_a_fork_whose_wal_comes_only_once_the_next_period_has_begun(new_la
     h, mirror, receiver, moments = lab.historian, lab.historian.mirrors[0], lab.historian.receivers[0], {}
     commit(h)
     bring_up(lab)
+    wait_for_copy(h)  # A restored sender that owed one would send it, and so begin one more period.
     for node in (h.sender, h.primary):
         node.stop()
     backup = Snapshot(h.primary, h.sender)
