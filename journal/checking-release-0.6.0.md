@@ -3,7 +3,7 @@
 The checker of 0.5.1 read only mirrors and the balancer, and most of what has been built since lies behind a hub. This check was made by a model that had written none of the product. It then wrote one fix, of four lines.
 [Promises](../docs/internals/promises.md) describes the clients and the verdicts.
 
-**No read was wrong in any run.** On the release's commit, c2a72b25, the run with power cuts kept every verdict. The run at peak broke two verdicts about time, *answers* and *lag*, on the historian that wrote 50 MB/s.
+**No read was wrong in any run.** On c2a72b25, whose programs are the release's, the run with power cuts kept every verdict. The run at peak broke two verdicts about time, *answers* and *lag*, on the historian that wrote 50 MB/s.
 
 ## Each promise
 
