@@ -129,3 +129,16 @@ The second run with power cuts had the first one's order of cuts, at other secon
 - A soak, and databases beyond memory.
 
 [Promises](../docs/internals/promises.md#each-promise-and-its-tests) names the tests of most of these.
+
+## Other checks of the release
+
+These were made by a model that had written parts of the product.
+
+| Check | Outcome |
+|---|---|
+| All 70 fuzz targets on c2a72b25, for 25 s each | They no longer built with clang 14, which no CI run tries. Once they did, three failed, each by an assumption of its own that a format had outgrown. Those then passed 60 s |
+| 73 end-to-end tests under ThreadSanitizer, early in the release's last changes | No data race. One pair of lock orders, which could not deadlock, is gone. Five tests failed with no report: four found the spare at work, or no second copy, on an overloaded machine, and one copy did not resume |
+| About 270 tests that are marked `long`, at the same time | One fault in pushdown, which is fixed, and three in the tests. [The sender's memory](the-senders-memory.md#after-the-pool-of-symbols) and the count of snapshots under load each failed once, and stand. The long tests of sites did not run |
+| A hub's statement while TimescaleDB 2.32.3 packs or unpacks a chunk | It gave the plant's own answer |
+| PgBouncer 1.26.2 in front of a mirror and of the plant | It kept the old search path, and lost the login's time zone at a `RESET`, in front of both alike |
+| Fresh seeds of the simulator | About 12,700 of a planned 20,000 ran. The three that failed are fixed |

@@ -161,3 +161,8 @@ DBeaver opens a table with no `LIMIT`, and limits the rows through its driver. T
 
 Batches made a cursor fail if its mirror stopped, where 0.5.1 had already pulled every row. A sibling now takes over by the same test as a new transaction: it is no older, and gives the same rows for each earlier batch.
 Mirrors have the same pages, so it does unless those rows have changed. With only one mirror, the cursor still fails. Pulling the rest in the background would cure that, but each click on a table would then cost a whole scan again.
+
+## A join across 200 historians
+
+One series on 14 cores took 90 ms over a floor of 44, which met the target of 50 ms more than the floor. On 32 cores the floor fell to 22 ms, and three runs took 103, 93 and 73.
+So more cores help the mirrors and not the hub, whose one session asks all 200. That has not been profiled.
