@@ -176,6 +176,22 @@ class Historian:
             if self._spares and sender is self.sender:  # The first to reach the primary works.
                 sender.wait_until(lambda status: status["state"] != "starting", "take its place")
 
+    def settle(self, timeout: float = 120) -> None:
+        """Waits until no running node owes any work, and all have heard that the sender owes no copy."""
+        owed: dict[str, list[str]] = {}
+
+        def settled() -> bool:
+            owed.clear()
+            for node in (*self.senders, *self.receivers, *self.mirrors):
+                if node.here and node.running and (work := node.owed()):
+                    owed[node.name] = work
+            return not owed
+
+        try:
+            wait_for(settled, f"{self.name} to settle", timeout)
+        except LabError as error:
+            raise LabError(f"{error}\nstill owed: {owed}") from None
+
     def sync(self, timeout: float = 60) -> None:
         """Returns once every mirror shows all that the primary had flushed."""
         self.wait_for_lsn(self.primary.lsn(), timeout)

@@ -221,6 +221,11 @@ class Lab:
         for hub in self.hubs:
             hub.wait_for_historians(timeout)
 
+    def settle(self, timeout: float = 120) -> None:
+        """Waits until no running node owes any work, such as a base copy, a backfill or a first snapshot."""
+        for historian in self.historians:
+            historian.settle(timeout)
+
     def stop(self, grace: float = 10) -> list[psutil.Process]:
         """Ends every process, by asking and after `grace` seconds by force, and returns them."""
         daemons = [*past.servers(self.site), *self.processes]

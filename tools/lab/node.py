@@ -80,6 +80,14 @@ class Node(Daemon):
         finally:
             connection.close()
 
+    def owed(self) -> list[str]:
+        """The work that it has yet to do. Another node's may still bring it more."""
+        status = self.status()
+        if not status.get("plant"):
+            return ["start"]
+        heard = self.role != "sender" and status["plant"]["base_copy"]["owed"]
+        return [*status.get("owed", []), *(["word that the copy has been sent"] if heard else [])]
+
     def wait_for_state(self, *states: str, timeout: float = 60) -> Json:
         """Returns the first status in one of `states` or, if none is given, after the node's start."""
         if states:

@@ -64,10 +64,12 @@ Json SelfCheck::Status(const MirrorConfig& config) const {
         {"scrubbed_seconds_ago", scrubbed ? Json(std::max(0.0, Seconds(WallNow() - *scrubbed))) : Json()}};
     AddProof(proof, status);
   }
-  if (building)
+  if (building) {
     status["building"] = {{"doing", building->doing},
                           {"bytes", building->bytes},
                           {"estimated_bytes", building->estimated_bytes}};
+  }
+  if (building || !report) status["owed"].push_back("database");
   status["receivers_answering"] = lifecycle.outlook.answering;
   status["plant"] = ToJson(lifecycle.outlook.heard, at);
   return status;

@@ -73,6 +73,7 @@ const std::vector<StatusSection>& StatusSections() {
       {"trouble", kText, "What is wrong on this node, if anything", "trouble"}}},
     {{"sender", "receiver", "mirror"}, {
       {"historian", kText, "The historian that it belongs to"},
+      {"owed", kList, "Work that it will do unasked and has not finished, with a word for each kind"},
       {"keys", kList, "Each key's kind, id and state, and a revoked key's until_lsn"},
       {"plant", kObject, "The sender's latest beacon, or null until one is heard"},
       {"plant.time", kTime, "The plant's clock"},

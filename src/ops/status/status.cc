@@ -34,7 +34,8 @@ void AddTrouble(Json& status, const Troubles& troubles) {
 Json StatusOf(const Keys& keys, const Health& health) {
   return {{"role", RoleName(keys.role)}, {"historian", keys.verifier.historian()},
           {"version", PGDIODE_VERSION},  {"state", StateName(health.state)},
-          {"cause", health.cause},       {"reason", health.reason}};
+          {"cause", health.cause},       {"reason", health.reason},
+          {"owed", Json::array()}};
 }
 
 Json Aged(Json status, Duration age) {

@@ -228,8 +228,14 @@ void VaultKeeper::Maintain(Lifecycle& lifecycle, const std::stop_token& stop) {
     if (recording && recording->period.name() != state.surveyed) next_copy_ = {};
     if (recording && Now() >= next_copy_) {
       const Instant began = Now();
-      const Result<bool> settled = StoreCopies(*recording, lifecycle.context().sources.outlook(began), stop);
+      const Outlook outlook = lifecycle.context().sources.outlook(began);
+      const Result<bool> settled = StoreCopies(*recording, outlook, stop);
       if (stop.stop_requested()) return;
+      state_.With([&](State& latest) {
+        latest.copies_stored_until.reset();
+        if (settled.value_or(false) && outlook.heard && !outlook.heard->beacon.copy.owed)
+          latest.copies_stored_until = outlook.heard->beacon.copy.run;
+      });
       if (!troubles_.Note("the plant's base copy is not stored in the vault", settled)) {
         next_copy_ = Now() + kRetry + (Now() - began) * kRestPerFailure;
         next_expiry = {};
@@ -561,6 +567,12 @@ void VaultKeeper::Describe(Json& status) const {
       {"signed_copy_lsn", state.signed_copy ? Json(FormatLsn(state.signed_copy->start)) : Json()},
       {"damaged_files", state.damage.size()},
       {"scrubbed_seconds_ago", state.scrubbed_at ? Json(Seconds(Now() - *state.scrubbed_at)) : Json()}};
+  if (!state.caught_up) status["owed"].push_back("vault_wal");
+  if (!state.snapshot) status["owed"].push_back("vault_snapshot");
+  const Json::json_pointer last_copy("/plant/base_copy/run");
+  if (status.contains(last_copy) && !status[last_copy].is_null() &&
+      (!state.copies_stored_until || status[last_copy] != FormatRun(*state.copies_stored_until)))
+    status["owed"].push_back("vault_copy");
   const auto warn = [&](const std::string& text) { status["warnings"].push_back(text); };
   if (const std::string text = troubles_.Text(); !text.empty()) warn(text);
   if (state.recording && !state.full && state.room < space_.used() / 10)

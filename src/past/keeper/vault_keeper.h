@@ -68,6 +68,8 @@ class VaultKeeper {
     uint64_t requests = 0;        // For a snapshot.
     Instant requested_at;
     bool healing = false;  // The newest snapshot may use a damaged file.
+    // The sender's last copy, as of the last time that no copy waited to be stored.
+    std::optional<RunId> copies_stored_until;
     // What the last period holds.
     std::string surveyed;
     std::optional<Newest> snapshot;

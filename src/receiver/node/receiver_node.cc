@@ -80,6 +80,7 @@ class ReceiverNode final : public Node {
     status["trouble"] = receiver_->troubles().Text();
     status["link"] = fibres_.Status(Now());
     status["holes"] = Holes(health);
+    if (health.state == State::kRepairing) status["owed"].push_back("holes");
     status["drops"] = {{"socket", fibres_.socket_drops()}, {"queue", fibres_.queue_drops()},
                        {"malformed", counters.malformed},  {"other_version", counters.other_version},
                        {"other_key", counters.other_key},  {"bad_seal", counters.bad_seal},

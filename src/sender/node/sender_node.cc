@@ -109,7 +109,12 @@ class SenderNode final : public Node {
           DoubtTrouble(beacon.doubt.text).Text() + (health.reason.empty() ? "" : "; ") + health.reason;
     Json status = StatusOf(config_.keys, health);
     status["plant"] = ToJson(beacon);
-    if (const Ledger ledger = sender_->ledger(); !ledger.last_break.empty()) {
+    const Ledger ledger = sender_->ledger();
+    if (role != Duty::Role::kSpare) {
+      if (beacon.copy.owed) status["owed"].push_back("base_copy");
+      if (ledger.backfill) status["owed"].push_back("backfill");
+    }
+    if (!ledger.last_break.empty()) {
       status["last_break"] = {{"time", FormatTime(ledger.last_break_time)}, {"reason", ledger.last_break}};
     }
     const size_t copies = config_.to.size();
