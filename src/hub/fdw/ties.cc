@@ -1,11 +1,15 @@
 #include "hub/fdw/ties.h"
 
+#include <optional>
+#include <utility>
+
 #include "hub/fdw/each.h"
 #include "hub/fdw/fleet_table.h"
 #include "hub/fdw/historians.h"
 #include "hub/fdw/options.h"
 #include "hub/fdw/query_tree.h"
 #include "hub/fdw/settings.h"
+#include "hub/fdw/tied_origins.h"
 
 extern "C" {
 #include <foreign/foreign.h>
@@ -24,11 +28,15 @@ struct Provenance {
     origins = bms_union(origins, more.origins);
     historians = bms_union(historians, more.historians);
     locals = bms_union(locals, more.locals);
+    varies |= more.varies;
   }
+  Bitmapset* sources() const { return bms_union(origins, locals); }
 
   Bitmapset* origins = nullptr;
   Bitmapset* historians = nullptr;
   Bitmapset* locals = nullptr;
+  // In some rows it is made from only some of those, as COALESCE($1, t.historian) is. So it ties nothing.
+  bool varies = false;
 };
 
 // What an item of FROM, or a subquery, yields.
@@ -55,11 +63,6 @@ struct TieLevel {
   const OriginRows* tested = nullptr;  // The subquery whose test is being read.
 };
 
-template <typename Visit>
-void ForEachMember(const Bitmapset* set, const Visit& visit) {
-  for (int member = -1; (member = bms_next_member(set, member)) >= 0;) visit(member);
-}
-
 // How many of the historians that this reader may ask can give rows of the table, or of any if that is
 // InvalidOid.
 int HistoriansWith(Oid table) {
@@ -77,29 +80,46 @@ bool IsTime(const void* value) {
   return TypeCategory(exprType(static_cast<const Node*>(value))) == TYPCATEGORY_DATETIME;
 }
 
+// Whether `value` has an aggregate that may keep each row's value, as array_agg() does, and is no total.
+bool CollectsRows(Node* value) {
+  return Contains(value, [](Node* node, Index /*depth*/) {
+    if (!IsA(node, Aggref) || FunctionUse::Of(node).IsNamed({"min", "max", "mode"})) return false;
+    const TYPCATEGORY kind = TypeCategory(exprType(node));
+    return kind != TYPCATEGORY_NUMERIC && kind != TYPCATEGORY_DATETIME && kind != TYPCATEGORY_TIMESPAN &&
+           kind != TYPCATEGORY_BOOLEAN;
+  });
+}
+
+// Whether no row can pass the condition, or its negation, whatever the parameters are.
+bool NeverHolds(Node* condition, bool negated) {
+  const auto varies = [](Node* node, Index /*depth*/) {
+    return IsA(node, Var) || IsA(node, Param) || IsA(node, SubLink) || IsA(node, Aggref);
+  };
+  if (Contains(condition, varies)) return false;
+  const auto* const value = As<Const>(eval_const_expressions(nullptr, condition));
+  return IsA(value, Const) && (value->constisnull || DatumGetBool(value->constvalue) == negated);
+}
+
 class TieFinder {
  public:
-  explicit TieFinder(Query* query) {
-    NewOrigin();  // kChosen
+  explicit TieFinder(Query* query) : origins_(lappend(NIL, New<Origin>())) {
     RowsOf({query, nullptr}, nullptr);
   }
 
   const Meeting* FirstUntied() const {
     for (const MetOrigins* met : Each<MetOrigins>(meetings_)) {
-      if (Root(met->one) == Root(met->other)) continue;
-      if (met->by_key || !IsPicked(met->one) || !IsPicked(met->other)) return &met->names;
+      if (!met->by_key && ties_.IsPicked(met->one) && ties_.IsPicked(met->other)) continue;
+      if (!ties_.AreTied(met->one, met->other)) return &met->names;
     }
     return nullptr;
   }
 
  private:
-  static constexpr int kChosen = 0;
+  static constexpr int kChosen = TiedOrigins::kChosen;
 
   // A column of local rows is one too, so that it can pass a tie on. It meets nothing.
   struct Origin {
-    int parent;
     const char* name = "";
-    bool listed = false;  // Of a root: a local column names the historians of those that it stands for.
     bool merged = false;  // Its rows are groups that span historians.
   };
   struct MetOrigins {
@@ -112,35 +132,40 @@ class TieFinder {
     const CommonTableExpr* cte;
     OriginRows rows;
   };
+  // Where a condition stands in the one that is being read.
+  struct Position {
+    bool negated = false;
+    bool in_arm = false;
+  };
 
-  int NewOrigin() {
-    origins_ = lappend(origins_, New<Origin>(Origin{list_length(origins_)}));
-    return list_length(origins_) - 1;
+  int NewOrigin(bool listed = false) {
+    origins_ = lappend(origins_, New<Origin>());
+    return ties_.Add(listed);
   }
   Origin& At(int origin) const { return *As<Origin>(list_nth(origins_, origin)); }
-  int Root(int origin) const {
-    while (At(origin).parent != origin) origin = At(origin).parent;
-    return origin;
+  Bitmapset* NewLocalColumn() { return bms_make_singleton(NewOrigin(/*listed=*/true)); }
+
+  // Returns `read()`, whose conditions remove no row of the origins that there are so far.
+  template <typename Read>
+  auto KeepingRows(const Read& read) {
+    const int outer = std::exchange(first_filtered_, ties_.count());
+    const auto result = read();
+    first_filtered_ = outer;
+    return result;
   }
-  void Tie(const Bitmapset* origins, int to) {
-    ForEachMember(origins, [&](int origin) {
-      At(Root(to)).listed |= At(Root(origin)).listed;
-      At(Root(origin)).parent = Root(to);
-    });
+
+  // Whether any of them can give the rows of several historians, one by one.
+  bool AnyIsFree(const Bitmapset* origins) const {
+    bool free = false;
+    ForEachMember(origins, [&](int origin) { free |= !ties_.IsChosen(origin) && !At(origin).merged; });
+    return free;
   }
-  bool IsPicked(int origin) const { return Root(origin) == Root(kChosen) || At(Root(origin)).listed; }
-  Bitmapset* NewLocalColumn() {
-    const int column = NewOrigin();
-    At(column).listed = true;
-    return bms_make_singleton(column);
-  }
-  void TieTogether(const Bitmapset* origins) { Tie(origins, bms_next_member(origins, -1)); }
 
   // Two sets of totals for the whole fleet have no historians to mix.
   void Meet(const Bitmapset* some, const Bitmapset* others, bool by_key = false) {
     ForEachMember(some, [&](int one) {
       ForEachMember(others, [&](int other) {
-        if (Root(one) == Root(other) || (At(one).merged && At(other).merged)) return;
+        if (ties_.Root(one) == ties_.Root(other) || (At(one).merged && At(other).merged)) return;
         meetings_ = lappend(meetings_,
                             New<MetOrigins>(MetOrigins{one, other, by_key, {At(one).name, At(other).name}}));
       });
@@ -176,11 +201,49 @@ class TieFinder {
     return {};
   }
 
-  // The values that one operator or function takes meet there.
+  // The truth of a test says nothing of its historians.
   Provenance Of(Node* node, TieLevel& level) {
     if (node == nullptr) return {};
+    Provenance value = OfParts(node, level);
+    if ((MakesValue(node) && exprType(node) == BOOLOID) || IsA(node, NullTest) || IsA(node, DistinctExpr) ||
+        IsA(node, RowCompareExpr))
+      value.historians = nullptr;
+    return value;
+  }
+
+  // For a value that is one of `values`, chosen by `tests`. With `falls_back`, a later one counts only for a
+  // null, as the columns of an outer join are.
+  Provenance OfChoice(const List* values, const List* tests, bool falls_back, TieLevel& level) {
+    Provenance all;
+    for (Node* test : Each<Node>(tests)) all.Add(Of(test, level));
+    std::optional<Bitmapset*> first;
+    for (Node* value : Each<Node>(values)) {
+      const Provenance one = Of(value, level);
+      all.Add(one);
+      Bitmapset* const roots = ties_.Roots(one.sources());
+      if ((IsA(value, Const) && As<Const>(value)->constisnull) || (falls_back && first && roots == nullptr))
+        continue;
+      if (!first) first = roots;
+      all.varies |= !bms_equal(*first, roots);
+    }
+    return all;
+  }
+
+  // The values that one operator or function takes meet there.
+  Provenance OfParts(Node* node, TieLevel& level) {
     if (IsA(node, Var)) return OfVar(*As<Var>(node), level);
-    if (IsA(node, SubLink)) return OfSubLink(*As<SubLink>(node), level);
+    if (IsA(node, SubLink)) return KeepingRows([&] { return OfSubLink(*As<SubLink>(node), level); });
+    if (IsA(node, CoalesceExpr)) return OfChoice(As<CoalesceExpr>(node)->args, NIL, true, level);
+    if (IsA(node, MinMaxExpr)) return OfChoice(As<MinMaxExpr>(node)->args, NIL, false, level);
+    if (const auto* const choice = As<CaseExpr>(node); IsA(node, CaseExpr)) {
+      List* values = lappend(NIL, choice->defresult);
+      List* tests = lappend(NIL, choice->arg);
+      for (const CaseWhen* branch : Each<CaseWhen>(choice->args)) {
+        values = lappend(values, branch->result);
+        tests = lappend(tests, branch->expr);
+      }
+      return OfChoice(values, tests, false, level);
+    }
     if (IsA(node, Param) && As<Param>(node)->paramkind == PARAM_SUBLINK && level.tested != nullptr)
       return level.tested->Column(As<Param>(node)->paramid);
     Provenance all;
@@ -204,109 +267,129 @@ class TieFinder {
     return IsA(test, OpExpr) && IsOneOf(get_opname(As<OpExpr>(test)->opno), {"="});
   }
 
-  // A condition that ties those origins, or that pins them to a value of the hub's.
-  struct Link {
-    const Bitmapset* origins;
-    bool pins;
-  };
+  static void AddLink(List*& links, const Provenance& compared, const Bitmapset* origins, bool pins) {
+    if (origins != nullptr && !compared.varies) links = lappend(links, New<TieLink>(TieLink{origins, pins}));
+  }
 
-  void ReadEquality(const OpExpr& test, TieLevel& level, Provenance& all, List*& links) {
+  void ReadEquality(const OpExpr& test, bool negated, TieLevel& level, List*& links) {
     const Provenance left = Of(As(linitial(test.args)), level);
     const Provenance right = Of(As(llast(test.args)), level);
-    if (level.origins != nullptr) Meet(left.origins, right.origins, !IsTime(linitial(test.args)));
-    all = left;
+    if (level.origins != nullptr) Meet(left.origins, right.origins, !negated && !IsTime(linitial(test.args)));
+    Provenance all = left;
     all.Add(right);
     const auto named_by = [&](const Provenance& side) {
       if (side.historians != nullptr) return side.historians;
-      return all.historians != nullptr ? bms_union(side.origins, side.locals) : side.locals;
+      return all.historians != nullptr ? side.sources() : side.locals;
     };
-    const bool pins = (left.origins == nullptr && left.locals == nullptr) ||
-                      (right.origins == nullptr && right.locals == nullptr);
-    links = lappend(links, New<Link>(Link{bms_union(named_by(left), named_by(right)), pins}));
+    const bool pins = !negated && (left.sources() == nullptr || right.sources() == nullptr);
+    AddLink(links, all, bms_union(named_by(left), named_by(right)), pins);
   }
 
-  // An arm that says nothing of the historians lets them mix. The others may each pin to another name.
-  void ReadEither(const List* arms, TieLevel& level, Provenance& all, List*& links) {
-    List* found = NIL;
-    bool each_names = true;
+  // Only what every arm ties is tied.
+  void ReadEither(const List* arms, Position position, TieLevel& level, List*& links) {
+    List* possible = NIL;
     for (Node* arm : Each<Node>(arms)) {
       List* own = NIL;
-      const Provenance used = LinksOf(arm, level, own);
-      all.Add(used);
-      each_names &= used.historians != nullptr || used.origins == nullptr;
-      Bitmapset* pinned = nullptr;
-      for (Link* link : Each<Link>(own)) {
-        if (link->pins) pinned = bms_union(pinned, link->origins);
-        if (!link->pins) found = lappend(found, link);
-      }
-      found = lappend(found, New<Link>(Link{pinned, false}));
+      ReadLinks(arm, {position.negated, true}, level, own);
+      if (own != NIL || !NeverHolds(arm, position.negated)) possible = lappend(possible, own);
     }
-    if (each_names) links = list_concat(links, found);
+    if (list_length(possible) == 1) {
+      links = list_concat(links, As<List>(linitial(possible)));
+    } else if (possible != NIL && !list_member_ptr(possible, NIL)) {
+      links = lappend(links, New<TieLink>(TieLink{.arms = possible}));
+    }
   }
 
-  Provenance LinksOf(Node* condition, TieLevel& level, List*& links) {
-    check_stack_depth();
-    Provenance all;
-    if (is_andclause(condition)) {
-      for (Node* part : Each<Node>(As<BoolExpr>(condition)->args)) all.Add(LinksOf(part, level, links));
-    } else if (is_orclause(condition)) {
-      ReadEither(As<BoolExpr>(condition)->args, level, all, links);
-    } else if (IsEquality(condition)) {
-      ReadEquality(*As<OpExpr>(condition), level, all, links);
-    } else {
-      all = Of(condition, level);
-      const bool compares = all.historians != nullptr && !IsA(condition, ScalarArrayOpExpr);
-      links =
-          lappend(links, New<Link>(Link{bms_union(all.historians, compares ? all.locals : nullptr), false}));
+  // Each branch holds only if its test does.
+  void ReadCase(const CaseExpr& choice, Position position, TieLevel& level, List*& links) {
+    List* arms = lappend(NIL, choice.defresult);
+    Of(As(choice.arg), level);
+    for (const CaseWhen* branch : Each<CaseWhen>(choice.args)) {
+      if (position.negated || NeverHolds(As(branch->result), false)) {
+        Of(As(branch->expr), level);
+        arms = lappend(arms, branch->result);
+      } else {
+        arms = lappend(arms, make_andclause(ListOf({branch->expr, branch->result})));
+      }
     }
-    return all;
+    ReadEither(arms, position, level, links);
+  }
+
+  // Any other condition ties only the historians that it compares itself.
+  void ReadLinks(Node* condition, Position position, TieLevel& level, List*& links) {
+    check_stack_depth();
+    const bool is_and = is_andclause(condition);
+    if (is_and || is_orclause(condition)) {
+      const List* const parts = As<BoolExpr>(condition)->args;
+      if (is_and == position.negated) return ReadEither(parts, position, level, links);
+      for (Node* part : Each<Node>(parts)) ReadLinks(part, position, level, links);
+    } else if (is_notclause(condition)) {
+      ReadLinks(As(get_notclausearg(condition)), {!position.negated, position.in_arm}, level, links);
+    } else if (IsA(condition, BooleanTest) && As<BooleanTest>(condition)->booltesttype == IS_TRUE &&
+               !position.negated) {
+      ReadLinks(As(As<BooleanTest>(condition)->arg), position, level, links);
+    } else if (IsA(condition, CaseExpr)) {
+      ReadCase(*As<CaseExpr>(condition), position, level, links);
+    } else if (IsEquality(condition)) {
+      ReadEquality(*As<OpExpr>(condition), position.negated, level, links);
+    } else if (const auto* const link = As<SubLink>(condition);
+               IsA(condition, SubLink) && !position.negated && !position.in_arm &&
+               (link->subLinkType == EXISTS_SUBLINK || link->subLinkType == ANY_SUBLINK)) {
+      OfSubLink(*link, level);
+    } else {
+      const Provenance all = OfParts(condition, level);
+      const bool compares = all.historians != nullptr && !IsA(condition, ScalarArrayOpExpr);
+      AddLink(links, all, bms_union(all.historians, compares ? all.locals : nullptr), false);
+    }
   }
 
   void ReadCondition(Node* condition, TieLevel& level) {
     if (condition == nullptr) return;
     List* links = NIL;
-    LinksOf(condition, level, links);
-    for (const Link* link : Each<Link>(links))
-      link->pins ? Tie(link->origins, kChosen) : TieTogether(link->origins);
+    ReadLinks(condition, {}, level, links);
+    ties_.Apply(links, first_filtered_);
   }
 
   // New origins for another use of the same rows. One stands for all the plants' origins of `like`.
   OriginRows OneOriginFor(const OriginRows& like) {
     OriginRows rows{nullptr, NewArray<Provenance>(like.columns.size())};
     if (like.origins != nullptr) {
-      Origin& origin = At(NewOrigin());
-      rows.origins = bms_make_singleton(origin.parent);
       bool chosen = true;
-      origin.merged = origin.listed = true;
+      bool listed = true;
+      Origin all{.merged = true};
       ForEachMember(like.origins, [&](int each) {
-        chosen &= Root(each) == Root(kChosen);
-        origin.listed &= IsPicked(each);
-        origin.merged &= At(each).merged;
-        origin.name = At(each).name;
+        chosen &= ties_.IsChosen(each);
+        listed &= ties_.IsPicked(each);
+        all = {At(each).name, all.merged && At(each).merged};
       });
-      if (chosen) Tie(rows.origins, kChosen);
+      const int origin = NewOrigin(listed);
+      At(origin) = all;
+      rows.origins = bms_make_singleton(origin);
+      if (chosen) ties_.Tie(rows.origins, kChosen);
     }
     for (size_t i = 0; i < rows.columns.size(); ++i) {
       const Provenance& old = like.columns[i];
       Provenance& column = rows.columns[i];
-      if (old.origins != nullptr) column.origins = rows.origins;
-      if (old.historians != nullptr) column.historians = rows.origins;
-      if (old.origins == nullptr) column.locals = NewLocalColumn();
-      if (old.origins == nullptr && old.locals != nullptr)
-        KeepTies(old.locals, like.origins, column.locals, rows);
+      column.varies = old.varies;
+      if (old.origins == nullptr) {
+        column.locals = NewLocalColumn();
+        if (old.locals != nullptr) KeepTies(old.locals, like.origins, column.locals, rows);
+      } else if (like.origins == nullptr) {
+        column = old;  // It is an outer row's value, or has collected the rows that it is made from.
+      } else {
+        column.origins = rows.origins;
+        if (old.historians != nullptr) column.historians = rows.origins;
+      }
     }
     return rows;
   }
 
-  // Ties the copy of a local column as the original is tied.
-  void KeepTies(const Bitmapset* original, const Bitmapset* origins, const Bitmapset* copy,
+  // Ties the copy of some local columns as each of the originals is tied.
+  void KeepTies(const Bitmapset* originals, const Bitmapset* origins, const Bitmapset* copy,
                 const OriginRows& rows) {
-    if (bms_num_members(original) != 1) return;
-    const int root = Root(bms_singleton_member(original));
-    if (root == Root(kChosen)) Tie(copy, kChosen);
-    ForEachMember(origins, [&](int each) {
-      if (Root(each) == root) TieTogether(bms_union(copy, rows.origins));
-    });
+    const Bitmapset* const roots = ties_.Roots(originals);
+    if (bms_is_subset(roots, bms_make_singleton(kChosen))) ties_.Tie(copy, kChosen);
+    if (bms_is_subset(roots, ties_.Roots(origins))) ties_.Tie(copy, bms_singleton_member(rows.origins));
   }
 
   OriginRows RowsOfTable(const RangeTblEntry& entry) {
@@ -314,7 +397,7 @@ class TieFinder {
                           NewArray<Provenance>(list_length(entry.eref->colnames))};
     for (Provenance& column : rows.columns) column.origins = rows.origins;
     rows.columns[kHistorianColumn - 1].historians = rows.origins;
-    if (HistoriansWith(entry.relid) <= 1) Tie(rows.origins, kChosen);
+    if (HistoriansWith(entry.relid) <= 1) ties_.Tie(rows.origins, kChosen);
     return rows;
   }
 
@@ -363,10 +446,16 @@ class TieFinder {
       for (Node* each : Each<Node>(As<FromExpr>(item)->fromlist)) ReadFrom(each, level);
       return ReadCondition(As<FromExpr>(item)->quals, level);
     }
-    if (IsA(item, JoinExpr)) {
-      ReadFrom(As<JoinExpr>(item)->larg, level);
-      ReadFrom(As<JoinExpr>(item)->rarg, level);
-      return ReadCondition(As<JoinExpr>(item)->quals, level);
+    if (const auto* const join = As<JoinExpr>(item); IsA(item, JoinExpr)) {
+      const bool is_right = join->jointype == JOIN_RIGHT;
+      ReadFrom(is_right ? join->rarg : join->larg, level);
+      const auto read_rest = [&] {
+        ReadFrom(is_right ? join->larg : join->rarg, level);
+        ReadCondition(join->quals, level);
+        return true;
+      };
+      is_right || join->jointype == JOIN_LEFT ? KeepingRows(read_rest) : read_rest();
+      return;
     }
     const int place = As<RangeTblRef>(item)->rtindex;
     const RangeTblEntry& entry = *rt_fetch(place, level.scope.query->rtable);
@@ -376,17 +465,43 @@ class TieFinder {
     level.origins = bms_union(level.origins, rows.origins);
   }
 
-  // Each row comes from one arm, so one origin stands for those of all.
+  // It grows with all that a further arm can change of what `rows` tie.
+  int Variety(const OriginRows& rows) const {
+    int count = (rows.origins != nullptr ? 1 : 0) + (AnyIsFree(rows.origins) ? 1 : 0);
+    for (const Provenance& column : rows.columns) {
+      for (const bool has : {column.origins != nullptr, column.historians != nullptr, column.varies})
+        count += has ? 1 : 0;
+    }
+    return count;
+  }
+
+  // Each row comes from one arm, so one origin stands for those of all. A recursive arm reads the rows of the
+  // arms before it, and then its own too, until they bring nothing new.
   OriginRows RowsOfSetOperation(TieLevel& level) {
     const Query& query = *level.scope.query;
-    OriginRows all{nullptr, NewArray<Provenance>(list_length(query.targetList))};
-    for (const RangeTblEntry* arm : Each<RangeTblEntry>(query.rtable)) {
-      if (arm->rtekind != RTE_SUBQUERY) continue;
-      const OriginRows rows = RowsOf({arm->subquery, &level.scope}, &level);
-      all.origins = bms_union(all.origins, rows.origins);
-      for (size_t i = 0; i < all.columns.size(); ++i)
-        all.columns[i].Add(rows.Column(static_cast<int>(i) + 1));
+    KnownCte* recursive = nullptr;
+    for (KnownCte* known : Each<KnownCte>(ctes_)) {
+      if (known->cte->cterecursive && As<Query>(known->cte->ctequery) == &query) recursive = known;
     }
+    OriginRows all{nullptr, NewArray<Provenance>(list_length(query.targetList))};
+    const auto has_constant = NewArray<bool>(all.columns.size());  // Beside the rows of any historian.
+    int before = 0;
+    do {
+      before = Variety(all);
+      for (const RangeTblEntry* arm : Each<RangeTblEntry>(query.rtable)) {
+        if (arm->rtekind != RTE_SUBQUERY) continue;
+        if (recursive != nullptr) recursive->rows = all;
+        const OriginRows rows = RowsOf({arm->subquery, &level.scope}, &level);
+        all.origins = bms_union(all.origins, rows.origins);
+        for (size_t i = 0; i < all.columns.size(); ++i) {
+          Provenance column = rows.Column(static_cast<int>(i) + 1);
+          if (rows.origins == nullptr) column.locals = nullptr;  // They have no historian to be tied to.
+          has_constant[i] |= column.sources() == nullptr && AnyIsFree(rows.origins);
+          all.columns[i].Add(column);
+          all.columns[i].varies |= has_constant[i] && all.columns[i].historians != nullptr;
+        }
+      }
+    } while (recursive != nullptr && Variety(all) > before);
     return OneOriginFor(all);
   }
 
@@ -401,7 +516,13 @@ class TieFinder {
       if (rows.Column(target.resno).historians != nullptr) return rows;
       by_time &= IsTime(target.expr);
     }
-    if (by_time) return {};
+    if (by_time) {
+      const OriginRows totals{nullptr, NewArray<Provenance>(rows.columns.size())};
+      for (TargetEntry* target : Each<TargetEntry>(query.targetList)) {
+        if (CollectsRows(As(target->expr))) totals.columns[target->resno - 1] = rows.Column(target->resno);
+      }
+      return totals;
+    }
     ForEachMember(rows.origins, [&](int origin) { At(origin).merged = groups; });
     return rows;
   }
@@ -410,7 +531,14 @@ class TieFinder {
     check_stack_depth();
     const Query& query = *scope.query;
     TieLevel level{scope, outer, NewArray<OriginRows>(list_length(query.rtable) + 1)};
-    if (query.setOperations != nullptr) return RowsOfSetOperation(level);
+    // Each of these has rows even where a condition within it holds for none.
+    if (query.setOperations != nullptr) return KeepingRows([&] { return RowsOfSetOperation(level); });
+    if (query.hasAggs && query.groupClause == NIL) return KeepingRows([&] { return RowsOfSelect(level); });
+    return RowsOfSelect(level);
+  }
+
+  OriginRows RowsOfSelect(TieLevel& level) {
+    const Query& query = *level.scope.query;
     if (query.jointree == nullptr) return {};
     ReadFrom(As(query.jointree), level);
     ReadCondition(query.havingQual, level);
@@ -422,7 +550,9 @@ class TieFinder {
     return AfterGrouping(rows, query);
   }
 
-  List* origins_ = NIL;
+  TiedOrigins ties_;
+  List* origins_;
+  int first_filtered_ = 0;  // As TiedOrigins::Apply() takes it, for the conditions that are being read.
   List* meetings_ = NIL;
   List* ctes_ = NIL;
 };

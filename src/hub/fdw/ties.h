@@ -3,8 +3,10 @@
 // Each use of a plant's table is an origin. Two origins meet where the query pairs their rows: in one FROM,
 // or by a subquery that uses or is compared with the other's values.
 //
-// - A condition that names the historians of two origins ties them, also by way of local columns. Under OR,
-//   each arm must name a historian.
+// - A condition that names the historians of two origins ties them, also by way of local columns. Under OR or
+// CASE,
+//   every arm that can hold must tie them. A condition of any other form ties nothing that is within it.
+// - The condition of an outer join or a subquery cannot tie two origins whose rows it does not remove.
 // - An equality with a constant confines an origin to a chosen historian, and all such origins count as tied.
 // - Origins whose historians are listed by separate local columns may meet, but not by an equality of keys.
 #pragma once

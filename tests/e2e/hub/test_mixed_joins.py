@@ -24,6 +24,8 @@ CREATE VIEW named AS
 CREATE FUNCTION ids(wanted text) RETURNS TABLE (historian text, id int) STABLE LANGUAGE sql
   AS 'SELECT historian, id FROM tags WHERE name = wanted'"""
 _TIE = "t.historian = r.historian"
+_BOTH = "(r.historian = 'north' AND t.historian = 'north')"
+_NO_SITE = "current_setting('dashboard.site', 'on')"
 
 # Each is refused as it is, and answered with the tie in place of `true`.
 _MIXING = [
@@ -54,6 +56,29 @@ _MIXING = [
     " WHERE id = tag_id AND true",
     "readings r JOIN tags t ON id = tag_id AND true"
     " WHERE r.historian IN (TABLE sites) AND t.historian IN (TABLE sites)",
+    *(
+        f"readings r JOIN tags t ON id = tag_id AND true WHERE {condition}"
+        for condition in (
+            f"{_NO_SITE} IS NULL OR {_BOTH}",
+            f"NULL::text IS NULL OR {_BOTH}",
+            f"CASE WHEN {_NO_SITE} IS NULL THEN 1 = 1 ELSE {_BOTH} END",
+            f"coalesce(r.historian = {_NO_SITE} AND t.historian = {_NO_SITE}, 1 = 1)",
+            f"(r.historian = {_NO_SITE} AND t.historian = {_NO_SITE}) IS NOT FALSE",
+            f"NOT ({_NO_SITE} IS NOT NULL AND NOT {_BOTH})",
+            f"CASE WHEN {_NO_SITE} IS NULL THEN 1 WHEN {_BOTH} THEN 1 END = 1",
+            "r.historian = coalesce('north', t.historian)",
+            "t.historian = r.historian OR t.historian = 'north'",
+            "value > 0 OR (r.historian, t.historian) IN (SELECT historian, historian FROM sites)",
+            "NOT EXISTS (SELECT FROM assets a WHERE a.historian = r.historian AND a.historian = t.historian)",
+        )
+    ),
+    "readings r JOIN tags t ON id = tag_id AND true"
+    " LEFT JOIN sites s ON s.historian = r.historian AND s.historian = t.historian",
+    "readings r WHERE tag_id IN (SELECT unnest(array_agg(id)) FROM tags t WHERE name = 'MW' AND true)",
+    "(WITH RECURSIVE r AS (SELECT historian, id FROM tags WHERE historian = 'north' UNION"
+    " SELECT t.historian, t.id FROM r JOIN tags t ON t.id = 3 - r.id AND true) TABLE r) s",
+    "(WITH RECURSIVE r (historian, id) AS (SELECT 'north', 1 UNION"
+    " SELECT t.historian, t.id FROM r JOIN tags t ON t.id = 3 - r.id AND true) TABLE r) s",
 ]
 _HARMLESS = [
     "readings JOIN tags USING (historian)",
@@ -72,7 +97,29 @@ _HARMLESS = [
     " WHERE (r.historian, t.historian, id) = (a.historian, b.historian, tag_id)",
     "(WITH w AS (SELECT a.historian, id FROM sites a JOIN tags t ON t.historian = a.historian)"
     " SELECT FROM w JOIN w v USING (historian, id)) s",
-    "readings r JOIN tags t ON id = tag_id AND (t.historian = r.historian OR t.historian = 'north')",
+    *(
+        f"readings r JOIN tags t ON id = tag_id WHERE {condition}"
+        for condition in (
+            f"'north' IS NULL OR {_BOTH}",
+            f"(value > 200 AND {_TIE}) OR (name = 'MW' AND {_BOTH}) OR false",
+            f"CASE WHEN value > 200 THEN {_TIE} WHEN name = 'MW' THEN {_BOTH} END",
+            f"CASE WHEN {_TIE} THEN value > 0 ELSE false END",
+            f"({_TIE}) IS TRUE",
+            "NOT (t.historian <> r.historian OR value < 0)",
+            "EXISTS (SELECT FROM sites s WHERE s.historian = r.historian AND s.historian = t.historian)",
+        )
+    ),
+    "readings r LEFT JOIN tags t ON id = tag_id AND r.historian = 'north' AND t.historian = 'north'",
+    "tags t RIGHT JOIN readings r USING (historian) JOIN tags u ON u.historian = t.historian",
+    "readings r WHERE value < 0 OR EXISTS (SELECT FROM tags t WHERE id = tag_id AND " + _TIE + ")",
+    "readings r LEFT JOIN tags t USING (historian) JOIN tags u ON u.historian = coalesce(t.historian, '')",
+    "readings r JOIN (SELECT historian, id FROM tags UNION ALL SELECT 'north', id FROM tags"
+    " WHERE historian = 'north') t ON id = tag_id AND " + _TIE,
+    "readings WHERE tag_id = (SELECT max(id) FROM tags) OR historian = (SELECT min(name) FROM tags)",
+    "readings, (SELECT string_agg(name, '') FROM tags) names",
+    "(WITH RECURSIVE w (historian, id) AS (VALUES ('north', 1) UNION"
+    " SELECT w.historian, 3 - tag_id FROM w JOIN readings r ON (r.historian, tag_id) = (w.historian, id))"
+    " SELECT FROM w JOIN tags USING (historian, id)) s",
     "readings r JOIN tags t ON id = tag_id"
     " WHERE (r.historian, t.historian) IN (('north', 'north'), ('south', 'south'))",
     "readings WHERE (historian, tag_id) IN (SELECT historian, id FROM tags)",
@@ -153,6 +200,14 @@ def test_a_view_and_a_plants_function_count_as_their_tables(sessions):
     for source in "named", "readings JOIN all_tags() ON all_tags = tag_id":
         with fails("0A000", "other historians' rows"):
             sessions[0].execute(f"SELECT FROM {source}")
+
+
+def test_an_arm_of_a_union_that_renames_its_historians_is_not_tied(sessions):
+    with fails("0A000", "other historians' rows"):
+        sessions[0].execute(
+            """SELECT FROM readings r JOIN (SELECT historian, id FROM tags UNION ALL SELECT 'north', id FROM tags) t
+               ON (t.historian, id) = (r.historian, tag_id)"""
+        )
 
 
 def test_a_setting_allows_it(sessions):
