@@ -264,7 +264,7 @@ Question FleetTable::QuestionOfTable(const Historian* historian) const {
 }
 
 Question FleetTable::QuestionOfFamily(const Historian& historian) const {
-  if (settings.history) {
+  if (history_) {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
             errmsg("SQL cannot read the history of the family %s", name_sql_),
             errhint("Read its files, or SET pgdiode.history = off."));

@@ -4,6 +4,7 @@
 #include "hub/fdw/encodings.h"
 #include "hub/fdw/families.h"
 #include "hub/fdw/question.h"
+#include "hub/fdw/settings.h"
 #include "hub/fdw/sql_text.h"
 
 namespace pgdiode::hub {
@@ -101,6 +102,7 @@ class FleetTable {
   const List* unlike_at_;
   PlantEncodings encodings_;
   std::span<Column> columns_;
+  bool history_ = settings.history;  // As the statement starts.
 };
 
 // Sets `locks_sql` of each question that begins a transaction. `tables` has the OIDs of foreign tables.

@@ -10,10 +10,8 @@ List* kept_tables = NIL;  // Each different answer, as an array of JSON.
 }  // namespace
 
 const char* HistorySettingsSql(bool on) {
-  // An earlier scan in the mirror's transaction may have set it, from a function with a SET clause.
-  static bool was_on = false;
-  was_on |= on;
-  if (!on) return was_on ? "pg_catalog.set_config('pgdiode.history', 'off', true)" : nullptr;
+  // The plant may have turned it on for the role.
+  if (!on) return "pg_catalog.set_config('pgdiode.history', 'off', true)";
   SqlList expected;
   for (const char* names : Each<char>(kept_tables)) expected.Add(names);
   return psprintf(

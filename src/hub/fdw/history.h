@@ -5,7 +5,7 @@
 
 namespace pgdiode::hub {
 
-// Expressions for the statement that comes before a scan, or null. They switch history on or off, ask which
+// Expressions for the statement that comes before a scan. They switch history on or off, ask which
 // tables the mirror keeps, and name those that this session has found any mirror to keep. A mirror then
 // refuses to read one of those that it does not keep itself.
 const char* HistorySettingsSql(bool on);

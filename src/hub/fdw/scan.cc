@@ -203,7 +203,7 @@ class FleetScan {
 
   MirrorSettings OnMirrors(const char* objections) const {
     return MirrorSettings::For(statement_.settings | SettingsOfCodeAround(*node_->ps.state->es_plannedstmt),
-                               objections);
+                               objections, history_);
   }
 
   // A custom setting may change between rescans.
@@ -377,6 +377,7 @@ class FleetScan {
   std::span<Question> unfinished_;
   int64 batch_ = 0;  // The rows that each historian was last asked for.
   TupleDesc whole_row_ = nullptr;
+  bool history_ = settings.history;  // As the statement starts. A cursor is fetched later.
 };
 
 FleetScan& ScanOf(ForeignScanState* node) { return *As<FleetScan>(node->fdw_state); }

@@ -141,7 +141,7 @@ const char* PlainSpelling(const char* name, const char* value) {
   return psprintf("%s%s", pnstrdup(value, strcspn(value, ".@")), value + strcspn(value, "@"));
 }
 
-MirrorSettings MirrorSettings::For(SettingSet used, const char* objections) {
+MirrorSettings MirrorSettings::For(SettingSet used, const char* objections, bool history) {
   // An earlier scan in the mirror's transaction may have set these, from a function with a SET clause.
   static SettingSet ever_passed = 0;
   const SettingSet chosen = ChosenBySession(kAllSettings) | SettingsIn(settings.chosen_settings);
@@ -170,10 +170,8 @@ MirrorSettings MirrorSettings::For(SettingSet used, const char* objections) {
                        FirstSetting(one),
                        value_sql == nullptr ? "NULL" : value_sql));  // Null stands for the plant's value.
   });
-  if (const char* const history = HistorySettingsSql(settings.history)) calls.Add(history);
-  return {.sql = calls.empty() ? nullptr : psprintf("SELECT %s", calls.sql()),
-          .objections_sql = objections_sql,
-          .compared = compared};
+  calls.Add(HistorySettingsSql(history));
+  return {.sql = psprintf("SELECT %s", calls.sql()), .objections_sql = objections_sql, .compared = compared};
 }
 
 const char* MirrorSettings::Difference(const PGresult* result) const {

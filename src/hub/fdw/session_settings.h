@@ -57,7 +57,7 @@ struct MirrorSettings {
   // For the session as it is now, and a scan by a query in which the hub goes by `used`.
   // `objections` has expressions, with commas between them. Any text that one gives is a reason not to
   // answer.
-  static MirrorSettings For(SettingSet used, const char* objections);
+  static MirrorSettings For(SettingSet used, const char* objections, bool history);
   // Given the statement's result, why the hub would not answer as the plant does. Null if it would.
   const char* Difference(const PGresult* result) const;
 
