@@ -6,6 +6,7 @@
 #include "past/history/packing.h"
 #include "past/moments/target.h"
 #include "past/restore/server_limits.h"
+#include "standby/process/disk_reserve.h"
 
 namespace pgdiode {
 namespace {
@@ -24,6 +25,22 @@ history::OnPackingProgress ShowRows(const std::string& name) {
     next = Now() + 10s;
     fmt::print(stderr, "{}: packed {} of {} rows\n", name, rows, all_rows);
   };
+}
+
+// Stops the work before its pages and sorts fill a disk that the mirror shares.
+Result<> SparingTheDisk(const Path& directory, const std::stop_token& stop,
+                        const std::function<Result<>(const std::stop_token&)>& work) {
+  std::stop_source either;
+  const std::stop_callback on_stop(stop, [&] { either.request_stop(); });
+  Threads watch;
+  watch.Every("disk-watch", 100ms, [&] {
+    std::error_code unknown;
+    const std::filesystem::space_info disk = std::filesystem::space(directory, unknown);
+    if (!unknown && disk.available < 2 * DiskReserve(disk.capacity)) either.request_stop();
+  });
+  const Result<> done = work(either.get_token());
+  if (done || stop.stop_requested() || !either.stop_requested()) return done;
+  return Fail(directory.string() + " is nearly full", "free that disk, or make this a link to a larger one");
 }
 
 class Packer {
@@ -106,6 +123,9 @@ class Packer {
     const Instant began = Now();
     Connection session =
         TRY(history::OpenPackingSession(restored.server->private_conninfo(), config_.database, stop_));
+    moment.run = plan.run;
+    moment.period_name = plan.period_name;
+    moment.xid = TRY(ParseInteger(TRY(session.QueryValue("SELECT pg_snapshot_xmax(pg_current_snapshot())"))));
     const Result<uint64_t> rows =
         PackStep(session, *task.series, task.shelf, moment, visit.last_position.has_value(),
                  ShowRows(task.series->name), stop_);
@@ -171,15 +191,20 @@ Result<> PackHistory(const Path& config_file, bool now) {
   if (!setup.logbook)
     return Fail("the mirror's data_dir is not on this machine", "run this beside the mirror");
   const auto lock = TRY(AwaitHistoryLock(config, stop));
-  // Sorts spill there, and must not fill the mirror's disk.
-  setup.server.work_dir = config.directory / history::kRecords / "_work";
+  // The server has pages of all tables, and a crash leaves them. So they lie outside the history's directory,
+  // into which readers are let. 0.6.0 had them within it.
+  TRY(RealDisk().Remove(config.directory / history::kRecords / "_work"));
+  setup.server.work_dir /= "history.work";
   TRY(RealDisk().MakeDirectories(setup.server.work_dir));
   // It compares the files with the rows of a table that was rewritten.
   setup.server.standby.settings.merge(config.StandbySettings());
   setup.server.standby.history = absolute(config.directory).lexically_normal();
   setup.server.standby.shared_buffers_mb =
       std::min<uint64_t>(setup.server.standby.shared_buffers_mb, kBuffersMb);
-  return Packer(config, std::move(setup), stop).Run(now);
+  const Path work_dir = setup.server.work_dir;
+  return SparingTheDisk(work_dir, stop, [&](const std::stop_token& either) {
+    return Packer(config, std::move(setup), either).Run(now);
+  });
 }
 
 }  // namespace pgdiode

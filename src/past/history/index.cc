@@ -21,6 +21,8 @@ void Append(std::string& bytes, const T& value) {
   bytes.append(reinterpret_cast<const char*>(&value), sizeof value);
 }
 
+HistoryIndex::Moment Brief(const Moment& moment) { return {moment.lsn, moment.time, moment.run, moment.xid}; }
+
 // A slice's own rows come first.
 std::vector<Entry> EntriesOf(const Slice& slice) {
   Entry entry{slice.from, slice.to, slice.dispute.empty() ? Entry::Kind::kLate : Entry::Kind::kDisputed};
@@ -30,8 +32,8 @@ std::vector<Entry> EntriesOf(const Slice& slice) {
     for (const RowFile& file : slice.files) {
       if (file.role != role) continue;
       entries.push_back({slice.from, slice.to, role == Role::kRows ? Entry::Kind::kRows : Entry::Kind::kAdded,
-                         file.table, file.bytes, file.rows, slice.moment.lsn, slice.moment.time,
-                         file.rewrites, Padded<sizeof entry.sha256>(file.sha256)});
+                         file.table, file.bytes, file.rows, Brief(slice.moment), file.rewrites,
+                         Padded<sizeof entry.sha256>(file.sha256)});
     }
   }
   return entries;
@@ -46,7 +48,10 @@ std::string IndexOf(const List& list) {
                      .day = list.day(),
                      .expired_until = list.expired_until(),
                      .cut = list.step().value_or(Step()).closed_until,
-                     .table = table.oid,
+                     .moment = Brief(list.step().value_or(Step()).moment),
+                     .table_seen = Brief(list.table_seen()),
+                     .table = table.generation,
+                     .oid = table.oid,
                      .key = table.attnums.size() > 1 ? table.attnums.front() : 0,
                      .time = table.attnums.empty() ? 0 : table.attnums.back(),
                      .column_count = static_cast<uint32_t>(list.columns().size()),
@@ -54,13 +59,17 @@ std::string IndexOf(const List& list) {
                      .anchor = table.anchor[0],
                      .anchor_file = table.anchor[1]};
   std::string rest;
-  for (const auto& [oid, id, column] : list.columns()) {
+  std::string texts;
+  for (const List::KnownColumn& known : list.columns()) {
+    const TableColumn& column = known.column;
     constexpr size_t kText = sizeof HistoryIndex::Column().value;
-    const bool places_rows = oid == table.oid && std::ranges::count(table.attnums, column.attnum) > 0;
-    Append(rest, HistoryIndex::Column{oid, column.attnum, id,
+    const bool places_rows =
+        known.table == table.generation && std::ranges::count(table.attnums, column.attnum) > 0;
+    Append(rest, HistoryIndex::Column{known.table, column.attnum, known.id,
                                       column.value.size() < kText ? column.older : Older::kUnknown,
                                       column.type, column.typmod, places_rows ? 1U : 0U, column.version,
-                                      Padded<kText>(column.name), Padded<kText>(column.value)});
+                                      texts.size(), Padded<kText>(column.name), Padded<kText>(column.value)});
+    texts += (known.table == table.generation ? column.definition : "") + '\0';
   }
   for (size_t number = 0; const auto& [id, seen, before, after, expression] : list.rewrites()) {
     using enum HistoryIndex::Rewrite::Decision;
@@ -78,9 +87,10 @@ std::string IndexOf(const List& list) {
       ++index.entry_count;
     }
   }
+  index.text_bytes = static_cast<uint32_t>(texts.size());
   std::string bytes;
   Append(bytes, index);
-  bytes += rest;
+  bytes += rest + texts;
   index.crc = parquet::Crc(std::string_view(bytes).substr(sizeof index.crc));
   std::memcpy(bytes.data(), &index.crc, sizeof index.crc);
   return bytes;

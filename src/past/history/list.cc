@@ -39,10 +39,25 @@ Micros TimeAt(const Json& json, const char* key) {
 }
 
 Json ToJson(const Moment& moment) {
-  return {{"period", moment.period}, {"lsn", moment.lsn}, {"time_us", moment.time}};
+  return {{"period", moment.period}, {"lsn", moment.lsn},
+          {"time_us", moment.time},  {"run", fmt::format("{:x}", moment.run)},
+          {"xid", moment.xid},       {"period_name", moment.period_name}};
 }
 
-Moment ReadMoment(const Json& json) { return {json.at("period"), json.at("lsn"), TimeAt(json, "time_us")}; }
+Moment ReadMoment(const Json& json) {
+  return {json.at("period"),
+          json.at("lsn"),
+          TimeAt(json, "time_us"),
+          std::stoull(json.value("run", "0"), nullptr, 16),
+          json.value("xid", uint64_t{0}),
+          json.value("period_name", "")};
+}
+
+std::string HashAt(const Json& json) {
+  std::string sha256 = json.at("sha256");
+  Require(sha256.size() == kHashDigits && sha256.find_first_not_of("0123456789abcdef") == std::string::npos);
+  return sha256;
+}
 
 Json RulesOf(const Series& series) {
   return {{"time", series.time},
@@ -56,26 +71,25 @@ Slice ReadSlice(const Json& json, uint32_t last_table) {
               ReadMoment(json.at("moment")), json.at("seen"),       json.at("dispute")};
   for (const Json& file : json.at("files")) {
     const auto* const role = std::ranges::find(kRoles, file.at("role").get<std::string>());
-    const std::string sha256 = file.at("sha256");
-    Require(role != kRoles.end() && sha256.size() == kHashDigits &&
-            sha256.find_first_not_of("0123456789abcdef") == std::string::npos);
-    slice.files.push_back({static_cast<RowFile::Role>(role - kRoles.begin()), sha256, file.at("bytes"),
+    Require(role != kRoles.end());
+    slice.files.push_back({static_cast<RowFile::Role>(role - kRoles.begin()), HashAt(file), file.at("bytes"),
                            file.at("rows"), std::stoull(file.at("digest").get<std::string>(), nullptr, 16),
-                           file.at("order"), file.value("table_oid", last_table),
+                           file.at("order"), file.value("generation", file.value("table_oid", last_table)),
                            file.value("rewrites", size_t{0})});
+    if (const auto copy = file.find("shown"); copy != file.end())
+      slice.files.back().shown = {HashAt(*copy), copy->at("bytes"), copy->at("conversions")};
   }
   return slice;
 }
 
 Json ToJson(const TableIdentity& table) {
   Json columns = Json::array();
-  for (const auto& [attnum, name, type, typmod, older, value, version] : table.columns)
-    columns.push_back({attnum, name, type, typmod, kOlder.at(static_cast<size_t>(older)), value, version});
-  return {{"oid", table.oid},
-          {"attnums", table.attnums},
-          {"names", table.names},
-          {"columns", columns},
-          {"anchor", table.anchor}};
+  for (const auto& [attnum, name, type, typmod, older, value, version, definition] : table.columns)
+    columns.push_back(
+        {attnum, name, type, typmod, kOlder.at(static_cast<size_t>(older)), value, version, definition});
+  return {{"oid", table.oid},          {"attnums", table.attnums}, {"names", table.names},
+          {"columns", columns},        {"anchor", table.anchor},   {"generation", table.generation},
+          {"seen", ToJson(table.seen)}};
 }
 
 TableIdentity ReadTable(const Json& json) {
@@ -85,9 +99,12 @@ TableIdentity ReadTable(const Json& json) {
     Require(older != kOlder.end());
     table.columns.push_back({column.at(0), column.at(1), column.at(2), column.at(3),
                              static_cast<Older>(older - kOlder.begin()), column.at(5),
-                             column.size() > 6 ? column.at(6).get<uint64_t>() : 0});
+                             column.size() > 6 ? column.at(6).get<uint64_t>() : 0,
+                             column.size() > 7 ? column.at(7).get<std::string>() : ""});
   }
   table.anchor = json.value("anchor", table.anchor);
+  table.generation = json.value("generation", table.oid);
+  if (json.contains("seen")) table.seen = ReadMoment(json["seen"]);
   return table;
 }
 
@@ -157,8 +174,10 @@ std::string List::Put(const Slice& slice) {
                      {"rows", file.rows},
                      {"digest", fmt::format("{:016x}", file.digest)},
                      {"order", file.order},
-                     {"table_oid", file.table},
+                     {"generation", file.table},
                      {"rewrites", file.rewrites}});
+    if (const auto& [sha256, bytes, conversions] = file.shown; !sha256.empty())
+      files.back()["shown"] = {{"sha256", sha256}, {"bytes", bytes}, {"conversions", conversions}};
   }
   return Append({{"slice",
                   {{"from_us", slice.from},
@@ -194,9 +213,19 @@ std::string List::Decide(size_t rewrite, const std::string& expression) {
   return Append({{"decide", {{"rewrite", rewrite}, {"using", expression}}}});
 }
 
+uint32_t List::GenerationOf(uint32_t oid, const Moment& moment) const {
+  if (oid == 0 || !table_) return oid;
+  if (table_->oid == oid && moment.Continues(table_seen_)) return table_->generation;
+  uint32_t unused = 1;
+  while (unused == table_->generation || std::ranges::count(columns_, unused, &KnownColumn::table) > 0)
+    ++unused;
+  return unused;
+}
+
 const List::KnownColumn* List::ColumnOf(const Rewrite& rewrite) const {
   const auto found = std::ranges::find_if(columns_, [&](const KnownColumn& known) {
-    return table_ && known.table == table_->oid && known.id == rewrite.id && !known.column.name.empty();
+    return table_ && known.table == table_->generation && known.id == rewrite.id &&
+           !known.column.name.empty();
   });
   return found == columns_.end() ? nullptr : &*found;
 }
@@ -240,7 +269,7 @@ void List::Apply(const Json& entry) {
     rules_ = entry["begin"].at("rules");
     Require((day_ = TimeAt(rules_, "day_us")) > 0);
   } else if (entry.contains("slice")) {
-    const Slice slice = ReadSlice(entry["slice"], table_ ? table_->oid : 0);
+    const Slice slice = ReadSlice(entry["slice"], table_ ? table_->generation : 0);
     for (const RowFile& file : slice.files) Require(file.rewrites <= rewrites_.size());
     Drop(slices_[slice.from]);
     for (const auto& visible : slice.Visible()) dropped_.names.erase(visible.first);
@@ -270,8 +299,9 @@ void List::Apply(const Json& entry) {
 void List::Follow(const TableIdentity& table) {
   std::map<std::string, KnownColumn> before;  // Those of the table in whose place this one was made.
   for (KnownColumn& known : columns_) {
-    if (known.table == table.oid) known.column.name.clear();
-    if (table_ && known.table == table_->oid && !known.column.name.empty()) before[known.column.name] = known;
+    if (known.table == table.generation) known.column.name.clear();
+    if (table_ && known.table == table_->generation && !known.column.name.empty())
+      before[known.column.name] = known;
   }
   // A column that is new there may be one of those under another name.
   const bool lost = std::ranges::any_of(before, [&](const auto& each) {
@@ -279,21 +309,24 @@ void List::Follow(const TableIdentity& table) {
   });
   for (const TableColumn& column : table.columns) {
     const auto is_it = [&](const KnownColumn& known) {
-      return known.table == table.oid && known.column.attnum == column.attnum;
+      return known.table == table.generation && known.column.attnum == column.attnum;
     };
     if (const auto known = std::ranges::find_if(columns_, is_it); known != columns_.end()) {
       known->column.name = column.name;
       known->column.version = column.version;
+      known->column.definition = column.definition;
       continue;
     }
     KnownColumn fresh{0, static_cast<uint32_t>(columns_.size()), column};
     if (lost) fresh.column.older = Older::kUnknown;
     KnownColumn& added = columns_.emplace_back(before.try_emplace(column.name, fresh).first->second);
-    added.table = table.oid;
+    added.table = table.generation;
     added.column.attnum = column.attnum;
     added.column.version = column.version;
+    added.column.definition = column.definition;
   }
   table_ = table;
+  table_seen_ = table.seen.lsn == 0 && step_ ? step_->moment : table.seen;
 }
 
 void List::Drop(const Slice& slice) {

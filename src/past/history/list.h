@@ -15,7 +15,16 @@ struct Moment {
   uint32_t period = 0;
   Lsn lsn = 0;
   Micros time = 0;
+  // 0.6.0 recorded none of these three.
+  uint64_t run = 0;         // The sender's, which brought the WAL before `lsn`.
+  uint64_t xid = 0;         // The xmax of its snapshot.
+  std::string period_name;  // A vault that is begun again gives the numbers again, but not the names.
 
+  // Whether no gap or fork lies between the two.
+  bool Continues(const Moment& earlier) const {
+    return period == earlier.period && lsn >= earlier.lsn &&
+           (earlier.period_name.empty() || period_name == earlier.period_name);
+  }
   bool operator==(const Moment&) const = default;
 };
 
@@ -36,8 +45,16 @@ struct RowFile {
   uint64_t rows = 0;
   uint64_t digest = 0;        // The sum of the rows' hashes, so neither order nor compression changes it.
   std::vector<size_t> order;  // The positions of the columns by which it is sorted: the keys, then the time.
-  uint32_t table = 0;         // The OID of the table whose attnums it has. 0 for a pattern.
+  uint32_t table = 0;         // The generation of the table whose attnums it has. 0 for a pattern.
   size_t rewrites = 0;        // How many of List::rewrites() there had been when its rows were read.
+  // What other programs are given in its place, if it would mislead them. See shown_files.h.
+  struct Copy {
+    std::string sha256;
+    uint64_t bytes = 0;
+    std::string conversions;  // List::ConversionsOf(), as it was when this was made.
+
+    bool operator==(const Copy&) const = default;
+  } shown;
 
   bool visible() const { return role <= Role::kAdded; }
   bool operator==(const RowFile&) const = default;
@@ -70,7 +87,8 @@ struct TableColumn {
   int32_t typmod = -1;
   Older older = Older::kNull;  // What it would be in the rows from before it, if it were new.
   std::string value;
-  uint64_t version = 0;  // It changes with any ALTER COLUMN, and when the table is made again.
+  uint64_t version = 0;    // It changes with any ALTER COLUMN, and when the table is made again.
+  std::string definition;  // Its type's labels and fields, and its formula. See pgext/history/definition.h.
 
   bool operator==(const TableColumn&) const = default;
 };
@@ -83,6 +101,10 @@ struct TableIdentity {
   std::vector<TableColumn> columns;  // None of a pattern or a small table.
   // The OIDs of the table or of its newest partition, and of that one's file, which any rewrite replaces.
   std::array<uint32_t, 2> anchor{};
+  // An OID or an attnum counts only within one unbroken history. So this number is another after a gap or a
+  // fork, as it is for a table that is made again. In the lines of 0.6.0 it is the OID.
+  uint32_t generation = oid;
+  Moment seen;  // 0.6.0 did not record it.
 
   bool operator==(const TableIdentity&) const = default;
 };
@@ -137,13 +159,16 @@ class List {
   const std::optional<Step>& first_step() const { return first_step_; }
   // As of the last step at which the plant had it.
   const std::optional<TableIdentity>& table() const { return table_; }
+  const Moment& table_seen() const { return table_seen_; }
+  // For the table that has this OID at that moment.
+  uint32_t GenerationOf(uint32_t oid, const Moment& moment) const;
   Micros expired_until() const { return expired_until_; }
 
   // Each column that the table has had, as when it was first seen, but with its last version and name, or
   // none.
   struct KnownColumn {
-    uint32_t table = 0;
-    uint32_t id = 0;  // A table that is made again takes it over with the column's name.
+    uint32_t table = 0;  // Its generation.
+    uint32_t id = 0;     // A table that is made again takes it over with the column's name.
     TableColumn column;
   };
   const std::vector<KnownColumn>& columns() const { return columns_; }
@@ -176,6 +201,7 @@ class List {
   std::optional<Step> step_;
   std::optional<Step> first_step_;
   std::optional<TableIdentity> table_;
+  Moment table_seen_;
   std::vector<KnownColumn> columns_;
   std::vector<Rewrite> rewrites_;
   Micros expired_until_ = 0;

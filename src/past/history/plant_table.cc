@@ -180,7 +180,9 @@ Result<std::optional<PlantTable>> PlantTable::Find(Connection& session, const Se
   PlantTable table(session, series);
   table.in_utf8_ = TRY(session.QueryValue("SHOW server_encoding")) == "UTF8";
   TRY(table.TakeMembers(members));
-  if (!pattern) table.identity_.oid = static_cast<uint32_t>(TRY(ParseInteger(members[0][0])));
+  if (!pattern)
+    table.identity_.generation = table.identity_.oid =
+        static_cast<uint32_t>(TRY(ParseInteger(members[0][0])));
   if (!series.small()) TRY(table.FindOrder(known));
   if (!series.small() && !pattern) TRY(table.DescribeColumns());
   return table;
@@ -485,7 +487,7 @@ Result<std::vector<RowFile>> PlantTable::Read(std::span<const Reading> readings,
         if (++rows % parquet::kMaxGroupRows == 0) progress(rows);
       }
       written.push_back(TRY(draft->Finish()));
-      written.back().table = identity_.oid;
+      written.back().table = identity_.generation;
     }
     if (!TRY(stream.Next()).empty()) return miscounted();
     return written;

@@ -111,6 +111,8 @@ Result<RestorePlan> MakePlan(const Cover& cover, Lsn stop, Lsn settings_at, Wall
   plan.stop = stop;
   plan.time = time;
   plan.timeline = context.timeline;
+  plan.run = TRY(cover.wal->BlockHolding(stop - 1)).context.run;
+  plan.period_name = period.name();
   plan.histories = std::move(context.histories);
   plan.inventory = TRY(cover.wal->ContextAt(settings_at - 1)).inventory;
   return plan;

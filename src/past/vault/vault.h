@@ -65,8 +65,10 @@ struct RestorePlan {
   Timeline first_timeline = 0;                // At `snapshot.start`.
   Timeline timeline = 0;                      // Of the last byte before `stop`.
   std::map<Timeline, std::string> histories;  // The history files that are known, up to `timeline`.
-  std::string inventory;                      // For ParseInventory(): the plant's, as of that moment.
-  bool proven = true;                         // If not, the result may have wrong rows.
+  RunId run = 0;                              // Of that byte too.
+  std::string period_name;
+  std::string inventory;  // For ParseInventory(): the plant's, as of that moment.
+  bool proven = true;     // If not, the result may have wrong rows.
 
   // The periods that give the WAL, by the position from which each does. After a fork, the first moments of a
   // period start from a snapshot of the one before.

@@ -160,7 +160,7 @@ void RefuseVanishedRows(const Table& table, std::span<const Bound> bounds, Snaps
     }
     // The vault can be ahead of replay. What the plant had later, it has not removed yet.
     const bool is_ahead =
-        entry.moment_lsn > GetXLogReplayRecPtr(nullptr) && entry.moment_time > PlantsClock();
+        entry.moment.lsn > GetXLogReplayRecPtr(nullptr) && entry.moment.time > PlantsClock();
     days[count - 1].has_added |= entry.kind == Entry::Kind::kAdded;
     if (entry.kind == Entry::Kind::kRows && !is_ahead)
       days[count - 1].drafted = CountDraft(table, entry, bounds, file);

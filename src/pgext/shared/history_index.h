@@ -9,26 +9,36 @@
 
 namespace pgdiode {
 
-// Times are in microseconds since 1970. The columns follow it in the file, then the rewrites and the entries.
+// Times are in microseconds since 1970. The columns follow it in the file, then the rewrites, the entries
+// and the columns' definitions.
 struct HistoryIndex {
   static constexpr const char* kFileName = "index";
   // Beside it, in digits: a sibling that began earlier has rows before this time which this history lacks.
   static constexpr const char* kLacksUntilFileName = "lacks-until";
-  static constexpr uint32_t kVersion = 3;
+  static constexpr uint32_t kVersion = 4;
   using Hash = std::array<char, 72>;  // Each text ends with a zero byte.
+
+  // As in the list.
+  struct Moment {
+    uint64_t lsn;
+    int64_t time;
+    uint64_t run;
+    uint64_t xid;
+  };
 
   // A column of the table, or of an earlier one of its name.
   struct alignas(8) Column {
     enum class Older : uint32_t { kNull, kValue, kUnknown };
 
-    uint32_t table;
+    uint32_t table;  // Its generation.
     int32_t attnum;
     uint32_t id;  // It outlasts a rename, and a table that is made again.
     Older older;  // What it is in the rows from before it was added.
     uint32_t type;
     int32_t typmod;
-    uint64_t places_rows;         // 1 for a key or the time.
-    uint64_t version;             // As of the keeper's last look. It changes with any ALTER COLUMN.
+    uint64_t places_rows;  // 1 for a key or the time.
+    uint64_t version;      // As of the keeper's last look. It changes with any ALTER COLUMN.
+    uint64_t definition_at;
     std::array<char, 256> name;   // Empty once it is dropped.
     std::array<char, 256> value;  // As that type's text. Both are in UTF-8.
   };
@@ -57,8 +67,7 @@ struct HistoryIndex {
     uint32_t table;
     uint64_t bytes;
     uint64_t rows;
-    uint64_t moment_lsn;
-    int64_t moment_time;
+    Moment moment;
     uint64_t rewrites;  // How many there had been when its rows were read.
     Hash sha256;
   };
@@ -74,8 +83,12 @@ struct HistoryIndex {
   Hash head;  // The list's last hash.
   int64_t day;
   int64_t expired_until;
-  int64_t cut;  // Every earlier time is closed. 0 before the first step.
-  uint32_t table;
+  int64_t cut;        // Every earlier time is closed. 0 before the first step.
+  Moment moment;      // The last step's.
+  Moment table_seen;  // When the keeper last saw the table.
+  uint32_t table;     // Its generation then.
+  uint32_t oid;
+  uint32_t text_bytes;
   int32_t key;  // The attnums of its first key, or 0, and of its time.
   int32_t time;
   uint32_t column_count;
@@ -86,7 +99,7 @@ struct HistoryIndex {
 
   uint64_t bytes() const {
     return sizeof *this + column_count * sizeof(Column) + rewrite_count * sizeof(Rewrite) +
-           entry_count * sizeof(Entry);
+           entry_count * sizeof(Entry) + text_bytes;
   }
   std::span<const Column> columns() const {
     return {reinterpret_cast<const Column*>(this + 1), column_count};
@@ -96,6 +109,9 @@ struct HistoryIndex {
   }
   std::span<const Entry> entries() const {
     return {reinterpret_cast<const Entry*>(rewrites().data() + rewrite_count), entry_count};
+  }
+  const char* DefinitionOf(const Column& column) const {
+    return reinterpret_cast<const char*>(entries().data() + entry_count) + column.definition_at;
   }
 };
 
