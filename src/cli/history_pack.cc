@@ -19,6 +19,10 @@ constexpr uint64_t kBuffersMb = 128;  // Each page is read about once.
 constexpr Micros kFirstShiftsInADay = 288;
 constexpr Micros kShiftGrowth = 4;
 
+constexpr const char* kLastTransactions = R"(
+  SELECT pg_snapshot_xmax(pg_current_snapshot()),
+    coalesce(extract(epoch FROM pg_last_xact_replay_timestamp()) * 1e6, 0)::int8)";
+
 history::OnPackingProgress ShowRows(const std::string& name) {
   return [name, next = Now() + 10s](uint64_t rows, uint64_t all_rows) mutable {
     if (Now() < next) return;
@@ -125,7 +129,9 @@ class Packer {
         TRY(history::OpenPackingSession(restored.server->private_conninfo(), config_.database, stop_));
     moment.run = plan.run;
     moment.period_name = plan.period_name;
-    moment.xid = TRY(ParseInteger(TRY(session.QueryValue("SELECT pg_snapshot_xmax(pg_current_snapshot())"))));
+    const Row facts = TRY(session.Query(kLastTransactions)).at(0);
+    moment.xid = TRY(ParseInteger(facts[0]));
+    moment.last_commit = TRY(ParseInteger(facts[1]));
     const Result<uint64_t> rows =
         PackStep(session, *task.series, task.shelf, moment, visit.last_position.has_value(),
                  ShowRows(task.series->name), stop_);
@@ -145,7 +151,7 @@ class Packer {
     const Result<Server> restored = Restore({.time = time}, 0);
     if (!restored) return false;
     auto session = history::OpenPackingSession(restored->server->private_conninfo(), config_.database, stop_);
-    return session && FindTable(*session, *task.series, task.shelf.list(), time);
+    return session && FindTable(*session, *task.series, task.shelf.list(), {.time = time});
   }
 
   // The vault ends at `until`.

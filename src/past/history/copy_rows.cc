@@ -1,5 +1,7 @@
 #include "past/history/copy_rows.h"
 
+#include "pgext/shared/history_values.h"
+
 namespace pgdiode::history {
 namespace {
 
@@ -7,11 +9,6 @@ using parquet::Type;
 
 constexpr size_t kSignatureAndFlags = 15;
 constexpr int64_t kDaysFrom1970To2000 = 10'957;
-
-// The infinities become `most` and `-most`, as DuckDB has them. So does what would pass `most`.
-int64_t Since1970(int64_t since_2000, int64_t offset, int64_t most) {
-  return since_2000 < -most ? -most : std::min(since_2000, most - offset) + offset;
-}
 
 int64_t NumberOf(Type type, ByteView bytes) {
   const int unused = 64 - 8 * static_cast<int>(bytes.size());

@@ -21,7 +21,9 @@ void Append(std::string& bytes, const T& value) {
   bytes.append(reinterpret_cast<const char*>(&value), sizeof value);
 }
 
-HistoryIndex::Moment Brief(const Moment& moment) { return {moment.lsn, moment.time, moment.run, moment.xid}; }
+HistoryIndex::Moment Brief(const Moment& moment) {
+  return {moment.lsn, moment.last_commit > 0 ? moment.last_commit : moment.time, moment.run, moment.xid};
+}
 
 // A slice's own rows come first.
 std::vector<Entry> EntriesOf(const Slice& slice) {

@@ -39,9 +39,13 @@ Micros TimeAt(const Json& json, const char* key) {
 }
 
 Json ToJson(const Moment& moment) {
-  return {{"period", moment.period}, {"lsn", moment.lsn},
-          {"time_us", moment.time},  {"run", fmt::format("{:x}", moment.run)},
-          {"xid", moment.xid},       {"period_name", moment.period_name}};
+  return {{"period", moment.period},
+          {"lsn", moment.lsn},
+          {"time_us", moment.time},
+          {"run", fmt::format("{:x}", moment.run)},
+          {"xid", moment.xid},
+          {"last_commit_us", moment.last_commit},
+          {"period_name", moment.period_name}};
 }
 
 Moment ReadMoment(const Json& json) {
@@ -50,6 +54,7 @@ Moment ReadMoment(const Json& json) {
           TimeAt(json, "time_us"),
           std::stoull(json.value("run", "0"), nullptr, 16),
           json.value("xid", uint64_t{0}),
+          json.value("last_commit_us", Micros{0}),
           json.value("period_name", "")};
 }
 
@@ -303,7 +308,7 @@ void List::Follow(const TableIdentity& table) {
     if (table_ && known.table == table_->generation && !known.column.name.empty())
       before[known.column.name] = known;
   }
-  // A column that is new there may be one of those under another name.
+  // A column that is new there may be one of those under another name. Only 0.6.0 listed no rewrite for it.
   const bool lost = std::ranges::any_of(before, [&](const auto& each) {
     return std::ranges::count(table.columns, each.first, &TableColumn::name) == 0;
   });
@@ -318,7 +323,7 @@ void List::Follow(const TableIdentity& table) {
       continue;
     }
     KnownColumn fresh{0, static_cast<uint32_t>(columns_.size()), column};
-    if (lost) fresh.column.older = Older::kUnknown;
+    if (lost && table.seen.lsn == 0) fresh.column.older = Older::kUnknown;
     KnownColumn& added = columns_.emplace_back(before.try_emplace(column.name, fresh).first->second);
     added.table = table.generation;
     added.column.attnum = column.attnum;

@@ -15,9 +15,10 @@ struct Moment {
   uint32_t period = 0;
   Lsn lsn = 0;
   Micros time = 0;
-  // 0.6.0 recorded none of these three.
+  // 0.6.0 recorded none of these.
   uint64_t run = 0;         // The sender's, which brought the WAL before `lsn`.
   uint64_t xid = 0;         // The xmax of its snapshot.
+  Micros last_commit = 0;   // 0 if its server has replayed none.
   std::string period_name;  // A vault that is begun again gives the numbers again, but not the names.
 
   // Whether no gap or fork lies between the two.

@@ -79,23 +79,23 @@ Result<uint64_t> PackSlices(std::optional<PlantTable>& table, Shelf& shelf, cons
 }  // namespace
 
 Result<std::optional<PlantTable>> FindTable(Connection& session, const Series& series, const List& list,
-                                            Micros time) {
-  std::optional<PlantTable> table = TRY(PlantTable::Find(session, series, list.table()));
-  if (table && !series.small() && list.slices().empty()) TRY(table->CheckTimeUnit(time));
+                                            const Moment& moment) {
+  std::optional<PlantTable> table = TRY(PlantTable::Find(session, series, list, moment));
+  if (table && !series.small() && list.slices().empty()) TRY(table->CheckTimeUnit(moment.time));
   return table;
 }
 
 Result<uint64_t> PackStep(Connection& session, const Series& series, Shelf& shelf, const Moment& moment,
                           bool breaks_off, const OnPackingProgress& progress, const std::stop_token& stop) {
-  std::optional<PlantTable> table = TRY(FindTable(session, series, shelf.list(), moment.time));
+  std::optional<PlantTable> table = TRY(FindTable(session, series, shelf.list(), moment));
   if (!table && !shelf.list().step()) {
     return Fail(fmt::format("the plant has no table {}", series.table),
                 "check that name, its schema and history.database");
   }
   TRY(shelf.Begin(series));
-  if (table) TRY(table->NoteFilledColumns(shelf.list()));
-  if (table && table->identity().columns != shelf.list().table().value_or(TableIdentity()).columns)
-    TRY(shelf.Put(table->identity(), TRY(table->FindRewrites(shelf.list(), moment.time))));
+  const TableIdentity last = shelf.list().table().value_or(TableIdentity());
+  if (table && (table->identity().columns != last.columns || table->identity().generation != last.generation))
+    TRY(shelf.Put(table->identity(), TRY(table->FindRewrites(shelf.list()))));
   const StepPlan plan(series, shelf.list(), moment, breaks_off);
   Step step = plan.step();
   step.table = table ? std::optional(table->identity()) : std::nullopt;

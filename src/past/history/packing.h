@@ -7,7 +7,7 @@ namespace pgdiode::history {
 
 // The series' table in a session of the moment `time`. Nothing if the plant had none.
 Result<std::optional<PlantTable>> FindTable(Connection& session, const Series& series, const List& list,
-                                            Micros time);
+                                            const Moment& moment);
 
 using OnPackingProgress = std::function<void(uint64_t rows, uint64_t all_rows)>;
 

@@ -8,13 +8,14 @@
 
 #include "base/text/quote.h"
 #include "past/history/copy_rows.h"
+#include "pgext/shared/history_values.h"
 
 namespace pgdiode::history {
 namespace {
 
 using parquet::Type;
 
-constexpr uint32_t kText = 25, kVarchar = 1043, kNumeric = 1700;
+constexpr uint32_t kText = 25, kVarchar = 1043, kNumeric = 1700, kFirstNormalOid = 16384;
 const std::map<uint32_t, Type>& BinaryTypes() {
   static const std::map<uint32_t, Type> types{
       {16, Type::kBool},        {17, Type::kBytes},         {20, Type::kInt64},   {21, Type::kInt16},
@@ -97,20 +98,10 @@ constexpr const char* kColumns = R"(
     FROM typed JOIN pg_type t ON t.oid = type WHERE typtype = 'd')
   SELECT attname, attnum, type, typmod, attnotnull
   FROM typed JOIN pg_type t ON t.oid = type WHERE typtype <> 'd' ORDER BY attnum)";
-// ADD COLUMN notes a constant default in the table, or in its partitions, until they are rewritten. Each row
-// has an attnum, whether the column needs a value, and such a constant after a letter if it is safe to read,
-// and the transaction that last altered the column.
-constexpr const char* kOlderValues = R"(
-  WITH RECURSIVE members (oid) AS (
-    SELECT $1::oid UNION SELECT inhrelid FROM pg_inherits JOIN members ON inhparent = members.oid),
-  noted AS (
-    SELECT DISTINCT attname, array_to_string(attmissingval, '') COLLATE "C" AS value
-    FROM pg_attribute JOIN members ON attrelid = members.oid WHERE atthasmissing)
-  SELECT attnum, atthasdef OR attnotnull OR typdefaultbin IS NOT NULL OR attname IN (SELECT attname FROM noted),
-    (SELECT 'v' || min(value) FROM noted WHERE attname = a.attname HAVING count(*) = 1
-       AND (getdatabaseencoding() = 'UTF8' OR min(value) !~ '[^\x01-\x7f]')), a.xmin
-  FROM pg_attribute a JOIN pg_type t ON t.oid = atttypid
-  WHERE attrelid = $1::oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)";
+// The transaction that last altered each column.
+constexpr const char* kVersions =
+    "SELECT xmin FROM pg_attribute WHERE attrelid = $1::oid AND attnum > 0 AND NOT attisdropped ORDER BY "
+    "attnum";
 constexpr const char* kAnchor = R"(
   WITH RECURSIVE members (oid) AS (
     SELECT $1::oid UNION SELECT inhrelid FROM pg_inherits JOIN members ON inhparent = members.oid)
@@ -119,6 +110,13 @@ constexpr const char* kAnchor = R"(
 constexpr const char* kLacksTimescale = R"(
   SELECT EXISTS (SELECT FROM pg_extension WHERE extname = 'timescaledb')
     AND NOT EXISTS (SELECT FROM pg_settings WHERE name = 'timescaledb.enable_transparent_decompression'))";
+
+// Any other error would come again, as for an old value that today's type cannot hold, and stop the packing
+// for good.
+bool MayPass(const Error& error) {
+  constexpr std::array<std::string_view, 5> kClasses{"", "08", "53", "57", "58"};
+  return error.code == kLocked || std::ranges::count(kClasses, error.code.substr(0, 2)) > 0;
+}
 
 auto Misfit(std::string message, std::string hint = "") {
   return Fail(Error{.message = std::move(message), .hint = std::move(hint), .code = kMisfit});
@@ -170,7 +168,7 @@ Result<Connection> OpenPackingSession(const std::string& conninfo, const std::st
 }
 
 Result<std::optional<PlantTable>> PlantTable::Find(Connection& session, const Series& series,
-                                                   const std::optional<TableIdentity>& known) {
+                                                   const List& list, const Moment& moment) {
   const bool pattern = !series.Pattern().empty();
   const Rows members = TRY(pattern ? session.Query(kMatchingTables, {series.Pattern()})
                                    : session.Query(kNamedTable, {series.table}));
@@ -180,22 +178,31 @@ Result<std::optional<PlantTable>> PlantTable::Find(Connection& session, const Se
   PlantTable table(session, series);
   table.in_utf8_ = TRY(session.QueryValue("SHOW server_encoding")) == "UTF8";
   TRY(table.TakeMembers(members));
-  if (!pattern)
-    table.identity_.generation = table.identity_.oid =
-        static_cast<uint32_t>(TRY(ParseInteger(members[0][0])));
-  if (!series.small()) TRY(table.FindOrder(known));
+  if (!pattern) table.identity_.oid = static_cast<uint32_t>(TRY(ParseInteger(members[0][0])));
+  table.identity_.generation = list.GenerationOf(table.identity_.oid, moment);
+  table.identity_.seen = moment;
+  if (!series.small()) TRY(table.FindOrder(list.table()));
   if (!series.small() && !pattern) TRY(table.DescribeColumns());
   return table;
 }
 
+// See pgext/history/rewritten.h.
+Result<std::string> PlantTable::Ask(std::string_view word, int32_t attnum) {
+  return session_->QueryValue("SELECT set_config('pgdiode.history_column', $1, true)",
+                              {fmt::format("{} {} {}", word, identity_.oid, attnum)});
+}
+
 Result<> PlantTable::DescribeColumns() {
-  const Rows rows = TRY(session_->Query(kOlderValues, {std::to_string(identity_.oid)}));
+  const Rows versions = TRY(session_->Query(kVersions, {std::to_string(identity_.oid)}));
   for (size_t place = 0; const Column& column : columns_) {
-    const Row& row = rows.at(place++);
-    const Older older = !row[2].empty() ? Older::kValue : row[1] == "t" ? Older::kUnknown : Older::kNull;
+    // It fails for a text that cannot be UTF-8.
+    const Result<std::string> missing = Ask("missing", column.attnum);
+    if (!missing && MayPass(missing.error())) return Fail(missing.error());
+    const Older older = !missing ? Older::kUnknown : missing->empty() ? Older::kNull : Older::kValue;
     identity_.columns.push_back({column.attnum, column.name, column.type, column.typmod, older,
-                                 row[2].substr(row[2].empty() ? 0 : 1),
-                                 uint64_t{identity_.oid} << 32 | TRY(ParseInteger(row[3]))});
+                                 older == Older::kValue ? missing->substr(1) : "",
+                                 uint64_t{identity_.oid} << 32 | TRY(ParseInteger(versions.at(place++)[0])),
+                                 TRY(Ask("definition", column.attnum))});
   }
   for (const Row& row : TRY(session_->Query(kAnchor, {std::to_string(identity_.oid)})))
     identity_.anchor = {static_cast<uint32_t>(TRY(ParseInteger(row[0]))),
@@ -251,13 +258,18 @@ Result<> PlantTable::FindOrder(const std::optional<TableIdentity>& known) {
   const bool same =
       known && known->oid != 0 && known->oid == identity_.oid && known->attnums.size() == names.size();
   for (size_t key = 0; key < names.size(); ++key) {
-    auto found = same ? std::ranges::find(columns_, known->attnums[key], &Column::attnum) : columns_.end();
+    auto found = same && known->generation == identity_.generation
+                     ? std::ranges::find(columns_, known->attnums[key], &Column::attnum)
+                     : columns_.end();
     if (found == columns_.end() && known && key < known->names.size())
       found = std::ranges::find(columns_, known->names[key], &Column::name);
     if (found == columns_.end()) found = std::ranges::find(columns_, names[key], &Column::name);
     if (found == columns_.end())
       found = std::ranges::find_if(columns_,
                                    [&](const Column& any) { return boost::iequals(any.name, names[key]); });
+    // It may have been renamed within a gap. Its values are then compared, as any new column's.
+    if (found == columns_.end() && same)
+      found = std::ranges::find(columns_, known->attnums[key], &Column::attnum);
     if (found == columns_.end())
       return Misfit(fmt::format("{} has no column {}", series_->table, Quoted(names[key])));
     order_.push_back(found - columns_.begin());
@@ -322,43 +334,32 @@ Result<bool> PlantTable::HasRows(Micros from, Micros to) {
              fmt::format("SELECT EXISTS (SELECT FROM {} WHERE {})", source_, Between(from, to)))) == "t";
 }
 
-Result<> PlantTable::NoteFilledColumns(const List& list) {
-  const Micros cut = list.step().value_or(Step()).closed_until;
-  for (TableColumn& column : identity_.columns) {
-    const auto is_it = [&](const List::KnownColumn& known) {
-      return known.table == identity_.oid && known.column.attnum == column.attnum;
-    };
-    if (cut == 0 || column.older != Older::kNull || std::ranges::any_of(list.columns(), is_it)) continue;
-    const std::string filled = fmt::format("SELECT EXISTS (SELECT FROM {} WHERE {} AND num_nonnulls({}) > 0)",
-                                           source_, Between(cut - list.day(), cut), Identifier(column.name));
-    if (TRY(session_->QueryValue(filled)) == "t") column.older = Older::kUnknown;
-  }
-  return {};
-}
-
-Result<std::vector<Rewrite>> PlantTable::FindRewrites(const List& list, Micros now) {
-  // Any other error would come again, as for an old value that today's type cannot hold, and stop the packing
-  // for good.
-  const auto may_pass = [](const Error& error) {
-    constexpr std::array<std::string_view, 5> kClasses{"", "08", "53", "57", "58"};
-    return std::ranges::count(kClasses, error.code.substr(0, 2)) > 0;
-  };
+Result<std::vector<Rewrite>> PlantTable::FindRewrites(const List& list) {
   std::vector<Rewrite> rewrites;
-  const TableIdentity last = list.table().value_or(TableIdentity());
-  for (const List::KnownColumn& known : list.columns()) {
-    const auto before = std::ranges::find(last.columns, known.column.attnum, &TableColumn::attnum);
-    if (known.table != last.oid || before == last.columns.end() || list.slices().empty()) continue;
-    const auto after = std::ranges::find_if(identity_.columns, [&](const TableColumn& column) {
-      return last.oid == identity_.oid ? column.attnum == before->attnum : column.name == before->name;
+  if (!list.table() || !list.step() || list.slices().empty()) return rewrites;
+  const TableIdentity& last = *list.table();
+  const bool same = last.generation == identity_.generation;
+  const bool unbroken = identity_.seen.Continues(list.table_seen());
+  List after = list;
+  after.Put(identity_, {});
+  // The OID of one of the plant's own types may not last, so an operator converts its text.
+  const auto type_of = [](const TableColumn& column) {
+    return column.type < kFirstNormalOid ? FullType(column.type, column.typmod) : FullType(kText, -1);
+  };
+  for (const List::KnownColumn& known : after.columns()) {
+    const auto column = std::ranges::find(identity_.columns, known.column.attnum, &TableColumn::attnum);
+    if (known.table != identity_.generation || column == identity_.columns.end()) continue;
+    const auto before = std::ranges::find_if(last.columns, [&](const TableColumn& each) {
+      return same ? each.attnum == column->attnum : each.name == column->name;
     });
-    if (after == identity_.columns.end() || after->version == before->version) continue;
-    // See pgext/history/rewritten.h.
-    const Result<std::string> rewritten =
-        session_->QueryValue("SELECT set_config('pgdiode.history_rewritten', $1, true)",
-                             {fmt::format("{} {}", identity_.oid, after->attnum)});
-    if (!rewritten && may_pass(rewritten.error())) return Fail(rewritten.error());
+    const bool is_new = before == last.columns.end();
+    if (same && !is_new && before->version == column->version && before->definition == column->definition)
+      continue;
+    const Result<std::string> rewritten = Ask(unbroken ? "rewritten" : "rewritten-broken", column->attnum);
+    if (!rewritten && MayPass(rewritten.error())) return Fail(rewritten.error());
     if (rewritten != "no")
-      rewrites.push_back({known.id, now, {before->type, before->typmod}, {after->type, after->typmod}});
+      rewrites.push_back(
+          {known.id, identity_.seen.time, type_of(is_new ? *column : *before), type_of(*column)});
   }
   return rewrites;
 }
@@ -388,9 +389,10 @@ PlantTable::Shape PlantTable::ShapeOfColumns() const {
         column.name, column.attnum, Type::kDecimal, PrecisionOf(column.typmod), ScaleOf(column.typmod),
         column.type, column.typmod};
     std::string expression = Identifier(column.name);
-    if (column.type == kNumeric && !sorts && !numerics_as_text_ && parquet::HasValidDigits(decimal)) {
+    if (column.type == kNumeric && !sorts && parquet::HasValidDigits(decimal)) {
       field = decimal;
-      expression = fmt::format("({}::numeric * 1e{})::int8", expression, decimal.scale);
+      expression = fmt::format("CASE {0}::numeric WHEN 'NaN' THEN {2} ELSE ({0}::numeric * 1e{1})::int8 END",
+                               expression, decimal.scale, kDecimalNaN);
     } else if (field.type == Type::kText) {
       expression = column.type == kText || column.type == kVarchar ? fmt::format("{}::text", expression)
                                                                    : AsText(expression);
@@ -406,15 +408,12 @@ PlantTable::Shape PlantTable::ShapeOfColumns() const {
 
 template <typename Query>
 std::invoke_result_t<Query> PlantTable::InAShapeThatFits(const Query& read) {
-  constexpr std::string_view kNotANumber = "0A000";
   constexpr std::string_view kBadBytes = "22021";
   constexpr std::string_view kUntranslatable = "22P05";
-  numerics_as_text_ = false;
   for (;;) {
     auto outcome = read();
     if (outcome) return outcome;
     const std::string& code = outcome.error().code;
-    if (code == kNotANumber && !std::exchange(numerics_as_text_, true)) continue;
     if (code == kBadBytes && !std::exchange(text_may_be_invalid_, true)) continue;
     const std::string character = code == kUntranslatable ? BytesNamedIn(outcome.error().message) : "";
     if (untranslatable_.find(character) != std::string::npos) return outcome;

@@ -18,19 +18,18 @@ Result<Connection> OpenPackingSession(const std::string& conninfo, const std::st
 
 class PlantTable {
  public:
-  // Nothing if there is no such table. `known` finds columns that have since been renamed.
-  static Result<std::optional<PlantTable>> Find(Connection& session, const Series& series,
-                                                const std::optional<TableIdentity>& known);
+  // Nothing if there is no such table. `list` finds columns that have since been renamed.
+  static Result<std::optional<PlantTable>> Find(Connection& session, const Series& series, const List& list,
+                                                const Moment& moment);
 
   const TableIdentity& identity() const { return identity_; }
 
   // The rows of those ranges, whose ends begin days.
   Result<Census> Count(const std::vector<std::pair<Micros, Micros>>& ranges);
   Result<bool> HasRows(Micros from, Micros to);
-  // A column that `list` lacks is not null in older days if the plant has filled it in the last closed one.
-  Result<> NoteFilledColumns(const List& list);
-  // Of the columns that `list` has. The server must have the mirror's settings of history.
-  Result<std::vector<Rewrite>> FindRewrites(const List& list, Micros now);
+  // The columns whose older days may not mean what they do today, new ones included. The server must have the
+  // mirror's settings of history.
+  Result<std::vector<Rewrite>> FindRewrites(const List& list);
   // Fails if its times are whole numbers, and only another unit makes sense of them.
   Result<> CheckTimeUnit(Micros now);
 
@@ -58,6 +57,7 @@ class PlantTable {
 
   Result<> TakeMembers(const Rows& members);
   Result<> FindOrder(const std::optional<TableIdentity>& known);
+  Result<std::string> Ask(std::string_view word, int32_t attnum);
   Result<> DescribeColumns();
   Shape ShapeOfColumns() const;
   std::string Literal(Micros time) const;
@@ -75,7 +75,6 @@ class PlantTable {
   std::set<std::string> nullable_;
   std::vector<size_t> order_;  // Of the keys and the time, in `columns_`.
   bool in_utf8_ = true;
-  bool numerics_as_text_ = false;
   bool text_may_be_invalid_ = false;
   std::string
       untranslatable_;  // The characters that UTF-8 has been found to lack, as escapes of their bytes.

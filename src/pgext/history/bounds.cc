@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include "pgext/shared/history_values.h"
+
 extern "C" {
 #include <optimizer/clauses.h>
 #include <utils/array.h>
@@ -101,15 +103,11 @@ std::span<Datum> ValuesOf(const Bound& bound) {
 
 }  // namespace
 
-// As the keeper converts them: see past/history/copy_rows.cc.
 int64 InFiles(Datum value, Oid type) {
-  const auto since_1970 = [](int64 number, int64 offset, int64 most) {
-    return number < -most ? -most : std::min(number, most - offset) + offset;
-  };
   if (type == INT2OID) return DatumGetInt16(value);
   if (type == INT4OID) return DatumGetInt32(value);
-  if (type == DATEOID) return since_1970(DatumGetDateADT(value), kEpochDays, INT32_MAX);
-  return type == INT8OID ? DatumGetInt64(value) : since_1970(DatumGetInt64(value), kEpochMicros, INT64_MAX);
+  if (type == DATEOID) return Since1970(DatumGetDateADT(value), kEpochDays, INT32_MAX);
+  return type == INT8OID ? DatumGetInt64(value) : Since1970(DatumGetInt64(value), kEpochMicros, INT64_MAX);
 }
 
 bool AreAlike(Oid column, Oid field) {
@@ -185,7 +183,8 @@ void Bound::Evaluate(ExprContext* context) {
       strings[i] = bytes.value_or("");
       around.exact = bytes.has_value();
     } else if (IsWhole(column_type) || column_type == value_type) {
-      around = {InFiles(values[i], value_type), InFiles(values[i], value_type), true};
+      const int64 number = InFiles(values[i], value_type);
+      around = {number, number, IsWhole(column_type) || number != kTooLateTimestamp};
     } else {
       around = Converted(values[i], value_type, column_type);
     }

@@ -1,6 +1,7 @@
 #include "pgext/history/completeness.h"
 
 #include "pgext/history/live_rows.h"
+#include "pgext/history/moments.h"
 
 extern "C" {
 #include <utils/array.h>
@@ -11,15 +12,6 @@ namespace pgdiode::kept {
 namespace {
 
 using Entry = HistoryIndex::Entry;
-
-// No statement can see a retention that ran later than this.
-int64 PlantsClock() {
-  FmgrInfo function;
-  fmgr_info(F_PG_LAST_XACT_REPLAY_TIMESTAMP, &function);
-  FunctionCallInfoBaseData call{.flinfo = &function};
-  const Datum replayed = FunctionCallInvoke(&call);
-  return (call.isnull ? GetCurrentTimestamp() : DatumGetTimestampTz(replayed)) + kEpochMicros;
-}
 
 struct Tally {
   uint64 rows = 0;
@@ -96,20 +88,6 @@ bool WouldBeDisputed(const Table& table, const Entry& draft, Snapshot snapshot, 
 
 }  // namespace
 
-bool IsFilledBeforeCut(const Table& table, AttrNumber column) {
-  const Const* const from = table.ConstantAt(table.index().cut - table.index().day);
-  std::array types{from->consttype, from->consttype};
-  std::array values{from->constvalue, table.ConstantAt(table.index().cut)->constvalue};
-  const char* const sql = psprintf(
-      "SELECT FROM %1$s WHERE %2$s OPERATOR(pg_catalog.>=) $1 AND %2$s OPERATOR(pg_catalog.<) $2 "
-      "AND pg_catalog.num_nonnulls(%3$s) OPERATOR(pg_catalog.>) 0 LIMIT 1",
-      TableSql(table), ColumnSql(table, table.time), ColumnSql(table, column));
-  bool filled = false;
-  LiveQuery{sql, types, values, GetActiveSnapshot()}.ForEachRow(table,
-                                                                [&](TupleTableSlot&) { filled = true; });
-  return filled;
-}
-
 void RefuseHoles(const Table& table, std::span<const Bound> bounds) {
   const HistoryIndex& index = table.index();
   const char* const name = get_rel_name(table.relid);
@@ -123,6 +101,11 @@ void RefuseHoles(const Table& table, std::span<const Bound> bounds) {
            "Ask the sibling that began earlier, or only for later times.");
   }
   for (const Entry& entry : index.entries()) {
+    if (entry.unseen != 0 && table.Gives(entry) && MayTouch(table, bounds, entry.from, entry.to)) {
+      Refuse(psprintf("the history of %s from %s to %s is of a later moment than this query sees", name,
+                      TimeText(entry.from), TimeText(entry.to)),
+             "Ask in a new transaction, on a mirror that is live.");
+    }
     if (entry.kind < Entry::Kind::kDisputed || !MayTouch(table, bounds, entry.from, entry.to)) continue;
     Refuse(psprintf("the history of %s from %s to %s %s", name, TimeText(entry.from), TimeText(entry.to),
                     entry.kind == Entry::Kind::kLate ? "has late rows" : "is disputed"),
@@ -158,11 +141,9 @@ void RefuseVanishedRows(const Table& table, std::span<const Bound> bounds, Snaps
       edges[2 * count + 1] = entry.to;
       days[count++] = {&entry};
     }
-    // The vault can be ahead of replay. What the plant had later, it has not removed yet.
-    const bool is_ahead =
-        entry.moment.lsn > GetXLogReplayRecPtr(nullptr) && entry.moment.time > PlantsClock();
     days[count - 1].has_added |= entry.kind == Entry::Kind::kAdded;
-    if (entry.kind == Entry::Kind::kRows && !is_ahead)
+    // What the plant had later, it has not removed yet.
+    if (entry.kind == Entry::Kind::kRows && entry.unseen == 0)
       days[count - 1].drafted = CountDraft(table, entry, bounds, file);
   }
   if (std::ranges::none_of(days.first(count),

@@ -12,7 +12,4 @@ void RefuseHoles(const Table& table, std::span<const Bound> bounds);
 // the drafts of the days after the cut, and fails where the keeper would dispute one. It uses `file` up.
 void RefuseVanishedRows(const Table& table, std::span<const Bound> bounds, Snapshot snapshot, OpenFile& file);
 
-// Whether the plant's rows of the last closed day have a value in that column.
-bool IsFilledBeforeCut(const Table& table, AttrNumber column);
-
 }  // namespace pgdiode::kept

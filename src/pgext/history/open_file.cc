@@ -70,9 +70,10 @@ void OpenFile::Announce(const HistoryIndex::Entry& entry) const {
 }
 
 const parquet::Field* OpenFile::FieldOf(AttrNumber column) const {
-  const HistoryIndex::Column* const today = entry_->table == table_->relid ? nullptr : table_->Follow(column);
+  const bool by_attnum = entry_->table == table_->index().table && table_->HasSameAttnums();
+  const HistoryIndex::Column* const today = by_attnum ? nullptr : table_->Follow(column);
   for (const parquet::Field& field : footer_.fields) {
-    if (entry_->table == table_->relid && field.attnum == column) return &field;
+    if (by_attnum && field.attnum == column) return &field;
     if (today == nullptr) continue;
     const HistoryIndex::Column* const then =
         table_->Known(entry_->table, static_cast<AttrNumber>(field.attnum));

@@ -301,7 +301,7 @@ bool MayBeInlinedAsTable(Oid function) {
 }  // namespace
 
 void InstallHistory() {
-  DefineRewrittenSetting();
+  DefineColumnSetting();
   RegisterCustomScanMethods(&ScanMethods());
   earlier = {planner_hook != nullptr ? planner_hook : standard_planner,
              set_rel_pathlist_hook,

@@ -34,10 +34,14 @@ class FileScan {
     for (size_t i = 0; i < bounds_.size(); ++i)
       bounds_[i] =
           Bound::Prepare(descriptions[i], ExecInitExpr(Items<Expr>(plan.custom_exprs)[i], &node_.ss.ps));
-    if (MayBeRewritten(*table_, table_->time)) doubted_ = list_make1_int(table_->time);
+    doubts_ = Allocate<Doubt>(outputs_.size() + 1);
+    size_t doubted = 0;
+    if (MayBeRewritten(*table_, table_->time)) doubts_[doubted++].column = table_->time;
     for (const Output& output : outputs_) {
-      if (MayBeRewritten(*table_, output.column)) doubted_ = list_append_unique_int(doubted_, output.column);
+      if (output.column != table_->time && MayBeRewritten(*table_, output.column))
+        doubts_[doubted++].column = output.column;
     }
+    doubts_ = doubts_.first(doubted);
     casts_ = CreateExprContext(node_.ss.ps.state);
     pass_memory_ =
         AllocSetContextCreateInternal(CurrentMemoryContext, "history scan", ALLOCSET_DEFAULT_SIZES);
@@ -89,16 +93,20 @@ class FileScan {
     const parquet::Column* values;
   };
 
+  // A column that the plant may have rewritten.
+  struct Doubt {
+    AttrNumber column;
+    bool proven;
+  };
+
   bool NextGroup() {
     MemoryContext caller = MemoryContextSwitchTo(pass_memory_);
     if (!std::exchange(started_, true)) {
       MemoryContextReset(pass_memory_);
       for (Bound& bound : bounds_) bound.Evaluate(node_.ss.ps.ps_ExprContext);
       RefuseHoles(*table_, bounds_);
-      for (int i = 0; i < list_length(doubted_); ++i) {
-        RefuseRewritten(*table_, static_cast<AttrNumber>(list_nth_int(doubted_, i)), bounds_,
-                        node_.ss.ps.state->es_snapshot);
-      }
+      for (Doubt& doubt : doubts_)
+        RefuseRewritten(*table_, doubt.column, bounds_, node_.ss.ps.state->es_snapshot, doubt.proven);
     }
     while ((!in_file_ || (rows_ = file_.NextGroup()).empty()) && NextFile()) continue;
     const bool first_of_file = !rows_.empty() && std::exchange(unprepared_, false);
@@ -150,7 +158,7 @@ class FileScan {
   const Table* table_;
   std::span<Output> outputs_;
   std::span<Bound> bounds_;
-  List* doubted_;  // The columns that the plant may have rewritten.
+  std::span<Doubt> doubts_;
   ExprContext* casts_;
   MemoryContext pass_memory_;  // From one rescan to the next.
   pg_atomic_uint64 own_tickets_;

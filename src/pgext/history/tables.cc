@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "lake/parquet/format.h"
+#include "pgext/history/moments.h"
 
 extern "C" {
 #include <catalog/pg_collation.h>
@@ -238,7 +239,7 @@ const HistoryIndex::Column* Table::Known(Oid table, AttrNumber attnum) const {
 }
 
 AttrNumber Table::Successor(AttrNumber attnum) const {
-  if (index().table == relid) return attnum;
+  if (HasSameAttnums()) return attnum;
   const HistoryIndex::Column* const known = Known(index().table, attnum);
   if (known == nullptr || known->name[0] == 0) return InvalidAttrNumber;
   const char* const name = known->name.data();
@@ -273,8 +274,9 @@ Tables Tables::Find() {
     if (series.pattern != nullptr) continue;
     const RangeVar* const name = ParseName(series.table);
     series.named = get_relname_relid(name->relname, get_namespace_oid(name->schemaname, true));
-    if (const auto* head = As<HistoryIndex>(ReadIndex(series.name, 0, /*whole=*/false)))
-      series.packed = head->table;
+    const auto* const head = As<HistoryIndex>(ReadIndex(series.name, 0, /*whole=*/false));
+    if (head != nullptr && head->oid != series.named && IsOfServedHistory(head->table_seen))
+      series.packed = head->oid;
   }
   return tables;
 }
@@ -313,7 +315,7 @@ bool Tables::IsKept(Oid relation) const {
   return false;
 }
 
-Const* Tables::Load(Oid relation) const {
+Const* Tables::Load(Oid relation, Viewer viewer) const {
   const Series& series = *std::ranges::find(series_, relation, &Series::named);
   const char* const name = get_rel_name(relation);
   if (IsHypertable(relation))
@@ -330,6 +332,9 @@ Const* Tables::Load(Oid relation) const {
   table->plant_keeps = series.plant_keeps;
   table->lacks_until = ReadLacksUntil(series.name);
   namestrcpy(&table->series, series.name);
+  table->unbroken =
+      viewer == Viewer::kReader ? IsOfServedHistory(table->index().table_seen) : viewer == Viewer::kKeeper;
+  if (viewer == Viewer::kReader) KeepToSnapshot(*As<HistoryIndex>(&table->index()), series.plant_keeps);
   table->key = table->Successor(static_cast<AttrNumber>(table->index().key));
   FindTimeColumn(*table, series.unit);
   return makeConst(INTERNALOID, -1, InvalidOid, -1, PointerGetDatum(table), false, false);

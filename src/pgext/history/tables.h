@@ -23,15 +23,17 @@ struct Table {
   int64 plant_keeps;
   int64 lacks_until;  // See HistoryIndex::kLacksUntilFileName.
   NameData series;
+  bool unbroken;  // No gap or fork has come since the keeper last saw the table.
 
   const HistoryIndex& index() const { return *reinterpret_cast<const HistoryIndex*>(this + 1); }
   // The first value of the time column from that time on, as files have it.
   int64 ValueAt(int64 micros) const { return (micros + unit - 1) / unit; }
   // The same as a constant for SQL.
   Const* ConstantAt(int64 micros) const;
-  // Null if the keeper has not seen that column.
+  bool HasSameAttnums() const { return unbroken && index().oid == relid; }
+  // Null if the keeper has not seen that column. `table` is a generation.
   const HistoryIndex::Column* Known(Oid table, AttrNumber attnum) const;
-  // The same for a column of today's table, which may have been made again since the keeper last saw it.
+  // The same for a column of today's table, which goes by its name unless HasSameAttnums().
   const HistoryIndex::Column* Follow(AttrNumber column) const;
   // The column of today's table that had this number when the keeper last saw it, or 0.
   AttrNumber Successor(AttrNumber attnum) const;
@@ -63,6 +65,9 @@ struct Series {
   Oid packed;  // The one that the keeper last read.
 };
 
+// The keeper's server of the past is never behind the list, and the keeper knows of gaps and forks.
+enum class Viewer { kReader, kKeeper, kKeeperAfterBreak };
+
 // As they are for one statement.
 class Tables {
  public:
@@ -71,7 +76,7 @@ class Tables {
   bool empty() const { return series_.empty(); }
   // It fails for a table that lacks the history which a reader would expect of it.
   bool IsKept(Oid relation) const;
-  Const* Load(Oid relation) const;
+  Const* Load(Oid relation, Viewer viewer = Viewer::kReader) const;
 
  private:
   std::span<Series> series_;

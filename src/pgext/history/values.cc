@@ -2,10 +2,10 @@
 
 #include <utility>
 
-#include "pgext/history/completeness.h"
+#include "pgext/history/definition.h"
+#include "pgext/shared/history_values.h"
 
 extern "C" {
-#include <catalog/pg_inherits.h>
 #include <parser/parse_coerce.h>
 #include <parser/parse_collate.h>
 #include <parser/parse_expr.h>
@@ -13,34 +13,13 @@ extern "C" {
 #include <utils/array.h>
 #include <utils/date.h>
 #include <utils/numeric.h>
+#include <utils/xml.h>
 }
 
 namespace pgdiode::kept {
 namespace {
 
 using parquet::Type;
-
-const FormData_pg_attribute& AttributeOf(HeapTuple row) { return *As<FormData_pg_attribute>(GETSTRUCT(row)); }
-
-// Whether the catalog gives a column that the keeper has yet to see no value in the rows from before it.
-bool WasAddedAsNull(Oid table, AttrNumber number) {
-  const FormData_pg_attribute& column = AttributeOf(SearchSysCacheCopyAttNum(table, number));
-  if (column.atthasdef || column.attnotnull || get_typdefault(column.atttypid) != nullptr) return false;
-  const List* const members = find_all_inheritors(table, NoLock, nullptr);
-  for (int i = 0; i < list_length(members); ++i) {
-    HeapTuple row = SearchSysCacheCopyAttName(list_nth_oid(members, i), NameStr(column.attname));
-    if (row != nullptr && AttributeOf(row).atthasmissing) return false;
-  }
-  return true;
-}
-
-// Whether the table that was made again has all the columns of the last one, so that a further one is new.
-bool HasAllEarlierColumns(const Table& table) {
-  return std::ranges::all_of(table.index().columns(), [&](const HistoryIndex::Column& known) {
-    return known.table != table.index().table || known.name[0] == 0 ||
-           table.Successor(static_cast<AttrNumber>(known.attnum)) != InvalidAttrNumber;
-  });
-}
 
 // As the keeper writes a value that cannot be UTF-8, which cannot be told from one that was written so.
 bool MayBeEscaped(std::string_view text) {
@@ -53,6 +32,13 @@ bool MayBeEscaped(std::string_view text) {
 }
 
 bool IsPlainText(Oid type) { return type == TEXTOID || type == VARCHAROID; }
+bool IsTimestamp(Oid type) { return type == TIMESTAMPOID || type == TIMESTAMPTZOID; }
+bool IsPlantsOwn(Oid type) { return type >= FirstNormalObjectId; }
+
+Datum NumericOf(const char* text) {
+  return DirectFunctionCall3(numeric_in, CStringGetDatum(text), ObjectIdGetDatum(InvalidOid),
+                             Int32GetDatum(-1));
+}
 
 }  // namespace
 
@@ -78,19 +64,31 @@ void Converter::PrepareFor(const parquet::Field& field, const HistoryIndex::Entr
   Oid collation = InvalidOid;
   get_atttypetypmodcoll(table_->relid, column_, &type, &typmod, &collation);
   type = getBaseTypeAndTypmod(type, &typmod);
-  // The OID of one of the plant's own types means nothing once that is gone, but an enum's labels still do.
+  List* conversions = NIL;
+  for (const HistoryIndex::Rewrite& rewrite : table_->index().rewrites().subspan(rewrites_)) {
+    if (rewrite.decision == HistoryIndex::Rewrite::Decision::kConvert && table_->Concerns(rewrite, column_))
+      conversions = lappend(conversions, As<void>(&rewrite));
+  }
+  // The OID of one of the plant's own types may since have gone, or passed to another. Its text still counts,
+  // and rewritten.cc has made sure that today's type reads it alike.
   Oid stored = field.type_oid;
-  if (stored >= FirstNormalObjectId && stored != type) {
-    if (!type_is_enum(type) && !IsPlainText(type)) Fail("had another type");
+  if (IsPlantsOwn(stored) && converts_ &&
+      As<HistoryIndex::Rewrite>(linitial(conversions))->type_before == TEXTOID) {
+    stored = TEXTOID;
+  } else if (IsPlantsOwn(stored)) {
+    if (!IsPlantsOwn(type) && !IsPlainText(type)) Fail("had another type");
     stored = type;
   }
   if (field.type == Type::kText) {
-    // An array's null would become the word NULL.
-    if (!Array_nulls && !IsPlainText(stored)) Fail("cannot be read while array_nulls is off");
-    Oid input = InvalidOid;
-    getTypeInputInfo(stored, &input, &input_parameter_);
-    fmgr_info(input, &input_);
+    Oid function = InvalidOid;
+    getTypeInputInfo(stored, &function, &input_parameter_);
+    fmgr_info(function, &input_);
+    bool is_varlena = false;
+    output_of_money_ = InvalidOid;
+    if (HasTypeWithin(stored, MONEYOID)) getTypeOutputInfo(stored, &output_of_money_, &is_varlena);
   }
+  // int64_div_fast_to_numeric() loses digits in some minor releases.
+  if (field.type == Type::kDecimal) last_digit_ = NumericOf(psprintf("1e-%d", field.scale));
   cast_ = nullptr;
   if (converts_ || stored != type || (typmod != field.typmod && typmod >= 0)) {
     // A CaseTestExpr would take another value within an operator's CASE.
@@ -100,11 +98,12 @@ void Converter::PrepareFor(const parquet::Field& field, const HistoryIndex::Entr
     value->collation = get_typcollation(stored);
     value->location = -1;
     Node* cast = As(value);
-    for (const HistoryIndex::Rewrite& rewrite : table_->index().rewrites().subspan(rewrites_)) {
-      if (rewrite.decision == HistoryIndex::Rewrite::Decision::kConvert && table_->Concerns(rewrite, column_))
-        cast = Converted(cast, rewrite);
-    }
-    cast = Widened(cast, type, typmod);
+    for (const HistoryIndex::Rewrite* rewrite : Items<HistoryIndex::Rewrite>(conversions))
+      cast = Converted(cast, *rewrite);
+    cast = converts_ && IsPlantsOwn(type) && exprType(cast) == TEXTOID
+               ? coerce_to_target_type(nullptr, cast, TEXTOID, type, typmod, COERCION_EXPLICIT,
+                                       COERCE_EXPLICIT_CAST, -1)
+               : Widened(cast, type, typmod);
     // A time that is rounded can move to another day.
     const bool rounds = (field.type == Type::kTimestamp || field.type == Type::kTimestampTz) && typmod >= 0 &&
                         typmod < (field.typmod < 0 ? MAX_TIMESTAMP_PRECISION : field.typmod);
@@ -117,6 +116,9 @@ void Converter::PrepareFor(const parquet::Field& field, const HistoryIndex::Entr
 }
 
 Node* Converter::Widened(Node* value, Oid type, int32 typmod) const {
+  // One without a zone is taken as UTC.
+  if (IsTimestamp(type) && IsTimestamp(exprType(value)) && exprType(value) != type)
+    value = As(makeRelabelType(As<Expr>(value), type, exprTypmod(value), InvalidOid, COERCE_IMPLICIT_CAST));
   Node* const cast = coerce_to_target_type(nullptr, value, exprType(value), type, typmod, COERCION_IMPLICIT,
                                            COERCE_IMPLICIT_CAST, -1);
   if (cast == nullptr || contain_mutable_functions(cast)) Fail("had another type");
@@ -154,11 +156,14 @@ Node* Converter::Converted(Node* value, const HistoryIndex::Rewrite& rewrite) co
                      ? nullptr
                      : transformExpr(state, linitial_node(ResTarget, select->targetList)->val,
                                      EXPR_KIND_ALTER_COL_TRANSFORM);
+  // A type of the plant's own is converted as its text, whose functions count as stable.
+  const bool as_text =
+      result != nullptr && IsPlantsOwn(exprType(result)) && !contain_mutable_functions(result);
   if (result != nullptr) {
     result = coerce_to_target_type(state, result, exprType(result), rewrite.type_after, rewrite.typmod_after,
                                    COERCION_ASSIGNMENT, COERCE_IMPLICIT_CAST, -1);
   }
-  if (result == nullptr || contain_mutable_functions(result))
+  if (result == nullptr || (!as_text && contain_mutable_functions(result)))
     Fail("is converted by an expression that is not immutable, or of another type");
   AtEOXact_GUC(true, level);
   error_context_stack = where.previous;
@@ -168,14 +173,14 @@ Node* Converter::Converted(Node* value, const HistoryIndex::Rewrite& rewrite) co
 NullableDatum Converter::FindOlderValue(const HistoryIndex::Entry& entry) {
   using Older = HistoryIndex::Column::Older;
   const HistoryIndex::Column* const known = table_->Follow(column_);
-  if (known != nullptr ? known->older == Older::kNull && !table_->Converts(entry, column_)
-                       : WasAddedAsNull(table_->relid, column_) &&
-                             (table_->relid == table_->index().table || HasAllEarlierColumns(*table_)) &&
-                             !IsFilledBeforeCut(*table_, column_))
+  // RefuseRewritten() has compared it with the plant's rows.
+  if (known == nullptr) return MissingValueOf(table_->relid, column_);
+  if (known->older != Older::kValue && !table_->Converts(entry, column_)) {
+    if (known->older == Older::kUnknown) Fail("is not known");
     return {0, true};
-  if (known == nullptr || known->older == Older::kUnknown) Fail("is not known");
+  }
   PrepareFor({.type = Type::kText, .type_oid = known->type, .typmod = known->typmod}, entry);
-  if (known->older == Older::kNull) return Cast({0, true});
+  if (known->older != Older::kValue) return Cast({0, true});
   return Cast({Stored(parquet::Value::Of(known->value.data())), false});
 }
 
@@ -189,11 +194,13 @@ Datum Converter::Stored(const parquet::Value& value) {
       return DateADTGetDatum(static_cast<DateADT>(number - kEpochDays));
     case Type::kTimestamp:
     case Type::kTimestampTz:
+      if (number == kTooLateTimestamp) Fail("has a time after the year 294246, which could not be kept");
       if (number == INT64_MAX || number == -INT64_MAX)
         return TimestampGetDatum(number > 0 ? DT_NOEND : DT_NOBEGIN);
       return TimestampGetDatum(number - kEpochMicros);
     case Type::kDecimal:
-      return NumericGetDatum(int64_div_fast_to_numeric(number, field_.scale));
+      if (number == kDecimalNaN) return NumericOf("NaN");
+      return DirectFunctionCall2(numeric_mul, NumericGetDatum(int64_to_numeric(number)), last_digit_);
     case Type::kWideDecimal:
       Fail("is of a type that the keeper never writes");
     case Type::kUuid:
@@ -205,12 +212,30 @@ Datum Converter::Stored(const parquet::Value& value) {
       if (in_utf8 && IsPlainText(field_.type_oid))
         return PointerGetDatum(cstring_to_text_with_len(value.bytes.data(), size));
       if (!in_utf8 && MayBeEscaped(value.bytes)) Fail("has a value that could not be kept in UTF-8");
-      return InputFunctionCall(&input_, pg_any_to_server(pnstrdup(value.bytes.data(), size), size, PG_UTF8),
-                               input_parameter_, field_.typmod);
+      if (field_.type_oid == MONEYOID) return Int64GetDatum(MoneyInText(value.bytes));
+      return Parsed(pg_any_to_server(pnstrdup(value.bytes.data(), size), size, PG_UTF8));
     }
     default:
       return static_cast<Datum>(number);
   }
+}
+
+// The keeper has written it so that only these two settings and lc_monetary bear on its meaning.
+Datum Converter::Parsed(char* text) {
+  const bool array_nulls = std::exchange(Array_nulls, true);
+  const int xml_option = std::exchange(xmloption, XMLOPTION_CONTENT);
+  volatile Datum parsed = 0;
+  PG_TRY();
+  { parsed = InputFunctionCall(&input_, text, input_parameter_, field_.typmod); }
+  PG_FINALLY();
+  {
+    Array_nulls = array_nulls;
+    xmloption = xml_option;
+  }
+  PG_END_TRY();
+  if (output_of_money_ != InvalidOid && strcmp(OidOutputFunctionCall(output_of_money_, parsed), text) != 0)
+    Fail("can be read only with the plant's own lc_monetary");
+  return parsed;
 }
 
 NullableDatum Converter::Cast(NullableDatum stored) {

@@ -25,6 +25,7 @@ class Converter {
   Node* Converted(Node* value, const HistoryIndex::Rewrite& rewrite) const;
   NullableDatum FindOlderValue(const HistoryIndex::Entry& entry);
   Datum Stored(const parquet::Value& value);
+  Datum Parsed(char* text);
   NullableDatum Cast(NullableDatum stored);
   [[noreturn]] void Fail(const char* why) const;
 
@@ -39,6 +40,8 @@ class Converter {
   bool verbatim_;
   FmgrInfo input_;  // For a type that is kept as its text.
   Oid input_parameter_;
+  Oid output_of_money_;  // Set if that type has money within it.
+  Datum last_digit_;     // The unit of a decimal's number.
   ExprState* cast_;
 };
 

@@ -21,7 +21,7 @@ struct HistoryIndex {
   // As in the list.
   struct Moment {
     uint64_t lsn;
-    int64_t time;
+    int64_t time;  // Of its last commit, if that is known.
     uint64_t run;
     uint64_t xid;
   };
@@ -70,6 +70,7 @@ struct HistoryIndex {
     Moment moment;
     uint64_t rewrites;  // How many there had been when its rows were read.
     Hash sha256;
+    uint64_t unseen;  // 0 in the file. A plan sets it in its copy: see pgext/history/moments.h.
   };
 
   // The slice that ends after this has all later times too, as the one from 0 has all earlier ones.

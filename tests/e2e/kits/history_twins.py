@@ -309,9 +309,10 @@ class Site:
             assert in_doubt, f"{query}: {error} {history(self.mirror, 'list').stdout}"
             self.outcomes["refused"] += 1
 
-    def equals(self, query):
+    def equals(self, query, settings=""):
         self.h.sync(PATIENCE)
         with self.session() as session:
+            session.execute(settings)
             self.judge(session, query, self.twins("reader", query), False)
 
     def refuses(self, query, words, role="reader"):

@@ -51,9 +51,6 @@ def test_it_equals_the_twin_through_retention_and_changes_of_columns(create_lab,
             site.both(change)
             site.h.sync(PATIENCE)
             site.hub.reload()
-            if "DEFAULT 7" in change:
-                site.refuses("SELECT source FROM readings", "column source of readings is not known")
-                continue
             site.compare()
             site.judge(
                 prepared, "EXECUTE counted", site.twins("reader", "SELECT count(*) FROM readings"), False
@@ -62,7 +59,7 @@ def test_it_equals_the_twin_through_retention_and_changes_of_columns(create_lab,
     site.days.pack(site.mirror)
     site.compare()
     assert site.outcomes["refused"] == 0
-    site.refuses("SET array_nulls = off; SELECT list FROM kinds", "while array_nulls is off")
+    site.equals("SELECT list FROM kinds", "SET array_nulls = off")
     check_pruning(site)
     check_rewritten_columns(site)
     check_awkward_rewrites(site)
@@ -192,7 +189,7 @@ def check_columns_that_were_filled(site):
     site.days.store(site.mirror)
     history(site.mirror, "pack", "--now")
     site.h.primary.sql("UPDATE kinds SET copied = NULL")
-    site.refuses("SELECT copied FROM kinds", "column copied of kinds is not known")
+    site.refuses("SELECT copied FROM kinds", "rewritten column copied of kinds")
     with site.session() as session:
         assert session.execute("SELECT count(wider) FROM kinds").fetchone() == (0,)
     site.h.primary.sql(
