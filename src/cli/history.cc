@@ -72,14 +72,6 @@ Result<std::vector<std::string>> ChosenSeries(const Path& directory, const std::
               "`pgdiode history list` names them");
 }
 
-uint64_t BytesOf(const List& list) {
-  uint64_t bytes = 0;
-  for (const auto& slice : list.slices()) {
-    for (const history::RowFile& file : slice.second.files) bytes += file.bytes;
-  }
-  return bytes;
-}
-
 std::string Describe(const Slice& slice) {
   std::string text = fmt::format("  {:17} {:6} {:>12} rows", NameOfTime(slice.from),
                                  slice.closed ? "closed" : "draft", slice.VisibleRows());
@@ -100,7 +92,7 @@ Result<> ListHistory(const Options& options) {
     const List list = TRY(history::ReadList(directory, name));
     uint64_t rows = 0;
     for (const auto& slice : list.slices()) rows += slice.second.VisibleRows();
-    fmt::print("{}: {} rows in {}", name, rows, FormatBytes(static_cast<double>(BytesOf(list))));
+    fmt::print("{}: {} rows in {}", name, rows, FormatBytes(static_cast<double>(list.bytes())));
     if (!list.slices().empty()) fmt::print(", from {}", NameOfTime(list.slices().begin()->first));
     if (const auto& step = list.step())
       fmt::print(", closed until {}, drafted until {}", NameOfTime(step->closed_until),
@@ -149,7 +141,7 @@ Result<> VerifyHistory(const Options& options) {
     const Result<List> list = history::ReadList(directory, name);
     std::vector<std::string> found;
     if (list) {
-      Progress progress("Verifying " + name, BytesOf(*list));
+      Progress progress("Verifying " + name, list->bytes());
       uint64_t done = 0;
       found = Verify(directory, name, *list, [&](uint64_t bytes) { progress.Show(done += bytes); });
       if (!head.empty() && !list->Passed(head))
@@ -311,10 +303,10 @@ Result<> ExpireHistory(const Options& options) {
       if (slice.to <= until && slice.AwaitsOperator())
         return Fail(NameOfTime(from) + " is disputed or has late rows", "settle it first");
     }
-    const uint64_t bytes = BytesOf(list);
+    const uint64_t bytes = list.bytes();
     TRY(shelf.Expire(until));
     return fmt::format("was expired by an operator until {}, which freed {}", NameOfTime(until),
-                       FormatBytes(static_cast<double>(bytes - BytesOf(list))));
+                       FormatBytes(static_cast<double>(bytes - list.bytes())));
   });
 }
 

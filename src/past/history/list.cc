@@ -81,8 +81,6 @@ Slice ReadSlice(const Json& json, uint32_t last_table) {
                            file.at("rows"), std::stoull(file.at("digest").get<std::string>(), nullptr, 16),
                            file.at("order"), file.value("generation", file.value("table_oid", last_table)),
                            file.value("rewrites", size_t{0})});
-    if (const auto copy = file.find("shown"); copy != file.end())
-      slice.files.back().shown = {HashAt(*copy), copy->at("bytes"), copy->at("conversions")};
   }
   return slice;
 }
@@ -132,17 +130,12 @@ uint64_t Slice::VisibleRows() const {
   return Rows(RowFile::Role::kRows) + Rows(RowFile::Role::kVanished) + Rows(RowFile::Role::kAdded);
 }
 
-std::map<std::string, std::string> Slice::Visible() const {
+std::string Slice::NameOf(const RowFile& file) const {
   constexpr size_t kDigitsInName = 12;
-  std::map<std::string, std::string> names;
-  for (const RowFile& file : files) {
-    if (!file.visible()) continue;
-    // A closing takes its draft's name, so that no reader finds both or neither.
-    const std::string more =
-        file.role == RowFile::Role::kRows ? "" : "." + file.sha256.substr(0, kDigitsInName);
-    names[NameOfTime(from) + more + ".parquet"] = file.sha256;
-  }
-  return names;
+  // A closing takes its draft's name, so that no reader finds both or neither.
+  const std::string more =
+      file.role == RowFile::Role::kRows ? "" : "." + file.sha256.substr(0, kDigitsInName);
+  return NameOfTime(from) + more + ".parquet";
 }
 
 Result<List> List::Parse(std::string_view text) {
@@ -170,7 +163,7 @@ std::string List::Begin(const Series& series) {
   return Append({{"begin", {{"format", kFormat}, {"table", series.table}, {"rules", RulesOf(series)}}}});
 }
 
-std::string List::Put(const Slice& slice) {
+std::string List::Put(const Slice& slice, const ShownFiles& shown) {
   Json files = Json::array();
   for (const RowFile& file : slice.files) {
     files.push_back({{"role", kRoles.at(static_cast<size_t>(file.role))},
@@ -181,8 +174,10 @@ std::string List::Put(const Slice& slice) {
                      {"order", file.order},
                      {"generation", file.table},
                      {"rewrites", file.rewrites}});
-    if (const auto& [sha256, bytes, conversions] = file.shown; !sha256.empty())
-      files.back()["shown"] = {{"sha256", sha256}, {"bytes", bytes}, {"conversions", conversions}};
+    const ShownFile* const copy = shown.contains(file.sha256) ? &shown.at(file.sha256) : ShownFor(file);
+    if (copy != nullptr && file.role <= RowFile::Role::kLate)
+      files.back()["shown"] = {
+          {"sha256", copy->sha256}, {"bytes", copy->bytes}, {"conversions", copy->conversions}};
   }
   return Append({{"slice",
                   {{"from_us", slice.from},
@@ -191,8 +186,7 @@ std::string List::Put(const Slice& slice) {
                    {"moment", ToJson(slice.moment)},
                    {"seen", slice.seen},
                    {"dispute", slice.dispute},
-                   {"files", files},
-                   {"visible", slice.Visible()}}}});
+                   {"files", files}}}});
 }
 
 std::string List::Put(const Step& step) {
@@ -249,6 +243,53 @@ std::vector<size_t> List::UnsettledRewrites() const {
   return unsettled;
 }
 
+bool List::MayHave(const Slice& slice, const RowFile& file, const Rewrite& rewrite) const {
+  const auto known = std::ranges::find(columns_, rewrite.id, &KnownColumn::id);
+  return file.role != RowFile::Role::kRows || known == columns_.end() ||
+         slice.moment.time > known->absent_until;
+}
+
+bool List::AwaitsDecision(const Slice& slice, const RowFile& file) const {
+  return std::ranges::any_of(std::span(rewrites_).subspan(file.rewrites), [&](const Rewrite& rewrite) {
+    return !rewrite.expression && ColumnOf(rewrite) != nullptr && MayHave(slice, file, rewrite);
+  });
+}
+
+std::map<size_t, std::string> List::ConversionsOf(const Slice& slice, const RowFile& file) const {
+  std::map<size_t, std::string> conversions;
+  for (size_t number = file.rewrites; number < rewrites_.size(); ++number) {
+    const std::string expression = rewrites_[number].expression.value_or("");
+    if (!expression.empty() && MayHave(slice, file, rewrites_[number])) conversions[number] = expression;
+  }
+  return conversions;
+}
+
+const ShownFile* List::ShownFor(const RowFile& file) const {
+  const auto found = shown_.find(file.sha256);
+  return found == shown_.end() ? nullptr : &found->second;
+}
+
+std::map<std::string, std::string> List::Visible(const Slice& slice) const {
+  if (slice.AwaitsOperator()) return {};
+  std::map<std::string, std::string> names;
+  for (const RowFile& file : slice.files) {
+    if (!file.visible()) continue;
+    const ShownFile shown = ShownFor(file) != nullptr ? *ShownFor(file) : ShownFile{file.sha256};
+    if (AwaitsDecision(slice, file) || shown.conversions != ConversionsOf(slice, file)) return {};
+    names[slice.NameOf(file)] = shown.sha256;
+  }
+  return names;
+}
+
+uint64_t List::bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& slice : slices_) {
+    for (const RowFile& file : slice.second.files) bytes += file.bytes;
+  }
+  for (const auto& [sha256, shown] : shown_) bytes += shown.sha256 == sha256 ? 0 : shown.bytes;
+  return bytes;
+}
+
 std::string List::Expire(Micros until) { return Append({{"expire", {{"until_us", until}}}}); }
 
 Result<> List::CheckFits(const Series& series) const {
@@ -277,8 +318,16 @@ void List::Apply(const Json& entry) {
     const Slice slice = ReadSlice(entry["slice"], table_ ? table_->generation : 0);
     for (const RowFile& file : slice.files) Require(file.rewrites <= rewrites_.size());
     Drop(slices_[slice.from]);
-    for (const auto& visible : slice.Visible()) dropped_.names.erase(visible.first);
-    for (const RowFile& file : slice.files) dropped_.files.erase(file.sha256);
+    for (const RowFile& file : slice.files) {
+      if (file.visible()) dropped_.names.erase(slice.NameOf(file));
+      dropped_.files.erase(file.sha256);
+    }
+    for (const Json& file : entry["slice"]["files"]) {
+      if (!file.contains("shown")) continue;
+      const Json& copy = file["shown"];
+      shown_[HashAt(file)] = {HashAt(copy), copy.at("bytes"), copy.at("conversions")};
+      dropped_.files.erase(HashAt(copy));
+    }
     slices_[slice.from] = slice;
   } else if (entry.contains("step")) {
     const Json& step = entry["step"];
@@ -322,7 +371,7 @@ void List::Follow(const TableIdentity& table) {
       known->column.definition = column.definition;
       continue;
     }
-    KnownColumn fresh{0, static_cast<uint32_t>(columns_.size()), column};
+    KnownColumn fresh{0, static_cast<uint32_t>(columns_.size()), column, table_ ? table_seen_.time : -1};
     if (lost && table.seen.lsn == 0) fresh.column.older = Older::kUnknown;
     KnownColumn& added = columns_.emplace_back(before.try_emplace(column.name, fresh).first->second);
     added.table = table.generation;
@@ -335,8 +384,11 @@ void List::Follow(const TableIdentity& table) {
 }
 
 void List::Drop(const Slice& slice) {
-  for (const auto& visible : slice.Visible()) dropped_.names.insert(visible.first);
-  for (const RowFile& file : slice.files) dropped_.files.insert(file.sha256);
+  for (const RowFile& file : slice.files) {
+    if (file.visible()) dropped_.names.insert(slice.NameOf(file));
+    dropped_.files.insert(file.sha256);
+    if (const auto copy = shown_.extract(file.sha256)) dropped_.files.insert(copy.mapped().sha256);
+  }
 }
 
 }  // namespace pgdiode::history

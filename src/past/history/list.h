@@ -31,7 +31,7 @@ struct Moment {
 
 struct RowFile {
   enum class Role {
-    // Readers see these three.
+    // These three count as the slice's rows.
     kRows,      // What the plant had at the slice's moment.
     kVanished,  // What it had earlier and no longer, while that is disputed.
     kAdded,     // Vanished or late rows that an operator has kept.
@@ -48,14 +48,6 @@ struct RowFile {
   std::vector<size_t> order;  // The positions of the columns by which it is sorted: the keys, then the time.
   uint32_t table = 0;         // The generation of the table whose attnums it has. 0 for a pattern.
   size_t rewrites = 0;        // How many of List::rewrites() there had been when its rows were read.
-  // What other programs are given in its place, if it would mislead them. See shown_files.h.
-  struct Copy {
-    std::string sha256;
-    uint64_t bytes = 0;
-    std::string conversions;  // List::ConversionsOf(), as it was when this was made.
-
-    bool operator==(const Copy&) const = default;
-  } shown;
 
   bool visible() const { return role <= Role::kAdded; }
   bool operator==(const RowFile&) const = default;
@@ -74,10 +66,18 @@ struct Slice {
   uint64_t Rows(RowFile::Role role) const;
   uint64_t VisibleRows() const;
   bool AwaitsOperator() const { return !dispute.empty() || Rows(RowFile::Role::kLate) > 0; }
-  // What readers see: each file's SHA-256, by its name in the series' directory.
-  std::map<std::string, std::string> Visible() const;
+  // In the series' directory, whenever List::Visible() has that file.
+  std::string NameOf(const RowFile& file) const;
   bool operator==(const Slice&) const = default;
 };
+
+// What other programs are given for a file, which is most often that file itself. See shown_files.h.
+struct ShownFile {
+  std::string sha256;
+  uint64_t bytes = 0;
+  std::map<size_t, std::string> conversions;  // List::ConversionsOf(), as it was when this was made.
+};
+using ShownFiles = std::map<std::string, ShownFile>;  // By the SHA-256 of the file that each stands for.
 
 using Older = HistoryIndex::Column::Older;
 
@@ -141,7 +141,8 @@ class List {
 
   // Each takes the entry in, and returns the line to write at size().
   std::string Begin(const Series& series);
-  std::string Put(const Slice& slice);
+  // Its files keep what they are shown as, unless `shown` has them.
+  std::string Put(const Slice& slice, const ShownFiles& shown = {});
   std::string Put(const Step& step);
   // It comes before any file of the table in that shape.
   std::string Put(const TableIdentity& table, const std::vector<Rewrite>& rewrites);
@@ -171,6 +172,7 @@ class List {
     uint32_t table = 0;  // Its generation.
     uint32_t id = 0;     // A table that is made again takes it over with the column's name.
     TableColumn column;
+    Micros absent_until = -1;  // No file that was read by then has it.
   };
   const std::vector<KnownColumn>& columns() const { return columns_; }
 
@@ -179,6 +181,18 @@ class List {
   const std::vector<Rewrite>& rewrites() const { return rewrites_; }
   // The numbers of those that still concern a column and a file, and have no decision.
   std::vector<size_t> UnsettledRewrites() const;
+
+  // Whether that file has a column whose rewrite has no decision.
+  bool AwaitsDecision(const Slice& slice, const RowFile& file) const;
+  // The operator's expressions that apply to that file, by the numbers of their rewrites.
+  std::map<size_t, std::string> ConversionsOf(const Slice& slice, const RowFile& file) const;
+  // Null until the file has been examined, as none was by 0.6.0.
+  const ShownFile* ShownFor(const RowFile& file) const;
+  // What other programs see: each file's SHA-256, by its name. A slice that is in doubt has none, and nor has
+  // one with values that an operator has yet to decide on, or that have yet to be converted.
+  std::map<std::string, std::string> Visible(const Slice& slice) const;
+  // Of all its files, and of the copies that are shown for them.
+  uint64_t bytes() const;
 
   // What the list once named and no longer does, since the last call or its start.
   struct Dropped {
@@ -191,6 +205,7 @@ class List {
   std::string Append(const Json& entry);
   void Apply(const Json& entry);
   void Drop(const Slice& slice);
+  bool MayHave(const Slice& slice, const RowFile& file, const Rewrite& rewrite) const;
   void Follow(const TableIdentity& table);
 
   uint64_t size_ = 0;
@@ -199,6 +214,7 @@ class List {
   Json rules_;
   Micros day_ = kDay;
   std::map<Micros, Slice> slices_;
+  ShownFiles shown_;
   std::optional<Step> step_;
   std::optional<Step> first_step_;
   std::optional<TableIdentity> table_;

@@ -1,6 +1,7 @@
 #include "past/history/packing.h"
 
 #include "past/history/revision.h"
+#include "past/history/showing.h"
 
 namespace pgdiode::history {
 namespace {
@@ -93,6 +94,8 @@ Result<uint64_t> PackStep(Connection& session, const Series& series, Shelf& shel
                 "check that name, its schema and history.database");
   }
   TRY(shelf.Begin(series));
+  shelf.set_money_digits(
+      static_cast<int>(TRY(ParseInteger(TRY(session.QueryValue("SELECT scale(0::money::numeric)"))))));
   const TableIdentity last = shelf.list().table().value_or(TableIdentity());
   if (table && (table->identity().columns != last.columns || table->identity().generation != last.generation))
     TRY(shelf.Put(table->identity(), TRY(table->FindRewrites(shelf.list()))));
@@ -106,6 +109,7 @@ Result<uint64_t> PackStep(Connection& session, const Series& series, Shelf& shel
     rows = TRY(PackSmallTable(*table, shelf, step));
   }
   TRY(shelf.Put(step));
+  TRY(ShowAll(shelf, table, progress, stop));
   return rows;
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/text/quote.h"
 #include "past/history/copy_rows.h"
+#include "past/history/shown_files.h"
 #include "pgext/shared/history_values.h"
 
 namespace pgdiode::history {
@@ -44,6 +45,10 @@ FullType Widest(FullType one, FullType other) {
   const Type second = TypeOf(other.first);
   const bool alike = one.first == other.first || (IsInteger(first) && IsInteger(second)) ||
                      (IsFloat(first) && IsFloat(second));
+  const auto is_number = [](uint32_t oid) {
+    return oid == kNumeric || IsInteger(TypeOf(oid)) || IsFloat(TypeOf(oid));
+  };
+  if (!alike && is_number(one.first) && is_number(other.first)) return {kNumeric, -1};
   return {!alike ? kText : second > first ? other.first : one.first, -1};
 }
 
@@ -242,8 +247,12 @@ Result<> PlantTable::TakeMembers(const Rows& members) {
             TRY(session_->QueryValue("SELECT $1::oid::regtype", {std::to_string(column.type)}));
         values.push_back(fmt::format("NULL::{} AS {}", type, name));
       } else {
-        values.push_back(column.type == kText && has->second.type != kText ? AsText(name) + " AS " + name
-                                                                           : name);
+        // A float's cast to numeric would round it.
+        const bool by_text =
+            (column.type == kText || column.type == kNumeric) && has->second.type != column.type;
+        values.push_back(by_text ? fmt::format("{}::{} AS {}", AsText(name),
+                                               column.type == kText ? "text" : "numeric", name)
+                                 : name);
       }
     }
     selects.push_back(fmt::format("SELECT {} FROM {}", fmt::join(values, ", "), members[member][1]));
@@ -491,6 +500,44 @@ Result<std::vector<RowFile>> PlantTable::Read(std::span<const Reading> readings,
     if (!TRY(stream.Next()).empty()) return miscounted();
     return written;
   });
+}
+
+Result<RowFile> PlantTable::ReadConverted(const RowFile& file, const std::map<int32_t, int32_t>& attnums,
+                                          const RowFiles& files) {
+  const std::string table =
+      TRY(session_->QueryValue("SELECT $1::oid::regclass", {std::to_string(identity_.oid)}));
+  // See pgext/history/tables.h.
+  const auto choose = [&](const std::string& sha256) {
+    return session_->Query(
+        "SELECT set_config('pgdiode.history_file', $1, false), set_config('pgdiode.history', ($1 <> "
+        "'')::text, false)",
+        {sha256});
+  };
+  TRY(choose(file.sha256));
+  Result<RowFile> copy = InAShapeThatFits([&]() -> Result<RowFile> {
+    const Shape shape = ShapeOfColumns();
+    OtherValues other;
+    std::vector<std::string> values;
+    for (const auto& [then, today] : attnums) {
+      const size_t column = std::ranges::find(columns_, today, &Column::attnum) - columns_.begin();
+      other.attnums.push_back(then);
+      other.fields.push_back(shape.fields.at(column));
+      values.push_back(shape.expressions.at(column));
+    }
+    RowStream stream(*session_, other.fields);
+    TRY(stream.Start(fmt::format("SELECT {} FROM {}", fmt::join(values, ", "), table)));
+    bool ended = false;
+    other.next = [&] {
+      const auto row = stream.Next();
+      ended = !row || row->empty();
+      return row;
+    };
+    Result<RowFile> written = CopyWith(files, file, other);
+    while (!ended) std::ignore = other.next();
+    return written;
+  });
+  TRY(choose(""));
+  return copy;
 }
 
 Result<RowFile> PlantTable::ReadWhole(Micros day, const RowFiles& files) {

@@ -36,6 +36,10 @@ class PlantTable {
   // Writes a file for each of `readings`, which must have rows, and none between them.
   Result<std::vector<RowFile>> Read(std::span<const Reading> readings, const RowFiles& files,
                                     const std::function<void(uint64_t rows)>& progress);
+  // Writes a copy of a listed file, in which some columns have the values that SQL gives for them today.
+  // `attnums` maps theirs in that file to today's.
+  Result<RowFile> ReadConverted(const RowFile& file, const std::map<int32_t, int32_t>& attnums,
+                                const RowFiles& files);
   // Writes all of a small table, after a column that has `day` in each row.
   Result<RowFile> ReadWhole(Micros day, const RowFiles& files);
 

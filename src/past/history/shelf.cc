@@ -2,7 +2,9 @@
 
 #include <sys/stat.h>
 
+#include "lake/parquet/file_reader.h"
 #include "past/history/index.h"
+#include "past/history/shown_files.h"
 
 namespace pgdiode::history {
 namespace {
@@ -88,9 +90,8 @@ Result<Shelf> Shelf::Open(const Config& config, const std::string& name) {
   }
   TRY(MakeDirectory(config.directory / kRecords / name));
   TRY(MakeDirectory(config.directory / name));
-  for (const auto& slice : shelf.list_.slices()) TRY(shelf.Link(slice.second));
   if (!HasIndexOf(config.directory, name, shelf.list_)) TRY(shelf.WriteIndex());
-  TRY(shelf.RemoveDropped());
+  TRY(shelf.LinkAll());
   return shelf;
 }
 
@@ -104,10 +105,33 @@ Result<> Shelf::Begin(const Series& series) {
   return Write(list_.Begin(series));
 }
 
-Result<> Shelf::Put(const Slice& slice) {
-  TRY(Write(list_.Put(slice)));
+bool Shelf::LacksShownFile(const Slice& slice, const RowFile& file) const {
+  const ShownFile* const shown = list_.ShownFor(file);
+  return file.role <= RowFile::Role::kLate &&
+         (shown == nullptr || shown->conversions != list_.ConversionsOf(slice, file) ||
+          (shown->sha256 != file.sha256 && !RealDisk().Exists(files_.PathOf(shown->sha256))));
+}
+
+Result<> Shelf::Put(const Slice& slice, ShownFiles shown) {
+  for (const RowFile& file : slice.files) {
+    if (!LacksShownFile(slice, file) || !list_.ConversionsOf(slice, file).empty()) continue;
+    const Result<std::optional<RowFile>> copy = CopyForOtherPrograms(files_, file, money_digits_);
+    if (!copy && copy.error().code != parquet::kDamaged) return Fail(copy.error());
+    if (const auto made = copy.value_or(std::nullopt)) shown[file.sha256] = {made->sha256, made->bytes};
+  }
+  TRY(Write(list_.Put(slice, shown)));
   TRY(Link(slice));
   return RemoveDropped();
+}
+
+Result<> Shelf::Put(const TableIdentity& table, const std::vector<Rewrite>& rewrites) {
+  TRY(Write(list_.Put(table, rewrites)));
+  return LinkAll();
+}
+
+Result<> Shelf::Decide(size_t rewrite, const std::string& expression) {
+  TRY(Write(list_.Decide(rewrite, expression)));
+  return LinkAll();
 }
 
 Result<> Shelf::Expire(Micros until) {
@@ -139,7 +163,12 @@ Result<> Shelf::WriteIndex() const {
 
 Result<> Shelf::Link(const Slice& slice) const {
   const Path staged = directory_ / kRecords / name_ / "link.part";
-  for (const auto& [name, sha256] : slice.Visible()) {
+  const auto visible = list_.Visible(slice);
+  for (const RowFile& file : slice.files) {
+    if (file.visible() && !visible.contains(slice.NameOf(file)))
+      TRY(RealDisk().Remove(directory_ / name_ / slice.NameOf(file)));
+  }
+  for (const auto& [name, sha256] : visible) {
     const Path file = files_.PathOf(sha256);
     // `verify` names a file that is lost. It must not stop the days to come.
     if (IsSameFile(file, directory_ / name_ / name) || !RealDisk().Exists(file)) continue;
@@ -150,6 +179,11 @@ Result<> Shelf::Link(const Slice& slice) const {
     TRY(RealDisk().Rename(staged, directory_ / name_ / name));
   }
   return {};
+}
+
+Result<> Shelf::LinkAll() {
+  for (const auto& slice : list_.slices()) TRY(Link(slice.second));
+  return RemoveDropped();
 }
 
 Result<> Shelf::RemoveDropped() {
@@ -168,9 +202,15 @@ std::vector<std::string> Verify(const Path& directory, const std::string& name, 
     for (const RowFile& file : slice.files) {
       if (const Result<> sound = files.Verify(file); !sound)
         faults.push_back(fmt::format("{} of {}: {}", NameOfTime(from), name, sound.error().message));
-      progress(file.bytes);
+      const ShownFile* const shown = list.ShownFor(file);
+      if (shown != nullptr && shown->sha256 != file.sha256 &&
+          HashFile(files.PathOf(shown->sha256)) != shown->sha256)
+        faults.push_back(files.PathOf(shown->sha256).string() + " is missing or damaged");
+      // 0.6.0 also showed the days that are in doubt.
+      if (shown == nullptr && file.visible()) listed.insert(slice.NameOf(file));
+      progress(file.bytes + (shown == nullptr || shown->sha256 == file.sha256 ? 0 : shown->bytes));
     }
-    for (const auto& [link, sha256] : slice.Visible()) {
+    for (const auto& [link, sha256] : list.Visible(slice)) {
       listed.insert(link);
       const Path path = directory / name / link;
       // A copy may have files in place of the links.

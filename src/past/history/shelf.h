@@ -26,15 +26,18 @@ class Shelf {
 
   // Each is durable when it returns.
   Result<> Begin(const Series& series);
-  Result<> Put(const Slice& slice);
+  // It makes the copies that other programs need, but for those with converted values, which `shown` gives.
+  Result<> Put(const Slice& slice, ShownFiles shown = {});
   Result<> Put(const Step& step) { return Write(list_.Put(step)); }
-  Result<> Put(const TableIdentity& table, const std::vector<Rewrite>& rewrites) {
-    return Write(list_.Put(table, rewrites));
-  }
-  Result<> Decide(size_t rewrite, const std::string& expression) {
-    return Write(list_.Decide(rewrite, expression));
-  }
+  Result<> Put(const TableIdentity& table, const std::vector<Rewrite>& rewrites);
+  Result<> Decide(size_t rewrite, const std::string& expression);
   Result<> Expire(Micros until);
+
+  // Whether other programs could be given that file, and what they need for it is not made yet, or is lost.
+  bool LacksShownFile(const Slice& slice, const RowFile& file) const;
+  // See CopyForOtherPrograms().
+  std::optional<int> money_digits() const { return money_digits_; }
+  void set_money_digits(int digits) { money_digits_ = digits; }
 
   const List& list() const { return list_; }
   const RowFiles& files() const { return files_; }
@@ -45,6 +48,7 @@ class Shelf {
   Result<> Write(const std::string& line);
   Result<> WriteIndex() const;
   Result<> Link(const Slice& slice) const;
+  Result<> LinkAll();
   Result<> RemoveDropped();
 
   Path directory_;
@@ -52,6 +56,7 @@ class Shelf {
   std::string name_;
   List list_;
   RowFiles files_;
+  std::optional<int> money_digits_;
 };
 
 // What is wrong with a series' list, files and links, in sentences. `progress` is given each file's size.

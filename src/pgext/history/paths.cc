@@ -116,7 +116,8 @@ void AddPaths(PlannerInfo* root, RelOptInfo* rel, const RangeTblEntry& entry) {
 
   rel->pathlist = NIL;
   add_path(rel, MakePath(root, rel, constant, rel->lateral_relids));
-  if (rel->consider_parallel && rel->lateral_relids == nullptr && max_parallel_workers_per_gather > 0) {
+  if (rel->consider_parallel && !table.IsOneFile() && rel->lateral_relids == nullptr &&
+      max_parallel_workers_per_gather > 0) {
     Path* const part = MakePath(root, rel, constant, nullptr);
     part->parallel_aware = true;
     part->parallel_workers = max_parallel_workers_per_gather;

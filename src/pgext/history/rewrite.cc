@@ -186,6 +186,7 @@ void Substitute(const Query& query, RangeTblEntry& entry, int index, Const* tabl
   live->perminfoindex = 1;
   rest->rteperminfos = list_make1(rights);
 #endif
+  if (TableIn(table).IsOneFile()) rest->jointree->quals = makeBoolConst(false, false);
   // The files come first, so that a day in doubt fails the query before it gives a row.
   entry = *Subquery(SelectAll(list_make2(Subquery(files, entry), Subquery(rest, entry)), columns), entry);
   table_close(relation, NoLock);

@@ -104,7 +104,7 @@ class FileScan {
     if (!std::exchange(started_, true)) {
       MemoryContextReset(pass_memory_);
       for (Bound& bound : bounds_) bound.Evaluate(node_.ss.ps.ps_ExprContext);
-      RefuseHoles(*table_, bounds_);
+      if (!table_->IsOneFile()) RefuseHoles(*table_, bounds_);
       for (Doubt& doubt : doubts_)
         RefuseRewritten(*table_, doubt.column, bounds_, node_.ss.ps.state->es_snapshot, doubt.proven);
     }
@@ -141,7 +141,7 @@ class FileScan {
     for (in_file_ = false;;) {
       const uint64 ticket = pg_atomic_fetch_add_u64(tickets_, 1);
       // This comes last, since a LIMIT that the files have met needs no more rows.
-      if (ticket == entries.size())
+      if (ticket == entries.size() && !table_->IsOneFile())
         RefuseVanishedRows(*table_, bounds_, node_.ss.ps.state->es_snapshot, file_);
       if (ticket >= entries.size()) return false;
       const HistoryIndex::Entry& entry = entries[ticket];

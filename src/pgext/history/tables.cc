@@ -25,6 +25,7 @@ struct {
   bool on;
   char* coverage;
   char* expected;
+  char* file;
   char* directory;
   char* database;
   char* tables;
@@ -200,6 +201,9 @@ void DefineHistorySettings(GucShowHook show) {
         if (*names != 0) ResetPlanCache();
       },
       nullptr);
+  DefineCustomStringVariable("pgdiode.history_file", "The one file that the keeper of history reads.",
+                             nullptr, &history.file, "", PGC_SUSET, GUC_NO_SHOW_ALL, nullptr, nullptr,
+                             nullptr);
   const auto define = [](const char* name, char** value) {
     DefineCustomStringVariable(name, "From the mirror's settings of history.", nullptr, value, "",
                                PGC_POSTMASTER, GUC_NO_SHOW_ALL | GUC_SUPERUSER_ONLY, nullptr, nullptr,
@@ -318,7 +322,9 @@ bool Tables::IsKept(Oid relation) const {
 Const* Tables::Load(Oid relation, Viewer viewer) const {
   const Series& series = *std::ranges::find(series_, relation, &Series::named);
   const char* const name = get_rel_name(relation);
-  if (IsHypertable(relation))
+  const char* const only_file = IsOwnSession() ? history.file : "";
+  if (*only_file != 0) viewer = Viewer::kKeeper;
+  if (IsHypertable(relation) && viewer == Viewer::kReader)
     Refuse(psprintf("%s is a TimescaleDB hypertable, whose history SQL cannot read", name),
            "Read its files.");
   auto* const table = As<Table>(ReadIndex(series.name, sizeof(Table), /*whole=*/true));
@@ -332,6 +338,7 @@ Const* Tables::Load(Oid relation, Viewer viewer) const {
   table->plant_keeps = series.plant_keeps;
   table->lacks_until = ReadLacksUntil(series.name);
   namestrcpy(&table->series, series.name);
+  strlcpy(table->only_file.data(), only_file, table->only_file.size());
   table->unbroken =
       viewer == Viewer::kReader ? IsOfServedHistory(table->index().table_seen) : viewer == Viewer::kKeeper;
   if (viewer == Viewer::kReader) KeepToSnapshot(*As<HistoryIndex>(&table->index()), series.plant_keeps);

@@ -23,6 +23,9 @@ struct Table {
   int64 plant_keeps;
   int64 lacks_until;  // See HistoryIndex::kLacksUntilFileName.
   NameData series;
+  // If the keeper sets pgdiode.history_file to a file's hash, the table is only that file's rows, in their
+  // order.
+  HistoryIndex::Hash only_file;
   bool unbroken;  // No gap or fork has come since the keeper last saw the table.
 
   const HistoryIndex& index() const { return *reinterpret_cast<const HistoryIndex*>(this + 1); }
@@ -30,6 +33,7 @@ struct Table {
   int64 ValueAt(int64 micros) const { return (micros + unit - 1) / unit; }
   // The same as a constant for SQL.
   Const* ConstantAt(int64 micros) const;
+  bool IsOneFile() const { return only_file[0] != 0; }
   bool HasSameAttnums() const { return unbroken && index().oid == relid; }
   // Null if the keeper has not seen that column. `table` is a generation.
   const HistoryIndex::Column* Known(Oid table, AttrNumber attnum) const;
@@ -44,6 +48,7 @@ struct Table {
   // cut.
   bool Gives(const HistoryIndex::Entry& entry) const {
     using enum HistoryIndex::Entry::Kind;
+    if (IsOneFile()) return entry.sha256 == only_file;
     return entry.kind == kAdded || (entry.kind == kRows && entry.from < index().cut);
   }
   const char* PathOf(const char* file) const;

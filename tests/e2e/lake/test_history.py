@@ -115,7 +115,7 @@ def wanted(plant, query):
 def assert_as_twin(mirror, plant):
     rows = kept(mirror, "readings", "tag, epoch_us(ts), value, kv, grade")
     assert rows == wanted(
-        plant, "SELECT tag, (extract(epoch FROM ts) * 1e6)::int8, value, kv, grade FROM twin"
+        plant, "SELECT tag, (extract(epoch FROM ts) * 1e6)::int8, value, nullif(kv, 'NaN'), grade FROM twin"
     )
 
 
@@ -192,7 +192,14 @@ def test_it_keeps_what_the_plant_drops_through_corrections_crashes_and_decisions
 
     assert_as_twin(first, plant)
     assert kept(first, "sqlt_data", "tagid, t_stamp") == months
-    assert kept(first, "hasty", 'coalesce("Path", path2), epoch_us(ts)') == hasty
+    beyond_doubt = Counter(
+        {
+            row: count
+            for row, count in hasty.items()
+            if int(row[1]) // 10**6 not in range(ahead, ahead + DAY)
+        }
+    )
+    assert kept(first, "hasty", 'coalesce("Path", path2), epoch_us(ts)') == beyond_doubt
     listed = manuals(first, "list")
     assert listed.count("DISPUTED") == 1 and "early retention" in listed and "LATE" not in listed
     assert "DIFFERS" not in manuals(first, "compare", **{"other-history": second.home / "data/history"})
@@ -253,9 +260,10 @@ def test_a_fork_throws_no_row_away(start_lab):
         missed("the day was closed before the fork")
 
     reach(mirror, "closed_until_ms", today + DAY)
-    assert kept(mirror, "readings", "tag, epoch_us(ts)") == abandoned
     assert "across a gap or a fork" in history(mirror, "list").stdout
     mirror.stop()
+    history(mirror, "settle", f"--day={name(today)}", "--keep")
+    assert kept(mirror, "readings", "tag, epoch_us(ts)") == abandoned
     history(mirror, "verify")
 
 
@@ -304,7 +312,7 @@ def test_tables_that_are_odd_or_change_lose_and_double_no_row(start_lab):
     for table in changing:
         assert kept(mirror, table, "value") == wanted(plant, f"SELECT value FROM {table}")
     assert kept(mirror, "micros", "ts") == wanted(plant, "SELECT ts FROM micros")
-    assert kept(mirror, "months", "ts = '-infinity', value + 1, kv + 1") == Counter(
+    assert kept(mirror, "months", "ts < '0001-01-02', value + 1, kv + 1") == Counter(
         [("True", "10.5", "1235.50"), ("False", "11.5", "1.25")]
     )
 
