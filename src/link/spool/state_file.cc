@@ -9,6 +9,21 @@ constexpr std::string_view kMagic = "pgdiode";
 constexpr uint8_t kVersion = 1;
 constexpr uint64_t kMaxStateBytes = 1 << 30;  // A mirror notes 50 bytes for each file of its standby.
 
+// In place if the file is large enough. A file that is new or has to grow is replaced whole.
+Result<> Overwrite(Disk& disk, const Path& path, Bytes record, size_t room) {
+  if (disk.Exists(path)) {
+    const auto file = TRY(disk.Open(path, Disk::Mode::kWrite));
+    if (TRY(file->Size()) >= std::max(record.size(), room)) {
+      TRY(file->Write(0, record));
+      TRY(file->Sync());
+      // The replacement that made the file may have failed at this step.
+      return disk.SyncDirectory(path.has_parent_path() ? path.parent_path() : ".");
+    }
+  }
+  record.resize(std::max(record.size(), room));
+  return disk.ReplaceFile(path, AsText(record));
+}
+
 }  // namespace
 
 Bytes WrapRecord(ByteView content) {
@@ -47,13 +62,38 @@ Result<> SaveState(Disk& disk, const Path& path, ByteView content) {
   return disk.ReplaceFile(path, AsText(WrapRecord(content)));
 }
 
-Result<std::optional<Bytes>> LoadState(Disk& disk, const Path& path) {
-  if (!disk.Exists(path)) return std::nullopt;
-  const std::string record = TRY(disk.ReadFile(path, kMaxStateBytes));
-  const auto content = TRY(UnwrapRecord(AsBytes(record), path));
-  if (content) return Bytes(content->begin(), content->end());
+Result<Stored<std::string>> LoadFile(Disk& disk, const Path& path) {
+  if (!disk.Exists(path)) return Stored<std::string>{};
+  return Stored<std::string>{TRY(disk.ReadFile(path, kMaxStateBytes))};
+}
+
+Result<Stored<Bytes>> LoadRecord(Disk& disk, const Path& path) {
+  const Stored<std::string> file = TRY(LoadFile(disk, path));
+  if (!file.content) return Stored<Bytes>{};
+  if (const auto content = TRY(UnwrapRecord(AsBytes(*file.content), path)))
+    return Stored<Bytes>{Bytes(content->begin(), content->end())};
   spdlog::error("{} is damaged, and is treated as lost", path.string());
-  return std::nullopt;
+  return Stored<Bytes>{.damaged = true};
+}
+
+Result<std::optional<Bytes>> LoadState(Disk& disk, const Path& path) {
+  return TRY(LoadRecord(disk, path)).content;
+}
+
+Path TwinOf(const Path& ban) { return ban.string() + ".twin"; }
+
+// The twin comes first, so it has the new record by the time that a power cut can tear the first file.
+Result<> SaveBan(Disk& disk, const Path& path, ByteView content, size_t room) {
+  const Bytes record = WrapRecord(content);
+  TRY(Overwrite(disk, TwinOf(path), record, room));
+  return Overwrite(disk, path, record, room);
+}
+
+Result<Stored<Bytes>> LoadBan(Disk& disk, const Path& path) {
+  Stored<Bytes> first = TRY(LoadRecord(disk, path));
+  if (first.content) return first;
+  Stored<Bytes> twin = TRY(LoadRecord(disk, TwinOf(path)));
+  return twin.absent() ? first : twin;
 }
 
 }  // namespace pgdiode

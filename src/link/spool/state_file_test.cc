@@ -42,5 +42,32 @@ TEST(StateFileTest, AReadErrorIsNotTakenForLoss) {
   EXPECT_FALSE(LoadState(disk, "state"));
 }
 
+TEST(StateFileTest, AbsentDamagedAndSoundAreToldApart) {
+  MemoryDisk disk;
+  const auto parse = [](std::string_view text) { return text == "1" ? std::optional(1) : std::nullopt; };
+  EXPECT_TRUE(LoadFile(disk, "file", parse).value().absent());
+  EXPECT_TRUE(LoadRecord(disk, "file").value().absent());
+  ASSERT_TRUE(disk.ReplaceFile("file", "1"));
+  EXPECT_EQ(LoadFile(disk, "file", parse).value().content, 1);
+  ASSERT_TRUE(disk.ReplaceFile("file", ""));
+  EXPECT_TRUE(LoadFile(disk, "file", parse).value().damaged);
+  EXPECT_TRUE(LoadRecord(disk, "file").value().damaged);
+}
+
+TEST(StateFileTest, ABanOutlivesEitherOfItsFilesAndIsDamagedWithoutBoth) {
+  for (const auto& [one, other] : {std::pair<Path, Path>("ban", TwinOf("ban")), {TwinOf("ban"), "ban"}}) {
+    MemoryDisk disk;
+    EXPECT_TRUE(LoadBan(disk, "ban").value().absent());
+    ASSERT_TRUE(SaveBan(disk, "ban", Bytes{1, 2, 3}, 100) && SaveBan(disk, "ban", Bytes{4}, 100));
+    disk.CutPower(MemoryDisk::Unsynced::kForgotten);
+    ASSERT_TRUE(disk.FlipBit(one, 20));
+    EXPECT_EQ(LoadBan(disk, "ban").value().content, Bytes{4});
+    ASSERT_TRUE(disk.Remove(one));
+    EXPECT_EQ(LoadBan(disk, "ban").value().content, Bytes{4});
+    ASSERT_TRUE(disk.ReplaceFile(other, ""));
+    EXPECT_TRUE(LoadBan(disk, "ban").value().damaged);
+  }
+}
+
 }  // namespace
 }  // namespace pgdiode
