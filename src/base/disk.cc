@@ -103,6 +103,9 @@ class PosixDisk final : public Disk {
   }
 
   Result<> Remove(const Path& path) override {
+    if (struct statx info{}; statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, 0, &info) == 0 &&
+                             (info.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0)
+      return Fail("cannot remove " + path.string() + ": a disk is mounted there", "mount it elsewhere");
     std::error_code error;
     std::filesystem::remove_all(path, error);
     return Outcome(error, "remove", path);

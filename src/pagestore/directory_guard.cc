@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/sweep.h"
 #include "base/thread.h"
 #include "base/units.h"
 #include "pagestore/control_file.h"
@@ -174,9 +175,7 @@ Result<> DirectoryGuard::ForgetLastStart(const ControlFile& control, const Start
   resumption_.reset();
   checks_reads_ = copies_blindly_ = copies_unverified_ = false;
   // As in a base copy. The server would overwrite what is there, at some later time.
-  for (const std::string& name :
-       RealDisk().List(options_.pgdata / kSubtransactions).value_or(std::vector<std::string>()))
-    TRY(RealDisk().Remove(options_.pgdata / kSubtransactions / name));
+  TRY(Sweep(RealDisk(), options_.pgdata / kSubtransactions, std::regex("[0-9A-F]{4,15}")));
   owed_.clear();
   quarantine_.BeginStart();
   map_verdict_.reset();

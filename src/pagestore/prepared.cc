@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/sweep.h"
 #include "pgformat/format.h"
 #include "pgformat/native.h"
 #include "pgformat/versions.h"
@@ -89,9 +90,8 @@ void PreparedTransactions::Parse(ByteReader& in) {
 Result<> WritePreparedFiles(Disk& disk, const Path& pgdata, const std::map<std::string, Bytes>& files) {
   const Path directory = pgdata / kPreparedDirectory;
   TRY(disk.MakeDirectories(directory));
-  for (const std::string& name : TRY(disk.List(directory))) {
-    if (!files.contains(name)) TRY(disk.Remove(directory / name));
-  }
+  TRY(Sweep(disk, directory, std::regex(R"([0-9A-F]{8,16}(\.new)?)"),
+            [&](const Path& file) { return files.contains(file.filename()); }));
   for (const auto& [name, content] : files) {
     if (disk.ReadFile(directory / name, content.size()).value_or("") != AsText(content))
       TRY(disk.ReplaceFile(directory / name, AsText(content)));

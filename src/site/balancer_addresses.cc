@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/sweep.h"
+
 namespace pgdiode {
 
 void BalancerAddresses::Follow(const SitePlan& plan, const std::string& machine, const Path& state_dir) {
@@ -14,10 +16,9 @@ void BalancerAddresses::Follow(const SitePlan& plan, const std::string& machine,
     }
   }
   files_.Set(files);
-  const Path directory = state_dir / Balancer::kAddressDirectory;
-  for (const std::string& name : RealDisk().List(directory).value_or(std::vector<std::string>())) {
-    if (!files.contains(directory / name)) std::ignore = RealDisk().Remove(directory / name);
-  }
+  std::ignore =
+      Sweep(RealDisk(), state_dir / Balancer::kAddressDirectory, std::regex(R"(.+\.[0-9a-f]{8,16}(\.new)?)"),
+            [&](const Path& file) { return files.contains(file); });
   if (files.empty() || watch_) return;
   AllowManyFiles();
   watch_ = std::make_unique<MirrorWatch>();

@@ -3,6 +3,7 @@
 #include <systemd/sd-daemon.h>
 
 #include "base/signals.h"
+#include "base/sweep.h"
 #include "hub/node/hub_node.h"
 #include "ops/node/control.h"
 #include "ops/node/data_dir.h"
@@ -207,11 +208,10 @@ class MachineService {
     Disk& disk = RealDisk();
     const Path& top = options_.state_dir;
     const std::set<Path> wanted = TRY(WriteProgramFiles(programs, top, {}));
-    for (const ServiceKind* kind : Kinds().All()) {
-      for (const std::string& name : disk.List(top / kind->name).value_or(std::vector<std::string>())) {
-        if (!wanted.contains(top / kind->name / name)) TRY(disk.Remove(top / kind->name / name));
-      }
-    }
+    const std::regex program_file(R"(.+\.(toml|cfg|lua)(\.draft(\.new)?)?)");
+    for (const ServiceKind* kind : Kinds().All())
+      TRY(Sweep(disk, top / kind->name, program_file,
+                [&](const Path& file) { return wanted.contains(file); }));
     return {};
   }
 

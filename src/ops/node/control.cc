@@ -8,6 +8,7 @@
 #include <sys/un.h>
 
 #include "base/crypto/secret.h"
+#include "base/sweep.h"
 #include "base/thread.h"
 
 namespace pgdiode {
@@ -108,7 +109,7 @@ ControlSocket::~ControlSocket() {
 // draft.
 Result<> ControlSocket::Open() {
   Disk& disk = RealDisk();
-  for (const std::string& name : TRY(disk.List(directory_))) TRY(disk.Remove(directory_ / name));
+  TRY(Sweep(disk, directory_, std::regex("draft|[0-9a-f]{32}")));
   const Path draft = directory_ / "draft";
   Fd listener = SocketAt(OpenDirectory(directory_), draft.filename(), bind);
   if (!listener || chmod(draft.c_str(), 0600) != 0) return FailErrno("cannot create " + draft.string());

@@ -76,7 +76,7 @@ TEST_F(ControlTest, ACommandWhoseGiverHasGivenUpIsNeverTaken) {
 }
 
 TEST_F(ControlTest, WhatAnEarlierProcessLeftIsRemovedAndSoIsTheSocket) {
-  ASSERT_TRUE(RealDisk().ReplaceFile(directory / "commands/reseed", ""));
+  ASSERT_TRUE(RealDisk().ReplaceFile(directory / "commands/0123456789abcdef0123456789abcdef", ""));
   {
     ControlSocket control(directory);
     EXPECT_TRUE(Give(control, "open"));

@@ -32,8 +32,8 @@ uint64_t SpareMemoryMb() { return std::max<int64_t>(SpareMemory(), 0) >> 20; }
 
 bool IsDone(const std::future<void>& work) { return work.wait_for(0s) == std::future_status::ready; }
 
-void SweepOrWarn(const Path& directory) {
-  if (const Result<> swept = Sweep(directory); !swept) spdlog::warn("{}", swept.error().Text());
+void WarnIfFailed(const Result<>& outcome) {
+  if (!outcome) spdlog::warn("{}", outcome.error().Text());
 }
 
 void Send(const Fd& socket, MomentAnswer::Kind kind, const Error& words) {
@@ -50,7 +50,7 @@ std::string Pool::NewSocketName() { return fmt::format("pgdiode-moments-{:016x}"
 
 Result<std::unique_ptr<Pool>> Pool::Open(Config config, const Path& config_file, const Path& data_dir,
                                          const StandbyConfig& standby) {
-  ServerProcess::Setup setup{config_file, absolute(data_dir) / "moments", standby.host, config.first_port,
+  ServerProcess::Setup setup{config_file, ParentOfServers(data_dir), standby.host, config.first_port,
                              standby.channel_keys};
   std::unique_ptr<Pool> pool(new Pool(std::move(config), std::move(setup)));
   if (pool->config_.servers == 0) return pool;
@@ -66,7 +66,7 @@ Result<std::unique_ptr<Pool>> Pool::Open(Config config, const Path& config_file,
 }
 
 void Pool::Run(const PlantNow& plant_now, const std::stop_token& stop) {
-  SweepOrWarn(setup_.parent);
+  WarnIfFailed(RemoveLeftServers(setup_.parent));
   if (!listener_) return;
   const std::stop_callback on_stop(stop, [this] { shutdown(listener_.get(), SHUT_RD); });  // It ends poll().
   for (; !stop.stop_requested(); AwaitNews()) {
@@ -160,7 +160,7 @@ void Pool::End(Server& server, const Error& why) {
   auto sweep = Detached([process = std::move(server.process)]() mutable {
     const Path directory = process->directory();
     process.reset();
-    SweepOrWarn(directory);
+    WarnIfFailed(RemoveServer(directory));
   });
   sweeps_.remove_if(IsDone);
   if (sweep) sweeps_.push_back(std::move(*sweep));

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/crypto/secret.h"
+#include "base/sweep.h"
 #include "past/moments/config.h"
 #include "standby/process/process.h"
 
@@ -60,14 +61,31 @@ Result<> EndServer(const Path& pgdata) {
 
 }  // namespace
 
-// NOLINTNEXTLINE(misc-no-recursion): a data directory is at most three levels down
-Result<> Sweep(const Path& directory) {
-  if (directory.filename() == "pgdata") {
-    TRY(EndServer(directory));
-  } else if (const auto names = RealDisk().List(directory)) {
-    for (const std::string& name : *names) TRY(Sweep(directory / name));
+Path ParentOfServers(const Path& data_dir) {
+  std::error_code error;
+  Path moments = absolute(data_dir) / "moments";
+  if (!is_symlink(moments, error)) return moments;
+  return moments /
+         fmt::format("pgdiode-moments-{:08x}", Crc32c(AsBytes(weakly_canonical(data_dir, error).native())));
+}
+
+Result<> RemoveServer(const Path& directory) {
+  std::error_code error;
+  if (!is_symlink(directory, error)) {
+    for (std::filesystem::recursive_directory_iterator at(directory, error), end; !error && at != end;
+         at.increment(error)) {
+      if (at->path().filename() != "pgdata" || at->is_symlink(error)) continue;
+      at.disable_recursion_pending();
+      TRY(EndServer(at->path()));
+    }
   }
   return RealDisk().Remove(directory);
+}
+
+Result<> RemoveLeftServers(const Path& parent) {
+  for (const Path& directory : TRY(OwnEntries(RealDisk(), parent, std::regex("[0-9a-f]{16}"))))
+    TRY(RemoveServer(directory));
+  return {};
 }
 
 Result<std::unique_ptr<ServerProcess>> ServerProcess::Start(const Setup& setup, const NamedMoment& moment,

@@ -6,11 +6,17 @@
 
 namespace pgdiode::moments {
 
-// Ends every PostgreSQL that works within `directory`, and removes that.
-Result<> Sweep(const Path& directory);
+// Where the mirror's servers have their directories: `moments` in its data_dir. If the operator has made that
+// a link to another disk, it is a directory of this mirror's own there.
+Path ParentOfServers(const Path& data_dir);
+// Ends every PostgreSQL that works within a server's `directory`, and removes that. It follows no link.
+Result<> RemoveServer(const Path& directory);
+// The same for each that an earlier start has left.
+Result<> RemoveLeftServers(const Path& parent);
 
 // A process that runs one server of the past, with its port. It is always ended by force, and also dies with
-// the thread that started it. Its directory is left for Sweep(), so a crash of the mirror is no other case.
+// the thread that started it. Its directory is left for RemoveServer(), so a crash of the mirror is no other
+// case.
 class ServerProcess {
  public:
   struct Setup {

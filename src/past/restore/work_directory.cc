@@ -4,10 +4,14 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include "base/sweep.h"
+
 namespace pgdiode {
 namespace {
 
 constexpr std::string_view kPrefix = "pgdiode-restore-";
+// An empty file within it. A name alone does not tell it from a directory of the operator's.
+constexpr const char* kMark = "work-directory";
 
 // Holds nothing unless the directory is this user's, and no other process has locked it.
 Fd Lock(const Path& path) {
@@ -21,8 +25,9 @@ Fd Lock(const Path& path) {
 
 Result<std::unique_ptr<WorkDirectory>> WorkDirectory::Make(const Path& parent) {
   constexpr const char* kHint = "give --work-dir a directory in which this user can write";
-  for (const std::string& name : TRY(WithHint(RealDisk().List(parent), kHint))) {
-    if (name.starts_with(kPrefix) && Lock(parent / name)) std::ignore = RealDisk().Remove(parent / name);
+  const std::regex ours(std::string(kPrefix) + "[0-9A-Za-z]{6}");
+  for (const Path& left : TRY(WithHint(OwnEntries(RealDisk(), parent, ours), kHint))) {
+    if (Lock(left) && RealDisk().Exists(left / kMark)) std::ignore = RealDisk().Remove(left);
   }
   // It gets its name only once it is locked, so that no other restore takes it for abandoned.
   std::string draft = std::filesystem::absolute(parent / ".XXXXXX");
@@ -31,6 +36,7 @@ Result<std::unique_ptr<WorkDirectory>> WorkDirectory::Make(const Path& parent) {
   const Path path = Path(draft).replace_filename(std::string(kPrefix) + draft.substr(draft.size() - 6));
   Fd lock = Lock(draft);
   if (!lock) return FailErrno("cannot lock " + draft, "use a local file system");
+  TRY(RealDisk().Open(Path(draft) / kMark, Disk::Mode::kWrite));
   TRY(RealDisk().Rename(draft, path));
   return std::unique_ptr<WorkDirectory>(new WorkDirectory(path, std::move(lock)));
 }

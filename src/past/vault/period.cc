@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/sweep.h"
+
 namespace pgdiode::vault {
 namespace {
 
@@ -186,11 +188,8 @@ Result<> Period::WriteReceipt(const std::string& name) const {
 }
 
 Result<> Period::RemoveUnfinishedSnapshots() const {
-  for (const Path& directory : {PathOf("snapshots"), PathOf("data")}) {
-    for (const std::string& name : TRY(NamesIn(disk(), directory))) {
-      if (name.ends_with(kUnfinished)) TRY(disk().Remove(directory / name));
-    }
-  }
+  static const std::regex draft(R"([0-9a-f]{16}(\.data|-[0-9a-f]{16}\.(snapshot|copy|patch))\.part)");
+  for (const char* directory : {"snapshots", "data"}) TRY(Sweep(disk(), PathOf(directory), draft));
   return {};
 }
 

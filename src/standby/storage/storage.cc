@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/sweep.h"
 #include "pagestore/control_file.h"
 #include "pagestore/stand_in_header.h"
 #include "pagestore/waypoint_board.h"
@@ -21,11 +22,8 @@ constexpr Duration kPatienceForOldWal = 2s;
 Result<> Empty(const Path& pg_wal) {
   Disk& disk = RealDisk();
   TRY(disk.MakeDirectories(pg_wal));
-  for (const Path& directory : {pg_wal, pg_wal / "archive_status"}) {
-    for (const std::string& name : disk.List(directory).value_or(std::vector<std::string>())) {
-      if (name.starts_with('0')) TRY(disk.Remove(directory / name));
-    }
-  }
+  static const std::regex wal_file(R"(0[0-9A-F]{7}(\.history|[0-9A-F]{16})(\..+)?)");
+  for (const Path& directory : {pg_wal, pg_wal / "archive_status"}) TRY(Sweep(disk, directory, wal_file));
   return {};
 }
 
