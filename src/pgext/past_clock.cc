@@ -2,14 +2,11 @@
 
 #include <utility>
 
-// That header gives errors PL/pgSQL's domain, and refusals.h knows ours by theirs.
-#pragma push_macro("TEXTDOMAIN")
-#pragma push_macro("_")
 extern "C" {
-#include <plpgsql.h>
+#include <storage/sinval.h>
+#include <utils/inval.h>
+#include <utils/syscache.h>
 }
-#pragma pop_macro("_")
-#pragma pop_macro("TEXTDOMAIN")
 
 namespace pgdiode {
 namespace {
@@ -20,10 +17,42 @@ struct {
   TimestampTz moment = 0;
 } past_clock;
 
+bool HasPastClock() { return IsReader() || (IsOwnSession() && past_clock.for_operator); }
+
+void StopPastClock() {
+  if (!HasPastClock()) return;
+  const int worker = std::exchange(ParallelWorkerNumber, 0);  // A build with assertions asks for one.
+  SetParallelStartTimestamps(past_clock.moment, GetCurrentStatementStartTimestamp());
+  ParallelWorkerNumber = worker;
+}
+
 // A parallel worker has its leader's.
 bool PastClockStands() {
   StopPastClock();
   return GetCurrentTransactionStartTimestamp() == past_clock.moment;
+}
+
+// PostgreSQL has no hook at the start of a transaction. But StartTransaction() takes the waiting
+// invalidations just after it has read the clock, and before any other code runs. So each transaction leaves
+// one for the next, of a cache that is hardly used.
+constexpr SysCacheIdentifier kBell = TRFOID;
+
+void RingForNextTransaction() {
+  const SharedInvalidationMessage message{.cc = {static_cast<int8>(kBell), MyDatabaseId, 1}};
+  SendSharedInvalidMessages(&message, 1);
+}
+
+// The transaction's memory goes last, also after a failed block, which may still take invalidations.
+void AtTransactionEnd(XactEvent event, void* /*unused*/) {
+  if ((event != XACT_EVENT_COMMIT && event != XACT_EVENT_ABORT) || !HasPastClock()) return;
+  static MemoryContextCallback callback{};
+  if (callback.func != nullptr || TopTransactionContext == nullptr)
+    return;  // An abort has followed the commit.
+  callback.func = [](void* /*unused*/) {
+    callback.func = nullptr;
+    RingForNextTransaction();
+  };
+  MemoryContextRegisterResetCallback(TopTransactionContext, &callback);
 }
 
 }  // namespace
@@ -38,22 +67,10 @@ bool DefinePastClock() {
   if (*past_clock.micros == 0) return false;
   past_clock.moment =
       strtoll(past_clock.micros, nullptr, 10) - (POSTGRES_EPOCH_JDATE - UNIX_EPOCH_JDATE) * USECS_PER_DAY;
-  // After a COMMIT, PL/pgSQL can work out CURRENT_DATE without the executor.
-  static PLpgSQL_plugin plugin{.stmt_end = [](PLpgSQL_execstate*, PLpgSQL_stmt*) { StopPastClock(); }};
-  *find_rendezvous_variable("PLpgSQL_plugin") = &plugin;
+  CacheRegisterSyscacheCallback(
+      kBell, [](Datum, auto, uint32) { StopPastClock(); }, 0);
+  RegisterXactCallback(AtTransactionEnd, nullptr);
   return true;
-}
-
-void StopPastClock() {
-  if (past_clock.moment == 0 || !(IsReader() || (IsOwnSession() && past_clock.for_operator))) return;
-  const int worker = std::exchange(ParallelWorkerNumber, 0);  // A build with assertions asks for one.
-  SetParallelStartTimestamps(past_clock.moment, GetCurrentStatementStartTimestamp());
-  ParallelWorkerNumber = worker;
-}
-
-Datum ReadByPastClock(FunctionCallInfo call, PGFunction stock) {
-  StopPastClock();
-  return stock(call);
 }
 
 Datum PastInstant(FunctionCallInfo call, PGFunction stock) {

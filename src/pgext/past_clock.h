@@ -2,8 +2,8 @@
 // gives what the plant's gave. Timeouts, logs, passwords' expiry and pgdiode's own sessions keep the real
 // one.
 //
-// now(), CURRENT_DATE, 'today' and the rest all go by the start of the transaction. PostgreSQL has no hook at
-// that start, so StopPastClock() is called wherever SQL can first be evaluated after it.
+// now(), CURRENT_DATE, 'today' and the rest all go by the start of the transaction. That is set to the
+// moment as each transaction starts, before any library of the plant's can read it.
 #pragma once
 
 #include "pgext/compat/server.h"
@@ -13,10 +13,6 @@ namespace pgdiode {
 // Returns whether this is a server of the past.
 bool DefinePastClock();
 
-void StopPastClock();
-
-// For the input functions of dates and times, which the parser and the protocol call before any hook.
-Datum ReadByPastClock(FunctionCallInfo call, PGFunction stock);
 // For now(), statement_timestamp() and clock_timestamp().
 Datum PastInstant(FunctionCallInfo call, PGFunction stock);
 // For timeofday().
