@@ -112,8 +112,7 @@ class Packer {
       target.at = *refusal->after;
     Server restored{TRY(PinMoment(setup_.vault_directory, setup_.keys, target, Trust::kProven, setup_.server,
                                   ShowProgress("Writing the database before the gap"), stop_))};
-    restored.server = TRY(PastServer::Restore(restored.pinned.plan, *restored.pinned.source, setup_.server,
-                                              ShowProgress("Replaying WAL"), stop_));
+    restored.server = TRY(restored.pinned.Serve(setup_.server, ShowProgress("Replaying WAL"), stop_));
     return restored;
   }
 

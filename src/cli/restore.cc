@@ -5,7 +5,6 @@
 #include "cli/for_plant.h"
 #include "cli/restore_options.h"
 #include "past/moments/target.h"
-#include "past/restore/plain_directory.h"
 
 namespace pgdiode {
 namespace {
@@ -20,11 +19,10 @@ std::string Moment(const RestorePlan& plan) {
   return fmt::format("{} (position {})", FormatExactTime(plan.time), FormatLsn(plan.stop));
 }
 
-Result<> Serve(const RestorePlan& plan, RestoreSource& source, const PastServer::Options& options,
-               const std::stop_token& stop) {
+Result<> Serve(PinnedMoment& moment, const PastServer::Options& options, const std::stop_token& stop) {
   const Instant began = Now();
-  const auto server = TRY(PastServer::Restore(plan, source, options, ShowProgress("Replaying WAL"), stop));
-  Say(fmt::format("Restored {} in {}. Ctrl-C ends the server.", Moment(plan),
+  const auto server = TRY(moment.Serve(options, ShowProgress("Replaying WAL"), stop));
+  Say(fmt::format("Restored {} in {}. Ctrl-C ends the server.", Moment(moment.plan),
                   FormatSeconds(Seconds(Now() - began))));
   Say("The operator can connect with: " + server->OperatorsConninfo());
   spdlog::set_level(spdlog::level::info);  // For the records of readers' logins.
@@ -77,8 +75,7 @@ Action DeclareRestore(CLI::App& app) {
       use = "for readers at " + address.Text();
       for (const std::string& name : setup.server.allowed) use += ", allowing " + name;
     }
-    const PinnedMoment moment =
-        TRY(options.Pin(setup, unproven->as<bool>() ? Trust::kAny : Trust::kProven, stop));
+    PinnedMoment moment = TRY(options.Pin(setup, unproven->as<bool>() ? Trust::kAny : Trust::kProven, stop));
     const RestorePlan& plan = moment.plan;
     if (!plan.proven) {
       spdlog::warn(
@@ -89,9 +86,8 @@ Action DeclareRestore(CLI::App& app) {
       setup.logbook->Note("restore", fmt::format("restoring {} {}", Moment(plan), use));
       TRY(setup.logbook->Flush());
     }
-    if (!*out) return Serve(plan, *moment.source, setup.server, stop);
-    TRY(WritePlainDirectory(plan, *moment.source, Value(out), setup.server.standby, ShowProgress("Writing"),
-                            stop));
+    if (!*out) return Serve(moment, setup.server, stop);
+    TRY(moment.Write(Value(out), setup.server, ShowProgress("Writing"), stop));
     Say(fmt::format("Wrote {} to {}. It has every table and password hash of that time.", Moment(plan),
                     Value(out)));
     return {};

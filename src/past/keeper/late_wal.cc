@@ -34,7 +34,9 @@ Result<Lsn> SegmentOfLastCommit(vault::PeriodWal& wal, const WalLayout& layout, 
 Result<bool> HasAllItsFiles(const vault::Period& period, Lsn end) {
   const auto wal = TRY(vault::PeriodWal::Open(period));
   const std::vector<uint32_t> receipts = TRY(period.WalReceipts());
-  return wal->CheckUnbroken() && (receipts.empty() || receipts.back() <= TRY(wal->FileHolding(end - 1)));
+  const Result<> unbroken = wal->CheckUnbroken();
+  if (!unbroken && unbroken.error().code != kVaultDamaged) return Fail(unbroken.error());
+  return unbroken && (receipts.empty() || receipts.back() <= TRY(wal->FileHolding(end - 1)));
 }
 
 // A crash can leave a period in a free number with only the frames of the one before. The abandoned history
@@ -79,10 +81,11 @@ Result<std::vector<Frame>> LateWal::Ended::FramesFrom(Lsn at, const RunSummary& 
   if (!Holds(log.held, at) || refuted.contains({log.run, at})) return none;
   Result<std::vector<Frame>> frames = fetch(log.run, at, at + 1);
   if (!frames) return none;
-  refuted.emplace(log.run, at);  // If it takes them, it is surveyed afresh.
   if (log.run == run) return frames;
   const std::optional<PeriodEnd> joint = TRY(PeriodEnd::Of(period, at));
-  return joint && TRY(joint->LeadsTo(frames->front())) ? frames : none;
+  if (joint && TRY(joint->LeadsTo(frames->front()))) return frames;
+  refuted.emplace(log.run, at);
+  return none;
 }
 
 // A period that only empty ones follow may be the last again, once those have been removed.
@@ -114,7 +117,9 @@ Result<std::vector<LateWal::Ended>> LateWal::Survey() const {
   if (periods.size() < 2) return ended;
   // Damage has its own warning. Without that period, nothing says how far the earlier ones should grow.
   for (const vault::Period& period : boost::adaptors::reverse(periods)) {
-    if (!add(period)) break;
+    const Result<> added = add(period);
+    if (!added && !IsDamage(added.error())) return Fail(added.error());
+    if (!added) break;
   }
   return ended;
 }
@@ -159,14 +164,24 @@ Result<LateWal::Opened> LateWal::Resume(Ended& ended, const RunSummary& log, con
   // A history that the plant has left would continue a period that has yet to reach the fork.
   if (log.run != ended.run && log.facts.time < ended.cut_at) return Opened();
   std::vector<Frame> frames = TRY(ended.FramesFrom(end, log, fetch));
-  if (frames.empty() || !TRY(HasAllItsFiles(ended.period, end))) return Opened();
-  auto writer = TRY(vault::WalWriter::Resume(ended.period, {}));
-  if (!writer || writer->end() != end) return Opened();
-  return Opened{std::move(writer), std::move(frames)};
+  if (frames.empty()) return Opened();
+  auto writer =
+      TRY(HasAllItsFiles(ended.period, end)) ? TRY(vault::WalWriter::Resume(ended.period, {})) : nullptr;
+  if (writer && writer->end() == end) return Opened{std::move(writer), std::move(frames)};
+  ended.refuted.emplace(log.run, end);
+  return Opened();
 }
 
+// After a failure, only the disk says what has been stored.
 Result<std::optional<std::string>> LateWal::Step(const Outlook& outlook, const Fetch& fetch,
                                                  const vault::KeeperTime& now) {
+  Result<std::optional<std::string>> stored = Store(outlook, fetch, now);
+  if (!stored) Forget();
+  return stored;
+}
+
+Result<std::optional<std::string>> LateWal::Store(const Outlook& outlook, const Fetch& fetch,
+                                                  const vault::KeeperTime& now) {
   if (!ended_) {
     TRY(RemoveFalseStarts(store_));
     ended_ = TRY(Survey());
@@ -176,6 +191,7 @@ Result<std::optional<std::string>> LateWal::Step(const Outlook& outlook, const F
   std::erase_if(logs, [&](const RunSummary& run) {
     return run.facts.is_copy || run.held.empty() || outlook.shunned.contains(run.run);
   });
+  std::optional<Error> unreadable;  // It must not hold up the other periods.
   for (Ended& ended : *ended_) {
     // At a fork, the history that the plant left first comes first.
     std::ranges::sort(logs, {},
@@ -186,7 +202,10 @@ Result<std::optional<std::string>> LateWal::Step(const Outlook& outlook, const F
       if (log.facts.system_id != ended.layout.system_id || (!branches && ended.wal.upper() >= limit))
         continue;
       Result<Opened> opened = branches ? BranchOff(ended, log, fetch, now) : Resume(ended, log, fetch);
-      if (!opened && opened.error().code == kVaultDamaged) continue;
+      if (!opened && IsDamage(opened.error())) {
+        if (opened.error().code == kVaultUnreadable) unreadable = opened.error();
+        continue;
+      }
       auto [writer, frames] = TRY(std::move(opened));
       if (!writer) continue;
 
@@ -206,6 +225,7 @@ Result<std::optional<std::string>> LateWal::Step(const Outlook& outlook, const F
                          writer->period().number(), FormatLsn(from), FormatLsn(writer->end()));
     }
   }
+  if (unreadable) return Fail(*unreadable);
   return std::nullopt;
 }
 

@@ -52,6 +52,8 @@ class LateWal {
     std::vector<Frame> frames;                 // The first for it to take.
   };
 
+  Result<std::optional<std::string>> Store(const Outlook& outlook, const Fetch& fetch,
+                                           const vault::KeeperTime& now);
   Result<std::vector<Ended>> Survey() const;
   static Result<Opened> BranchOff(Ended& ended, const RunSummary& log, const Fetch& fetch,
                                   const vault::KeeperTime& now);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/fakes/failing_disk.h"
 #include "tests/fakes/memory_disk.h"
 #include "tests/fixtures/vault_fixture.h"
 
@@ -52,7 +53,27 @@ class LateWalTest : public testing::Test {
       const auto holds = [&](const Frame& frame) { return frame.header().end > at; };
       return std::vector{*std::ranges::find_if(frames_.at(id), holds)};
     };
-    while (late_.Step(outlook_, fetch, plant_.keeper).value()) {
+    for (;;) {
+      const auto stored = late_.Step(outlook_, fetch, plant_.keeper);
+      ASSERT_TRUE(stored || failures_-- > 0) << stored.error().message;
+      if (stored && !*stored) return;
+    }
+  }
+  // Runs `story` once for each change of the disk in it, which then fails.
+  void FailEachChangeInTurn(const std::function<void()>& story) {
+    const MemoryDisk::Image before = memory_.Snapshot();
+    for (int turn = 0, left = -1; left < 0; ++turn) {
+      SCOPED_TRACE(turn);
+      memory_.Restore(before);
+      late_.Forget();
+      outlook_ = {};
+      left = turn;
+      failures_ = 1;
+      disk_.fails = [&](FailingDisk::Call call, const Path&) {
+        return call == FailingDisk::Call::kChange && left-- == 0;
+      };
+      story();
+      disk_.fails = [](FailingDisk::Call, const Path&) { return false; };
     }
   }
 
@@ -73,7 +94,9 @@ class LateWalTest : public testing::Test {
     return vault::PeriodWal::Open(vault::Period::List(store_).value().at(index)).value()->total()->end;
   }
 
-  MemoryDisk disk_;
+  MemoryDisk memory_;
+  FailingDisk disk_{memory_};
+  int failures_ = 0;  // That a step may still have.
   vault::Store store_ = vault::TestStore(disk_);
   TestPlant plant_;
   std::unique_ptr<vault::WalWriter> writer_ = plant_.Begin(store_, plant_.wal.begin());
@@ -90,6 +113,29 @@ TEST_F(LateWalTest, AGapIsFilledOnlyAsFarAsTheNextPeriodNeeds) {
   for (const size_t commit : {99, 100, 200, 298, 299, 300, 301, 305})
     EXPECT_TRUE(Restores(plant_, commit)) << commit;
   EXPECT_LT(EndOf(0), plant_.commits[310].end);
+}
+
+TEST_F(LateWalTest, AGapIsFilledWhicheverWriteFails) {
+  plant_.Work(30);
+  BeginPeriod(/*leave_number_free=*/false);
+  FailEachChangeInTurn([&] {
+    Arrives(plant_, plant_.wal.begin());
+    for (const size_t commit : {100, 115, 129}) EXPECT_TRUE(Restores(plant_, commit)) << commit;
+  });
+}
+
+TEST_F(LateWalTest, BothSidesOfAForkAreStoredWhicheverWriteFails) {
+  plant_.Work(10);
+  const TestPlant abandoned = plant_;
+  Fork(90);
+  plant_.Work(100);
+  BeginPeriod(/*leave_number_free=*/true);
+  FailEachChangeInTurn([&] {
+    Arrives(abandoned, abandoned.wal.begin());
+    Arrives(plant_, plant_.wal.begin());
+    EXPECT_TRUE(Restores(abandoned, 108));
+    for (const size_t commit : {90, 140, 189}) EXPECT_TRUE(Restores(plant_, commit)) << commit;
+  });
 }
 
 TEST_F(LateWalTest, BothSidesOfAForkAreStoredInWhateverPiecesTheyCome) {

@@ -83,7 +83,7 @@ Result<std::vector<vault::Period>> FindPeriodsWith(RunId run, const Interval& ra
     const auto wal = TRY(vault::PeriodWal::Open(period));
     if (ReachFrom(wal->held(), range.lower()) < range.upper()) continue;
     const Result<bool> shares = wal->SharesHistory(run, range.upper());
-    if (!shares && shares.error().code == kVaultDamaged) continue;
+    if (!shares && IsDamage(shares.error())) continue;
     if (TRY(shares)) found.push_back(period);
   }
   return found;

@@ -22,15 +22,28 @@ bool HasLostAPart(const std::vector<EarlierPass>& passes, const Catalog& catalog
   });
 }
 
+// Copies of the vault leave out names with that ending.
+vault::Store InboxOf(const vault::Store& vault) {
+  return {vault.disk, vault.directory / (std::string("inbox") + vault::kUnfinished), vault.keys};
+}
+
+Result<std::vector<vault::Period>> ListCollections(const vault::Store& inbox) {
+  return inbox.disk->Exists(inbox.directory) ? vault::Period::List(inbox) : std::vector<vault::Period>();
+}
+
 }  // namespace
 
-// Copies of the vault leave out names with that ending.
+Result<std::vector<VaultInbox::Collection>> VaultInbox::Collections(const vault::Store& vault) {
+  std::vector<Collection> collections;
+  for (const vault::Period& files : TRY(ListCollections(InboxOf(vault)))) {
+    if (!TRY(files.DataFiles()).empty()) collections.push_back(TRY(Collection::Open(files)));
+  }
+  return collections;
+}
+
 VaultInbox::VaultInbox(const MirrorConfig& config, const vault::Store& vault, const vault::Space& space,
                        WaitingWal& waiting_wal)
-    : config_(config),
-      store_{vault.disk, vault.directory / (std::string("inbox") + vault::kUnfinished), vault.keys},
-      space_(space),
-      waiting_wal_(waiting_wal) {}
+    : config_(config), store_(InboxOf(vault)), space_(space), waiting_wal_(waiting_wal) {}
 
 void VaultInbox::Collection::Note(const FrameHeader& header) {
   pass.run = header.place.segment.run;
@@ -59,7 +72,7 @@ std::vector<EarlierPass> VaultInbox::Wanted(const Outlook& receivers, const Outl
     if (const RunSummary* copy = catalog.Find(held.run); copy != newest && copy != ended && waits(*copy))
       copies.push_back(copy);
   }
-  const Collections collections = collections_.Get();
+  const ByRun collections = collections_.Get();
   std::vector<EarlierPass> wanted;
   uint64_t bytes = 0;
   for (const RunSummary* copy : copies) {
@@ -86,8 +99,7 @@ std::vector<EarlierPass> VaultInbox::Wanted(const Outlook& receivers, const Outl
 Result<> VaultInbox::KeepOnly(const std::vector<EarlierPass>& wanted) {
   for (const auto& [run, collection] : collections_.Get()) {
     if (std::ranges::count(wanted, run, &EarlierPass::run) > 0) continue;
-    const bool none_left =
-        collections_.With([run = run](Collections& all) { return all.erase(run), all.empty(); });
+    const bool none_left = collections_.With([run = run](ByRun& all) { return all.erase(run), all.empty(); });
     TRY(store_.disk->Remove(none_left ? store_.directory : store_.directory / collection.files.name()));
   }
   return {};
@@ -102,15 +114,15 @@ Result<bool> VaultInbox::Step(const Outlook& receivers, const Catalog* waiting, 
   TRY(KeepOnly(wanted));
   bool more = false;
   for (const EarlierPass& pass : wanted) {
-    const uint64_t start = collections_.With([&](const Collections& all) {
+    const uint64_t start = collections_.With([&](const ByRun& all) {
       return all.contains(pass.run) ? ReachFrom(all.at(pass.run).pass.held, 0) : 0;
     });
     const RunSummary* offered = receivers.catalog.Find(pass.run);
     const uint64_t limit = offered != nullptr ? std::min(pass.bytes, ReachFrom(offered->held, start)) : 0;
     if (start >= limit || space_.room() / 2 < kFileBytes) continue;
     TRY(Collect(pass.run, start, limit, !receivers.catalog.importing.empty(), stop));
-    more |= collections_.With(
-        [&](const Collections& all) { return !Holds(all.at(pass.run).pass.held, limit - 1); });
+    more |=
+        collections_.With([&](const ByRun& all) { return !Holds(all.at(pass.run).pass.held, limit - 1); });
   }
   resumed_ = true;
   return more;
@@ -134,20 +146,19 @@ Result<> VaultInbox::Collect(RunId pass, uint64_t start, uint64_t limit, bool fr
   TRY(file.Finish({}));
   collection.starts.insert(start);
   collection.stored_bytes += file.size();
-  collections_.With([&](Collections& all) { all.insert_or_assign(pass, std::move(collection)); });
+  collections_.With([&](ByRun& all) { all.insert_or_assign(pass, std::move(collection)); });
   return {};
 }
 
 // Each file was durable before the next was begun, so the last tells how far they reach.
-Result<VaultInbox::Collection> VaultInbox::Reopen(const vault::Period& files) const {
+Result<VaultInbox::Collection> VaultInbox::Collection::Open(const vault::Period& files) {
   const std::vector<vault::DataId> starts = TRY(files.DataFiles());
   if (starts.empty() || starts.front() != 0) return Fail("it lacks its start");
-  TRY(files.RemoveUnfinishedSnapshots());
   Collection found{files, {}, {starts.begin(), starts.end()}};
   const auto last = TRY(vault::SealedReader::Open(files, vault::DataName(starts.back())));
   TRY(last.ForEachBlock([&](const vault::SealedReader::Block& block) -> Result<> {
     const std::optional<Frame> frame = Frame::Parse(block.content);
-    if (!frame || !frame->SignedBy(store_.keys.verifier)) return last.Malformed();
+    if (!frame || !frame->SignedBy(files.store().keys.verifier)) return last.Malformed();
     found.Note(frame->header());
     return {};
   }));
@@ -157,9 +168,10 @@ Result<VaultInbox::Collection> VaultInbox::Reopen(const vault::Period& files) co
 }
 
 Result<> VaultInbox::Resume() {
-  Collections found;
-  for (const vault::Period& files : vault::Period::List(store_).value_or(std::vector<vault::Period>())) {
-    const Result<Collection> collection = Reopen(files);
+  ByRun found;
+  for (const vault::Period& files : TRY(ListCollections(store_))) {
+    TRY(files.RemoveUnfinishedSnapshots());
+    const Result<Collection> collection = Collection::Open(files);
     if (!collection || !found.emplace(collection->pass.run, *collection).second)
       TRY(store_.disk->Remove(store_.directory / files.name()));
   }
@@ -169,22 +181,25 @@ Result<> VaultInbox::Resume() {
 }
 
 Outlook VaultInbox::AddTo(Outlook outlook) const {
-  collections_.With([&](const Collections& all) {
+  collections_.With([&](const ByRun& all) {
     for (const auto& [run, collection] : all) AddRun(collection.pass, outlook.catalog.runs);
   });
   return outlook;
 }
 
 Result<std::vector<Frame>> VaultInbox::Read(RunId run, uint64_t position) const {
-  using Place = std::optional<std::pair<vault::Period, uint64_t>>;
-  const Place place = collections_.With([&](const Collections& all) -> Place {
+  const auto collection = collections_.With([&](const ByRun& all) -> std::optional<Collection> {
     const auto found = all.find(run);
     if (found == all.end() || !Holds(found->second.pass.held, position)) return std::nullopt;
-    return std::pair(found->second.files, *std::prev(found->second.starts.upper_bound(position)));
+    return found->second;
   });
-  if (!place) return waiting_wal_.ReadUnshown(run, position);
+  return collection ? collection->Read(position) : waiting_wal_.ReadUnshown(run, position);
+}
+
+Result<std::vector<Frame>> VaultInbox::Collection::Read(uint64_t position) const {
   std::vector<Frame> frames;
-  const auto file = TRY(vault::SealedReader::Open(place->first, vault::DataName(place->second)));
+  const auto file =
+      TRY(vault::SealedReader::Open(files, vault::DataName(*std::prev(starts.upper_bound(position)))));
   TRY(file.ForEachBlock([&](const vault::SealedReader::Block& block) -> Result<> {
     std::optional<Frame> frame = Frame::Parse(block.content);
     if (!frame) return file.Malformed();

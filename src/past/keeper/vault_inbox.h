@@ -14,6 +14,21 @@ namespace pgdiode {
 // thread.
 class VaultInbox {
  public:
+  // The start of one pass, without a hole.
+  struct Collection {
+    vault::Period files;  // Each is named for the position at which it starts.
+    RunSummary pass;
+    std::set<uint64_t> starts;
+    uint64_t stored_bytes = 0;
+
+    static Result<Collection> Open(const vault::Period& files);
+    // The first holds `position`, which must be in `pass.held`.
+    Result<std::vector<Frame>> Read(uint64_t position) const;
+    void Note(const FrameHeader& header);
+  };
+  // What that vault's inbox holds now, for another process. It changes nothing.
+  static Result<std::vector<Collection>> Collections(const vault::Store& vault);
+
   VaultInbox(const MirrorConfig& config, const vault::Store& vault, const vault::Space& space,
              WaitingWal& waiting_wal);
 
@@ -30,16 +45,7 @@ class VaultInbox {
   }
 
  private:
-  // The start of one pass, without a hole.
-  struct Collection {
-    vault::Period files;  // Each is named for the position at which it starts.
-    RunSummary pass;
-    std::set<uint64_t> starts;
-    uint64_t stored_bytes = 0;
-
-    void Note(const FrameHeader& header);
-  };
-  using Collections = std::map<RunId, Collection>;
+  using ByRun = std::map<RunId, Collection>;
 
   // The passes to have, the oldest first, each with the bytes that count.
   std::vector<EarlierPass> Wanted(const Outlook& receivers, const Outlook& with_inbox,
@@ -48,14 +54,13 @@ class VaultInbox {
   Result<> Collect(RunId pass, uint64_t start, uint64_t limit, bool from_disks, const std::stop_token& stop);
   // Takes up what an earlier start has collected, and removes what cannot be read.
   Result<> Resume();
-  Result<Collection> Reopen(const vault::Period& files) const;
 
   const MirrorConfig& config_;
   const vault::Store store_;
   const vault::Space& space_;
   WaitingWal& waiting_wal_;
   bool resumed_ = false;  // The disk has only what `collections_` says.
-  mutable Guarded<Collections> collections_;
+  mutable Guarded<ByRun> collections_;
   Guarded<std::set<RunId>> released_;
 };
 

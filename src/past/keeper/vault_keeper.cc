@@ -18,6 +18,7 @@ constexpr Duration kBetweenExpiries = 10min;
 constexpr Duration kBetweenLateWal = 2s;  // Each piece of it takes a file.
 constexpr Duration kAfterLateWal = 10s;
 constexpr Duration kRetry = 1min;
+constexpr Duration kLongStall = 10s;
 constexpr int kRestPerFailure = 5;  // Work that fails gets a sixth of the time.
 constexpr uint64_t kLeastRoom = 1 << 20;
 // A scrub reads this fast, or as fast as it must to finish within kLongestScrub.
@@ -108,10 +109,10 @@ void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std:
   const std::lock_guard one_at_a_time(recorder_);
   state_.With([](State& state) { ++state.databases; });
   VaultRecorder recorder(config_, store_, inbox_, replica, stop);
-  const auto step = [&]() -> Result<bool> {
+  const auto step = [&](const Outlook& outlook) -> Result<bool> {
     TRY(Open());
     TRY(space_.Check(kLeastRoom));
-    const bool caught_up = TRY(recorder.Step(inbox_.AddTo(sources.OutlookOfBranches(Now())), now()));
+    const bool caught_up = TRY(recorder.Step(outlook, now()));
     if (const State before = state_.Get(); before.closes_done < before.closes_asked) {
       TRY(recorder.Close(now()));
       state_.With([&](State& state) { state.closes_done = before.closes_asked; });
@@ -123,7 +124,8 @@ void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std:
     last = stop.stop_requested();
     const Instant began = Now();
     const uint64_t asked = close_asked_.count();
-    const Result<bool> caught_up = step();
+    const Outlook outlook = inbox_.AddTo(sources.OutlookOfBranches(began));
+    const Result<bool> caught_up = step(outlook);
     const uint64_t room = space_.room();
     if (!stop.stop_requested()) troubles_.Note("no WAL is stored in the vault", caught_up);
     state_.With([&](State& state) {
@@ -131,6 +133,11 @@ void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std:
       state.full.reset();
       if (!caught_up && caught_up.error().code == kDiskFull) state.full = caught_up.error();
       const vault::WalWriter* writer = recorder.writer();
+      const bool grew =
+          writer != nullptr && (!state.recording || state.recording->end != writer->record_end());
+      const bool stalled = !grew && recorder.IsBehind(outlook);
+      state.stalled_since = stalled ? std::optional(state.stalled_since.value_or(began)) : std::nullopt;
+      state.failing = !caught_up;
       if (writer == nullptr) return state.recording.reset();
       if (!state.recording || state.recording->period.name() != writer->period().name()) changed_.Notify();
       state.recording = {recorder.is_of_database() ? &replica : nullptr, writer->period(), writer->layout(),
@@ -272,8 +279,7 @@ Result<> VaultKeeper::WriteRecords() {
     if (&period == &periods.back() && std::exchange(last_end_, end) != end) continue;
     // A full or damaged vault has its own warning.
     const Result<> recorded = vault::PeriodKeys::Record(period, total->end);
-    if (!recorded && recorded.error().code != kDiskFull && recorded.error().code != kVaultDamaged)
-      return recorded;
+    if (!recorded && recorded.error().code != kDiskFull && !IsDamage(recorded.error())) return recorded;
   }
   return {};
 }
@@ -554,6 +560,7 @@ std::optional<WallTime> VaultKeeper::until() const {
 
 void VaultKeeper::Describe(Json& status) const {
   const State state = state_.Get();
+  const Instant stalled_since = state.stalled_since.value_or(Now());
   status["past"] = {
       {"bytes", space_.used()},
       {"room_bytes", state.room},
@@ -561,7 +568,7 @@ void VaultKeeper::Describe(Json& status) const {
       {"from_ms", Milliseconds(state.from)},
       {"until_ms", Milliseconds(until())},
       {"stored_lsn", state.recording ? Json(FormatLsn(state.recording->end)) : Json()},
-      {"behind_seconds", Seconds(Now() - state.caught_up_at)},
+      {"behind_seconds", Seconds(Now() - std::min(state.caught_up_at, stalled_since))},
       {"snapshot_lsn", state.snapshot ? Json(FormatLsn(state.snapshot->id.start)) : Json()},
       {"snapshot_seconds_ago", state.snapshot ? Json(Seconds(now().age - state.snapshot->age)) : Json()},
       {"signed_copy_lsn", state.signed_copy ? Json(FormatLsn(state.signed_copy->start)) : Json()},
@@ -575,6 +582,12 @@ void VaultKeeper::Describe(Json& status) const {
     status["owed"].push_back("vault_copy");
   const auto warn = [&](const std::string& text) { status["warnings"].push_back(text); };
   if (const std::string text = troubles_.Text(); !text.empty()) warn(text);
+  if (!state.failing && Now() - stalled_since > kLongStall) {
+    warn(
+        "the vault is behind the plant, and cannot store the WAL that has crossed yet. Hint: it goes on once "
+        "the "
+        "mirror does, or after a fork once the plant's new base copy has come");
+  }
   if (state.recording && !state.full && state.room < space_.used() / 10)
     warn("the vault is over 90% full. Hint: give it more room, or lower past.keep_days");
   if (!state.damage.empty())

@@ -32,6 +32,7 @@ class VaultKeeper {
   void Maintain(Lifecycle& lifecycle, const std::stop_token& stop);
   void Scrub(const std::stop_token& stop);
 
+  const Path& directory() const { return past_.directory; }
   Result<> RequestSnapshot();
   // The last moment that it has.
   std::optional<WallTime> until() const;
@@ -59,6 +60,8 @@ class VaultKeeper {
     uint64_t databases = 0;  // That have been recorded.
     bool caught_up = false;
     Instant caught_up_at = Now();
+    std::optional<Instant> stalled_since;  // It has stored nothing since, though it is behind the plant.
+    bool failing = false;                  // The last step of recording did.
     std::optional<Error> full;
     uint64_t room = 0;
     uint64_t closes_asked = 0;  // Of the WAL file that is being written.

@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kStep = 1s;
 // WAL that the sender cannot repair is given up soon only if every receiver says that it lacks it.
 constexpr Duration kPatience = 3s, kPatienceWithSilentReceivers = 10min;
+constexpr Duration kPatienceWithReadErrors = 10s;
 constexpr Duration kCutAfter = 10s;  // Of the sender's silence.
 constexpr const char* kAfterGapOrFork = "a gap or a fork follows the last one";
 
@@ -111,7 +112,9 @@ Result<> VaultRecorder::Written(Result<> outcome) {
   if (!outcome) {
     writer_.reset();
     attached_ = false;
+    stored_tip_ = 0;
     refuted_.clear();
+    placed_.clear();
   }
   return outcome;
 }
@@ -123,7 +126,9 @@ bool VaultRecorder::IsOnItsWay(const Outlook& outlook) const {
   const StandbyStatus standby;
   const Situation situation{outlook, log, standby, Now()};
   // While the sender is unheard, no later WAL comes that waiting could lose.
-  if (outlook.answering == 0 || situation.plant() == nullptr) return true;
+  if (outlook.answering == 0 || !outlook.heard || !outlook.heard->beacon.plant) return true;
+  // Positions in another cluster's WAL say nothing of this period's.
+  if (situation.plant() == nullptr || log.system_id != writer_->layout().system_id) return false;
   const Intervals offered = situation.Offered();
   const Intervals coming = Repairable(situation, sender_runs_) - offered;
   const Lsn from = writer_->end();
@@ -137,6 +142,7 @@ bool VaultRecorder::AwaitsRepair(const Outlook& outlook, Lsn until) const {
   if (!writer_) return false;
   // The plant may have forked since its last word.
   if (!TellsOfPrimary(outlook)) return !IsCutOff();
+  if (outlook.heard->beacon.plant->system_id != writer_->layout().system_id) return false;
   const LastPeriod last{TimeOfFirstFrame(writer_->period()).value_or(WallTime()), writer_->end()};
   return IsInRepair(outlook, sender_runs_, last, until, Now());
 }
@@ -164,6 +170,15 @@ Result<bool> VaultRecorder::Step(const Outlook& outlook, const vault::KeeperTime
     ahead_ = true;
   }
   return caught_up;
+}
+
+// At a fork, the plant's present history may end before the period does.
+bool VaultRecorder::IsBehind(const Outlook& outlook) const {
+  const RunSummary* log = outlook.heard ? outlook.catalog.Find(outlook.heard->beacon.run) : nullptr;
+  if (log == nullptr || log->held.empty()) return false;
+  if (!writer_ || log->facts.system_id != writer_->layout().system_id) return true;
+  const Lsn end = log->held.rbegin()->upper();
+  return end > writer_->end() || (end < writer_->end() && log->run != writer_->run() && !attached_);
 }
 
 bool VaultRecorder::is_of_database() const {
@@ -207,7 +222,7 @@ Result<bool> VaultRecorder::FollowPlant(const Outlook& outlook, const vault::Kee
 // A mirror that is halted at a fork does not tell of a gap in the new history.
 Result<> VaultRecorder::CheckForGap(const Outlook& outlook) {
   const RunSummary* log = outlook.heard ? outlook.catalog.Find(outlook.heard->beacon.run) : nullptr;
-  if (log == nullptr) return {};
+  if (log == nullptr || log->facts.system_id != writer_->layout().system_id) return {};
   const Intervals later = log->held - Interval(0, writer_->end());
   if (later.empty() || Holds(later, writer_->end())) return {};
   if (AwaitsRepair(outlook, later.begin()->lower()) || !GivesUp(outlook)) return {};
@@ -292,6 +307,18 @@ Result<bool> VaultRecorder::ExtendByAnyRun(const Outlook& outlook, const vault::
   return false;
 }
 
+// An end that stays unreadable is damaged.
+Result<std::unique_ptr<vault::WalWriter>> VaultRecorder::Resume(const vault::Period& period) {
+  auto writer = vault::WalWriter::Resume(period, {});
+  if (writer || writer.error().code != kVaultUnreadable) {
+    unreadable_since_.reset();
+    return writer;
+  }
+  if (!unreadable_since_) unreadable_since_ = Now();
+  if (stop_.stop_requested() || Now() - *unreadable_since_ < kPatienceWithReadErrors) return writer;
+  return nullptr;
+}
+
 Result<bool> VaultRecorder::Attach(const Outlook& outlook, const vault::KeeperTime& now) {
   const auto begin = [&](std::string_view why) -> Result<bool> {
     if (!replica_.admitting()) return false;
@@ -305,7 +332,7 @@ Result<bool> VaultRecorder::Attach(const Outlook& outlook, const vault::KeeperTi
   if (!writer_) {
     const std::vector<vault::Period> periods = TRY(vault::Period::List(store_));
     if (periods.empty()) return begin("the vault is new");
-    writer_ = TRY(vault::WalWriter::Resume(periods.back(), {}));
+    writer_ = TRY(Resume(periods.back()));
     if (!writer_ && TRY(periods.back().RemoveIfEmpty())) return true;
     if (!writer_) return begin("the end of the last one is damaged or missing");
   }
@@ -449,17 +476,20 @@ Result<> VaultRecorder::BeginPeriod(const std::optional<Beginning>& beginning, c
   attached_ = false;
   if (!beginning) return {};
   const auto& [context, start, first, of_the_branch, copy, is_patch] = *beginning;
-  placed_.insert(copy);
   beacon_.reset();
   refuted_.clear();
 
   TRY(Close(now));
   const Lsn last_end = writer_ ? writer_->end() : start;
   if (MayLackFork(*beginning, outlook)) TRY(writer_->period().WriteReceipt(vault::kFreeNumberReceipt));
-  const vault::Period period = TRY(vault::Period::Create(store_));
+  const Result<vault::Period> created = vault::Period::Create(store_);
+  if (!created) return Written(Fail(created.error()));
+  const vault::Period& period = *created;
   writer_ = std::make_unique<vault::WalWriter>(period, context, start, vault::WalWriter::Limits());
   TRY(Written(writer_->Add(first, now)));
   TRY(Written(writer_->Sync(now)));
+  placed_.insert(copy);
+  unreadable_since_.reset();
   attached_ = of_the_branch;
   missing_since_.reset();
   std::string text =

@@ -25,8 +25,12 @@ class VaultRecorder {
   const vault::WalWriter* writer() const { return attached_ || ahead_ ? writer_.get() : nullptr; }
   // Whether that period may have snapshots of this database.
   bool is_of_database() const;
+  // Whether the receivers hold WAL of the plant's present run that the vault has yet to reach.
+  bool IsBehind(const Outlook& outlook) const;
 
  private:
+  // As WalWriter::Resume().
+  Result<std::unique_ptr<vault::WalWriter>> Resume(const vault::Period& period);
   // Nothing until that can be told.
   Result<std::optional<bool>> ContinuesPeriod(const Outlook& outlook);
   // Returns whether there may be more to do at once.
@@ -68,7 +72,7 @@ class VaultRecorder {
   bool IsCutOff() const;
   // For WAL that could not be fetched: whether to stop waiting for it.
   bool GivesUp(const Outlook& outlook);
-  // Drops the writer if `outcome` is its failure.
+  // If `outcome` is a failure to write, it forgets all that it knew of the vault's files.
   Result<> Written(Result<> outcome);
 
   const MirrorConfig& config_;
@@ -83,7 +87,8 @@ class VaultRecorder {
   Lsn stored_tip_ = 0;            // A period was found to hold the database's WAL up to here.
   std::map<RunId, Lsn> refuted_;  // These runs do not continue the period from there.
   std::optional<Instant> missing_since_;
-  std::set<RunId> placed_;  // Copies that have a period, and so begin no other.
+  std::optional<Instant> unreadable_since_;  // The end of the last period.
+  std::set<RunId> placed_;                   // Copies that have a period, and so begin no other.
   SenderRuns sender_runs_;
   Instant heard_at_ = Now();
   std::optional<Beacon> beacon_;  // Whose WAL has not all been copied yet.

@@ -24,8 +24,7 @@ Result<vault::NewSnapshot> LoadParent(const vault::Period& period) {
     const Result<bool> proven = vault::IsProven(period, id);
     if (proven && !*proven) continue;
     auto snapshot = proven ? vault::Snapshot::Load(period, id) : Fail(proven.error());
-    if (snapshot || snapshot.error().code != kVaultDamaged)
-      return vault::NewSnapshot{id, TRY(std::move(snapshot))};
+    if (snapshot || !IsDamage(snapshot.error())) return vault::NewSnapshot{id, TRY(std::move(snapshot))};
   }
   return vault::NewSnapshot();
 }

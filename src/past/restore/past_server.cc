@@ -117,7 +117,11 @@ Result<> PastServer::AwaitRestored(const OnRestoreProgress& progress, const std:
   for (Spell at_stop; Sleep(kRound / 4, stop);) {
     const StandbyStatus status = standby_->Status();
     if (const auto failure = vault_failure()) return fail(*failure);
-    if (status.stuck) return fail(*status.stuck);
+    if (status.stuck) {
+      Error error = fail(*status.stuck).value();
+      if (!IsRestored(status) && status.stuck->code.empty()) error.code = kReplayFailed;
+      return Fail(error);
+    }
     if (status.starts > kMostStarts)
       return fail({"its server keeps restarting", "the warnings above say why"});
     std::string obstacles = Obstacles(status);

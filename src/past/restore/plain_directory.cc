@@ -173,7 +173,8 @@ class PlainWriter {
                    root_, out_);
     const ControlFile control = TRY(ReadControlFile(out_));
     if (control.in_recovery || control.unstarted_copy || control.redo < plan_.stop)
-      return Fail("PostgreSQL did not complete the recovery: " + (ran ? *ran : ran.error().message));
+      return Fail(Error{"PostgreSQL did not complete the recovery: " + (ran ? *ran : ran.error().message), "",
+                        kReplayFailed});
     TRY(RealDisk().Remove(out_ / "backup_label.old"));
     TRY(RealDisk().ReplaceFile(out_ / "postgresql.auto.conf", ""));
     static const std::regex line(R"re(superuser_in_hex = "((?:[0-9a-f]{2})+)")re");

@@ -62,12 +62,11 @@ class SharedServer {
       Put(doing_.Get(), report.text);
       Send(report);
     });
-    const PinnedMoment moment = OrGiveUp(
+    PinnedMoment moment = OrGiveUp(
         PinMoment(setup_.vault_directory, setup_.keys, RestoreTarget{order_.moment.at, order_.moment.period},
                   Trust::kProven, setup_.server, Doing("writing the database before a gap"), {}));
     OrGiveUp(NoteInLogbook(moment.plan));
-    const auto server =
-        OrGiveUp(PastServer::Restore(moment.plan, *moment.source, setup_.server, Doing("replaying WAL"), {}));
+    const auto server = OrGiveUp(moment.Serve(setup_.server, Doing("replaying WAL"), {}));
     reporter.reset();
     Serve(*server, OrGiveUp(ParseInventory(moment.plan.inventory)).version / 10000);
   }

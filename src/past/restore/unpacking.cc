@@ -1,6 +1,7 @@
 #include "past/restore/unpacking.h"
 
 #include "pagestore/control_file.h"
+#include "past/vault/vault.h"
 #include "standby/process/process.h"
 
 namespace pgdiode {
@@ -73,7 +74,9 @@ Result<std::unique_ptr<PassUnpacker>> ReplayUpToPatch(const Path& pgdata, Settin
   const Result<std::string> ran = RunProgram({postgres, "--single", "-D", pgdata, "template1"}, root, pgdata);
   const ControlFile control = TRY(ReadControlFile(pgdata));
   if (control.unstarted_copy || control.redo <= target.last_record)
-    return Fail("PostgreSQL did not replay the WAL before the patch: " + (ran ? *ran : ran.error().message));
+    return Fail(
+        Error{"PostgreSQL did not replay the WAL before the patch: " + (ran ? *ran : ran.error().message), "",
+              kReplayFailed});
   TRY(MoveTablespacesIn(pgdata));
   TRY(RealDisk().Remove(pgdata / "pg_wal"));
   return std::make_unique<PassUnpacker>(pgdata, control.has_checksums);

@@ -159,6 +159,18 @@ Result<std::optional<CommitScanner::Record>> NextCommit(PeriodWal& wal, const Wa
   return commit;
 }
 
+// A stretch is quiet until kDisorder before its last beacon.
+Result<std::optional<WallTime>> FirstBeaconAfter(PeriodWal& wal, uint32_t stretch, WallTime time) {
+  const std::optional<WalSummary> block = TRY(wal.FindBlock([&](const WalSummary& summary) {
+    const ClockStretch& last = summary.clocks.back();
+    return std::pair(last.number, last.quiet_until + kDisorder) > std::pair(stretch, time);
+  }));
+  if (!block) return std::nullopt;
+  const auto clock = std::ranges::find(block->clocks, stretch, &ClockStretch::number);
+  const bool has_one = clock != block->clocks.end() && clock->quiet_until + kDisorder > time;
+  return has_one ? std::optional(clock->quiet_until + kDisorder) : std::nullopt;
+}
+
 Result<std::vector<Cover>> FindCovers(const std::shared_ptr<PeriodWal>& wal, bool vouched, Trust trust,
                                       const std::vector<Cover>& earlier, Patches patches) {
   const Period& period = wal->period();
@@ -167,7 +179,7 @@ Result<std::vector<Cover>> FindCovers(const std::shared_ptr<PeriodWal>& wal, boo
   if (!wal->total() || (snapshots.empty() && earlier.empty())) return covers;
   const std::vector<ContextId> contexts = TRY(period.Contexts());
   const Result<WalContext> loaded = WalContext::LoadAny(period);
-  if (!loaded && loaded.error().code == kVaultDamaged) return covers;  // Other periods still count.
+  if (!loaded && IsDamage(loaded.error())) return covers;  // Other periods still count.
   const WalContext context = TRY(loaded);
   const WalLayout& layout = context.layout;
   Intervals usable = wal->held();

@@ -24,6 +24,8 @@ struct Cover {
     std::optional<SnapshotId> patch;
   };
   std::optional<Stem> stem;
+  // Not if it ends at a fork and adds no time worth naming. The next span then lists its positions.
+  bool listed = true;
 };
 
 // A gap can hide a fork. Only a patch's digests show that, once it is laid over the files.
@@ -42,6 +44,9 @@ void ForgetUndoneLeaps(std::vector<Cover>& covers);
 // after it.
 Result<std::optional<CommitScanner::Record>> NextCommit(PeriodWal& wal, const WalLayout& layout, Lsn floor,
                                                         Lsn from, Lsn end);
+
+// The plant's time in the first beacon that the period has noted after `time` in that ClockStretch.
+Result<std::optional<WallTime>> FirstBeaconAfter(PeriodWal& wal, uint32_t stretch, WallTime time);
 
 struct StopPoint {
   Lsn lsn = 0;           // The end of a record.

@@ -3,7 +3,7 @@
 #include <boost/range/adaptor/reversed.hpp>
 
 #include "past/vault/data_files.h"
-#include "past/vault/period_wal.h"
+#include "past/vault/earlier_histories.h"
 
 namespace pgdiode::vault {
 namespace {
@@ -49,6 +49,43 @@ Result<> TrimWal(const Period& period, Lsn start) {
     if (context.from < first_context.from) TRY(period.disk().Remove(period.PathOf(ContextName(context))));
   }
   return {};
+}
+
+// The snapshots of earlier periods from which the first moments of the periods from number `first` on are
+// restored.
+Result<std::set<SnapshotId>> Stems(const std::vector<Period>& periods, uint32_t first,
+                                   const std::set<DataId>& damaged) {
+  std::vector<Cover> covers;
+  for (const Period& period : periods) {
+    std::ranges::move(
+        TRY(FindCovers(TRY(PeriodWal::Open(period)), /*vouched=*/false, Trust::kProven, covers)),
+        std::back_inserter(covers));
+  }
+  std::set<SnapshotId> stems;
+  for (const Cover& cover : covers) {
+    for (const Cover* later = &cover; cover.span.period >= first && later->stem;
+         later = later->stem->cover.get()) {
+      if (later->stem->patch) stems.insert(*later->stem->patch);
+      const Period& period = later->stem->cover->wal->period();
+      const std::vector<SnapshotId> snapshots = TRY(period.Snapshots());
+      const auto stem = std::find_if(snapshots.rbegin(), snapshots.rend(), [&](const SnapshotId& id) {
+        return id.consistent_at <= later->stem->at && IsFit(period, damaged, id);
+      });
+      if (stem == snapshots.rend()) continue;
+      stems.insert(*stem);
+      break;
+    }
+  }
+  return stems;
+}
+
+// Later periods still need to know which times are not theirs.
+Result<> RemovePeriod(const Period& period, const Period& next) {
+  std::vector<PeriodEndTimes> ends = TRY(period.EarlierEnds());
+  if (const std::optional<PeriodEndTimes> end = EndOf(*TRY(PeriodWal::Open(period)))) ends.push_back(*end);
+  for (const PeriodEndTimes& end : ends) TRY(next.WriteReceipt(EarlierEndName(end)));
+  TRY(RemoveReceipt(next, kEarlierPeriodReceipt));
+  return period.disk().Remove(period.store().directory / period.name());
 }
 
 }  // namespace
@@ -171,6 +208,18 @@ Result<> Expiry::Run(Duration since, const std::set<DataId>& damaged) {
   readable_ = {};
   for (const Period& period : periods) TRY(Count(period, censuses_[period.name()]));
   const size_t may_be_old = TRY(CountPeriodsThatMayBeOld(periods, since));
+  // The window needs no stem of a period that has an old and fit snapshot, or of any before that.
+  size_t young = may_be_old;
+  for (; young > 0; --young) {
+    const Period& period = periods[young - 1];
+    const auto is_fit = [&](const SnapshotId& id) { return IsFit(period, damaged, id); };
+    const std::vector<SnapshotId> old = OldSnapshots(censuses_[period.name()].ages, since);
+    if (std::any_of(old.rbegin(), old.rend(), is_fit)) break;
+  }
+  std::set<SnapshotId> stems;
+  if (periods.size() > 1 && young < periods.size())
+    stems = TRY(Stems(periods, periods[young].number(), damaged));
+  size_t next = periods.size();  // The first later period that stays.
   bool later_old = false;
   bool later_snapshot = false;
   bool later_copy = false;
@@ -182,8 +231,10 @@ Result<> Expiry::Run(Duration since, const std::set<DataId>& damaged) {
     const bool whole = later_old && later_snapshot &&
                        (later_copy || std::ranges::none_of(census.All(), &SnapshotId::signed_copy));
     const bool has_old = !OldSnapshots(census.ages, limit).empty();
-    TRY(Trim(period, whole ? census.All() : ExpiredSnapshots(census.ages, census.damaged, limit, is_fit),
-             census));
+    std::vector<SnapshotId> expired =
+        whole ? census.All() : ExpiredSnapshots(census.ages, census.damaged, limit, is_fit);
+    std::erase_if(expired, [&](const SnapshotId& id) { return stems.contains(id); });
+    TRY(Trim(period, expired, census));
     later_old |= has_old;
     for (const auto& [id, age] : boost::adaptors::reverse(census.ages)) {
       later_snapshot = later_snapshot || is_fit(id);
@@ -193,13 +244,17 @@ Result<> Expiry::Run(Duration since, const std::set<DataId>& damaged) {
 
     // Until a snapshot is old, earlier WAL stays for a signed copy that may yet be stored.
     const std::vector<SnapshotId> left = census.All();
-    if (whole && left.empty()) {
-      TRY(RemoveReceipt(periods[i + 1], kEarlierPeriodReceipt));
-      TRY(period.disk().Remove(store_.directory / period.name()));
+    const bool leads_to_stem = !stems.empty() && stems.begin()->period <= period.number();
+    if (whole && left.empty() && !leads_to_stem) {
+      TRY(RemovePeriod(period, periods[next]));
       censuses_.erase(period.name());
-    } else if (!left.empty() && has_old) {
+      continue;
+    }
+    next = i;
+    // A stem needs the WAL of the periods that it leads through.
+    if (!left.empty() && has_old && (stems.empty() || stems.begin()->period >= period.number())) {
       const Result<> trimmed = TrimWal(period, std::ranges::min(left, {}, &SnapshotId::start).start);
-      if (!trimmed && trimmed.error().code != kVaultDamaged) return trimmed;
+      if (!trimmed && !IsDamage(trimmed.error())) return trimmed;
     }
   }
   return {};

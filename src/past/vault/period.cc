@@ -75,6 +75,11 @@ std::string ReceiptName(const SnapshotId& id) { return "receipts" / Path(Snapsho
 
 std::string WalReceiptName(uint32_t number) { return fmt::format("receipts/{:010}", number); }
 
+std::string EarlierEndName(const PeriodEndTimes& end) {
+  return fmt::format("receipts/{:016x}-{:016x}.ended", end.latest.time_since_epoch() / 1us,
+                     end.last_commit.time_since_epoch() / 1us);
+}
+
 std::string DoubtName(const SnapshotId& id) { return "doubts" / Path(SnapshotName(id)).filename(); }
 
 std::string DataName(DataId id) { return fmt::format("data/{:016x}.data", id); }
@@ -137,6 +142,17 @@ Result<std::vector<uint32_t>> Period::WalFiles(uint32_t volume) const {
 Result<std::vector<uint32_t>> Period::WalReceipts() const {
   const auto parse = [](std::string_view name) { return static_cast<uint32_t>(TakeNumber(name, 10)); };
   return ListIds(*this, "receipts", parse, WalReceiptName);
+}
+
+Result<std::vector<PeriodEndTimes>> Period::EarlierEnds() const {
+  const auto parse = [](std::string_view name) {
+    // A larger number would overflow, and is no name of ours.
+    const auto time = [&] {
+      return WallTime(static_cast<int64_t>(TakeNumber(name) % (uint64_t{1} << 52)) * 1us);
+    };
+    return PeriodEndTimes{time(), time()};
+  };
+  return ListIds(*this, "receipts", parse, EarlierEndName);
 }
 
 Result<std::vector<ContextId>> Period::Contexts() const {

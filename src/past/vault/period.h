@@ -29,6 +29,12 @@ struct ContextId {
   bool operator==(const ContextId&) const = default;
 };
 
+// How far a period reaches by the plant's clock.
+struct PeriodEndTimes {
+  WallTime latest;
+  WallTime last_commit;  // The epoch if it has none.
+};
+
 // WAL files are numbered from 0, and each volume of so many has a directory and a catalogue.
 inline constexpr uint32_t kFilesPerVolume = 1000;
 // Ends the name of a file that is being written. Only a WAL file is ever read under such a name.
@@ -51,6 +57,8 @@ std::string WalReceiptName(uint32_t number);
 // Empty files that show the loss of a period at either end of a vault. Expiry removes the first.
 inline constexpr const char* kEarlierPeriodReceipt = "receipts/earlier-period";
 inline constexpr const char* kLaterPeriodReceipt = "receipts/later-period";
+// An empty file that says where an earlier period ended, once that has expired. See earlier_histories.h.
+std::string EarlierEndName(const PeriodEndTimes& end);
 // While this file exists, the snapshot may hold a wrong page. See doubts.h.
 std::string DoubtName(const SnapshotId& id);
 std::string DataName(DataId id);
@@ -83,6 +91,7 @@ class Period {
   Result<std::vector<uint32_t>> Volumes() const;
   Result<std::vector<uint32_t>> WalFiles(uint32_t volume) const;  // Finished or not.
   Result<std::vector<uint32_t>> WalReceipts() const;
+  Result<std::vector<PeriodEndTimes>> EarlierEnds() const;
   Result<std::vector<ContextId>> Contexts() const;
   Result<std::vector<SnapshotId>> Snapshots() const;  // Without patches.
   Result<std::vector<SnapshotId>> SnapshotsAndPatches() const;

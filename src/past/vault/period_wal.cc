@@ -26,7 +26,7 @@ Result<WalEntries> SurveyFiles(const Period& period, uint32_t volume) {
   WalEntries files;
   for (const uint32_t number : TRY(period.WalFiles(volume))) {
     auto file = WalFile::Open(period, number);
-    if (!file && file.error().code == kVaultDamaged) continue;
+    if (!file && IsDamage(file.error())) continue;
     if (const auto opened = TRY(std::move(file))) files.push_back({number, opened->summary()});
   }
   return files;
@@ -97,6 +97,15 @@ WallTime PeriodWal::LatestCommitNear(Lsn lsn, uint32_t stretch) const {
   if (const Part* part = FirstThat(parts_, Beyond(lsn - 1))) {
     for (const ClockStretch& clock : part->summary.clocks) {
       if (clock.number == stretch) return clock.latest_commit;
+    }
+  }
+  return WallTime::max();
+}
+
+WallTime PeriodWal::LatestTimeNear(WallTime time, uint32_t stretch) const {
+  for (const Part& part : parts_) {
+    for (const ClockStretch& clock : part.summary.clocks) {
+      if (clock.number == stretch && clock.latest() > time) return clock.latest();
     }
   }
   return WallTime::max();

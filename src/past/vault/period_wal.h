@@ -29,6 +29,8 @@ class PeriodWal {
   WalSummary KnownAt(Lsn end) const;
   // Without reading a file: a time after all the commits of that ClockStretch up to `lsn`.
   WallTime LatestCommitNear(Lsn lsn, uint32_t stretch) const;
+  // Likewise, the latest time in the first file that reaches beyond `time`.
+  WallTime LatestTimeNear(WallTime time, uint32_t stretch) const;
 
   // Whether the period is proven to have the WAL that `run` has before `end`.
   Result<bool> SharesHistory(RunId run, Lsn end);

@@ -30,6 +30,14 @@ Secret FileKey(const Secret& seal, const Period& period, const std::string& name
   return seal.Derive(version == 1 ? info : fmt::format("{} {}", info, version), salt);
 }
 
+template <typename T>
+Result<T> OrUnreadable(Result<T> outcome) {
+  if (outcome) return outcome;
+  return Fail(Error{outcome.error().message,
+                    "check the disk and that file's owner, or put the file back from a copy of the vault",
+                    kVaultUnreadable});
+}
+
 // The method, and then the content.
 Bytes Compress(ByteView content, Compression compression) {
   Bytes packed{static_cast<uint8_t>(compression)};
@@ -133,9 +141,9 @@ Result<SealedReader> SealedReader::Open(const Period& period, const std::string&
   const Path path = period.PathOf(stored);
   const auto opened = period.disk().Open(path, Disk::Mode::kRead);
   if (!opened && !period.disk().Exists(path)) return period.Damaged(stored, "is missing");
-  const std::shared_ptr<File> file = TRY(opened);
+  const std::shared_ptr<File> file = TRY(OrUnreadable(opened));
   Bytes header(kFirstBlock);
-  TRY(file->Read(0, header));
+  TRY(OrUnreadable(file->Read(0, header)));
   ByteReader in(header);
   const std::string_view magic = AsText(in.Raw(kMagic.size()));
   const uint8_t version = in.U8();
@@ -153,13 +161,13 @@ Result<SealedReader> SealedReader::Open(const Period& period, const std::string&
     return Fail(fmt::format("{} is sealed with a key that the key file lacks", path.string()),
                 "use the latest key file of the historian whose vault this is");
   }
-  return SealedReader(period, stored, FileKey(*seal, period, name, version, salt), file, TRY(file->Size()),
-                      version);
+  return SealedReader(period, stored, FileKey(*seal, period, name, version, salt), file,
+                      TRY(OrUnreadable(file->Size())), version);
 }
 
 Result<uint32_t> SealedReader::ReadNumber(uint64_t offset) const {
   std::array<uint8_t, kNumberBytes> bytes{};
-  TRY(file_->Read(offset, bytes));
+  TRY(OrUnreadable(file_->Read(offset, bytes)));
   return ByteReader(bytes).U32();
 }
 
@@ -173,7 +181,7 @@ Result<SealedReader::Block> SealedReader::Unseal(uint32_t offset, bool trailer) 
   const bool fits = trailer ? next + kNumberBytes == size_ : next <= size_;
   if (size <= Aead::kTagSize || !fits || next > UINT32_MAX) return damaged();
   Bytes sealed(size);
-  TRY(file_->Read(offset + kNumberBytes, sealed));
+  TRY(OrUnreadable(file_->Read(offset + kNumberBytes, sealed)));
   Bytes plain(size - Aead::kTagSize);
   if (!Aead(key_).Open(offset, Bytes{trailer}, sealed, plain)) return damaged();
   std::optional<Bytes> content = Decompress(plain);

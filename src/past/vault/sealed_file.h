@@ -46,7 +46,8 @@ class SealedWriter {
   bool name_synced_ = false;
 };
 
-// Whatever is missing, or is not as it was written, fails with kVaultDamaged. Thread-safe.
+// Whatever is missing, or is not as it was written, fails with kVaultDamaged. An error of the disk is
+// kVaultUnreadable. Thread-safe.
 class SealedReader {
  public:
   static Result<SealedReader> Open(const Period& period, const std::string& name, const char* suffix = "");

@@ -3,7 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/units.h"
-#include "pgformat/inventory.h"
+#include "pgformat/inventory_changes.h"
 
 namespace pgdiode::vault {
 namespace {
@@ -22,29 +22,55 @@ Result<std::shared_ptr<const Frame>> NextFrameWithInventory(PeriodWal& wal, Lsn 
   return nullptr;
 }
 
-// A sender of another release may list other settings, which is no change.
-std::vector<std::string> ChangedSettings(const Inventory& before, const Inventory& after) {
-  std::vector<std::string> names;
-  for (const auto& [name, value] : after.settings) {
-    if (before.settings.contains(name) && before.settings.at(name) != value) names.push_back(name);
-  }
-  return names;
+// A frame's time is by the sender's clock, and a moment's by the primary's. The two may differ by any amount,
+// so they must never be compared.
+struct SendersClock {};
+using SendersTime = std::chrono::time_point<SendersClock, WallTime::duration>;
+
+SendersTime CutAt(const Frame& frame) { return SendersTime(frame.header().time.time_since_epoch()); }
+
+// By the primary's clock, a time by which the sender had made the inventory that `frame` carries, if the
+// inventory does not give one. The first later beacon does.
+Result<WallTime> LookedBy(const Cover& cover, const Frame& frame) {
+  const ClockStretch clock = TRY(cover.wal->BlockHolding(frame.header().end - 1)).clocks.back();
+  if (clock.number < cover.clock.number) return WallTime();
+  return TRY(FirstBeaconAfter(*cover.wal, clock.number, clock.quiet_until + kDisorder))
+      .value_or(cover.span.to + 1us);
+}
+
+// Whether the sender is not known to have looked after `time`, in WAL that ends with that clock. Each beacon
+// that extends `quiet_until` also says that the settings had not changed by then. WAL that comes late has no
+// beacons.
+bool FollowsLastLook(const ClockStretch& clock, WallTime time) {
+  return time > clock.quiet_until + kDisorder && time >= clock.latest() - kLongestWaitForLook;
 }
 
 // Each start of the sender begins a run. It may have taken several to ship the WAL of one absence.
-Result<std::optional<SettingsGap>> FindAbsence(PeriodWal& wal, const std::vector<ContextId>& contexts,
+Result<std::optional<SettingsGap>> FindAbsence(const Cover& cover, const std::vector<ContextId>& contexts,
                                                Lsn reach, WallTime time) {
+  PeriodWal& wal = *cover.wal;
   for (size_t i = contexts.size(); i-- > 1;) {
-    if (contexts[i].from >= reach || contexts[i].run == contexts[i - 1].run) continue;
-    const auto frame = TRY(NextFrameWithInventory(wal, contexts[i].from));
-    if (frame && frame->header().time <= time) break;
+    const Lsn from = contexts[i].from;
+    if (contexts[i].run == contexts[i - 1].run) continue;
+    // An absence begins at the last look, which can precede the last WAL of that run.
+    const bool precedes = from >= reach;
+    if (precedes) {
+      const Result<WalSummary> last = wal.BlockHolding(from - 1);
+      if (!last || last->clocks.back().number != cover.clock.number ||
+          !FollowsLastLook(last->clocks.back(), time))
+        continue;
+    }
+    const auto frame = TRY(NextFrameWithInventory(wal, from));
     const Result<Inventory> before =
         ParseInventory(TRY(WalContext::Load(wal.period(), contexts[i - 1])).inventory);
-    if (!before) continue;  // A restore that needs it fails.
+    if (!before || (!frame && precedes)) continue;  // A restore that needs the former fails.
     if (!frame) return SettingsGap();
-    const Result<Inventory> after = ParseInventory(TRY(frame->Notes()).inventory);
-    SettingsGap gap{ChangedSettings(*before, after.value_or(*before)), frame->header().time};
-    if (!gap.changed.empty()) return gap;
+    const Inventory after = ParseInventory(TRY(frame->Notes()).inventory).value_or(*before);
+    const WallTime looked_by = after.settings_changed_by != 0 ? WallTime(after.settings_changed_by * 1us)
+                                                              : TRY(LookedBy(cover, *frame));
+    if (looked_by <= time && !precedes) break;
+    SettingsGap gap{ChangesOutsideWal(*before, after), looked_by};
+    if (!gap.changed.empty() && time < looked_by) return gap;
   }
   return std::nullopt;
 }
@@ -53,7 +79,8 @@ Result<std::optional<SettingsGap>> FindAbsence(PeriodWal& wal, const std::vector
 struct Change {
   Lsn from = 0;
   SettingsGap gap;
-  WallTime after;  // The last look that found the old values. The epoch if the sender does not say.
+  WallTime after;      // The last look that found the old values. The epoch if the sender does not say.
+  SendersTime cut_at;  // Of the frame that tells of it.
 };
 
 // Those within the cover's stretch of the clock, in order.
@@ -69,12 +96,17 @@ Result<std::vector<Change>> FindChanges(const Cover& cover, const std::vector<Co
     const Result<Inventory> before = ParseInventory(std::exchange(last, text));
     const Result<Inventory> after = ParseInventory(text);
     if (!before || !after || contexts[i].run != contexts[i - 1].run) continue;
-    Change change{contexts[i].from, {ChangedSettings(*before, *after)}};
+    Change change{contexts[i].from, {ChangesOutsideWal(*before, *after)}};
     if (change.gap.changed.empty() || !Holds(wal.held(), change.from)) continue;
-    change.gap.until = TRY(wal.FrameHolding(change.from))->header().time;
+    const auto frame = TRY(wal.FrameHolding(change.from));
+    change.cut_at = CutAt(*frame);
     if (after->settings_changed_by != 0 && after->settings_changed_by != before->settings_changed_by) {
-      change.after = WallTime(after->settings_changed_after * 1us);
+      // FindAbsence() has dealt with a change that a sender's first look has found.
+      change.after = after->settings_changed_after != 0 ? WallTime(after->settings_changed_after * 1us)
+                                                        : WallTime::max();
       change.gap.until = WallTime(after->settings_changed_by * 1us);
+    } else {
+      change.gap.until = TRY(LookedBy(cover, *frame));
     }
     changes.push_back(std::move(change));
   }
@@ -93,23 +125,24 @@ std::string SettingsGap::Text() const {
 Result<SettingsOfMoment> FindSettings(const Cover& cover, Lsn reach, WallTime time) {
   PeriodWal& wal = *cover.wal;
   const std::vector<ContextId> contexts = TRY(wal.period().Contexts());
-  SettingsOfMoment settings{std::min(reach, cover.span.to_lsn), TRY(FindAbsence(wal, contexts, reach, time))};
+  SettingsOfMoment settings{std::min(reach, cover.span.to_lsn),
+                            TRY(FindAbsence(cover, contexts, reach, time))};
   if (settings.gap) return settings;
-  const WallTime cut = TRY(wal.FrameHolding(settings.at - 1))->header().time;
+  const SendersTime cut = CutAt(*TRY(wal.FrameHolding(settings.at - 1)));
   for (const Change& change : TRY(FindChanges(cover, contexts))) {
     if (change.from + 1 < reach && time >= change.gap.until) continue;
-    if (change.after == WallTime() ? cut > change.gap.until - kLongestLook : time > change.after)
+    if (change.after == WallTime() ? cut > change.cut_at - kLongestLook : time > change.after)
       return SettingsOfMoment{settings.at, change.gap};
     settings.at = std::min(settings.at, change.from);
   }
   return settings;
 }
 
-// Each beacon that extends `quiet_until` also says that the settings had not changed by then.
-bool AwaitsLook(const Cover& cover, WallTime time, WallTime now) {
-  if (time <= cover.clock.quiet_until + kDisorder || time < cover.span.to - kLongestWaitForLook) return false;
-  const auto last = cover.wal->FrameHolding(cover.span.to_lsn - 1);
-  return last && abs(now - (*last)->header().time) < kLongestLook;
+bool AwaitsLook(const Cover& cover, WallTime time) {
+  if (!FollowsLastLook(cover.clock, time)) return false;
+  // Without an inventory, no restore has settings at all.
+  const Result<WalContext> context = cover.wal->ContextAt(cover.span.to_lsn - 1);
+  return context && ParseInventory(context->inventory).has_value();
 }
 
 RestoreRefusal RefuseUnknownSettings(WallTime time, Lsn stop, const SettingsGap& gap) {

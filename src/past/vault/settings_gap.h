@@ -8,7 +8,7 @@ namespace pgdiode::vault {
 
 struct SettingsGap {
   std::vector<std::string> changed;  // Their names. None if the sender has yet to give its next look.
-  WallTime until;                    // When the sender first gave their new values.
+  WallTime until;                    // By the primary's clock, the sender had found their new values by then.
 
   std::string Text() const;
 };
@@ -20,9 +20,8 @@ struct SettingsOfMoment {
 
 // For the moment `time`, which lies in the WAL before `reach`.
 Result<SettingsOfMoment> FindSettings(const Cover& cover, Lsn reach, WallTime time);
-// Whether the sender's next look after `time` is not in the vault, and can be expected soon. For the vault's
-// last cover.
-bool AwaitsLook(const Cover& cover, WallTime time, WallTime now);
+// Whether the sender's next look after `time` is not in the vault. For the vault's last cover.
+bool AwaitsLook(const Cover& cover, WallTime time);
 RestoreRefusal RefuseUnknownSettings(WallTime time, Lsn stop, const SettingsGap& gap);
 
 }  // namespace pgdiode::vault

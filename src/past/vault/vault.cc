@@ -6,6 +6,7 @@
 
 #include "past/vault/choice.h"
 #include "past/vault/data_files.h"
+#include "past/vault/earlier_histories.h"
 #include "past/vault/settings_gap.h"
 #include "past/vault/signed_history.h"
 
@@ -61,12 +62,13 @@ class PinnedSource final : public RestoreSource {
 
 // The last one before `stop` that is whole and trusted. An earlier one only takes longer to replay. Nothing
 // if the cover's stem must serve.
-Result<std::optional<SnapshotId>> ChooseSnapshot(const Cover& cover, Lsn stop, Trust trust) {
+Result<std::optional<SnapshotId>> ChooseSnapshot(const Cover& cover, Lsn stop, Trust trust,
+                                                 const std::set<SnapshotId>& failed) {
   const Period& period = cover.wal->period();
   const std::vector<SnapshotId> snapshots = TRY(period.Snapshots());
   std::optional<Error> damage;
   for (const SnapshotId& id : boost::adaptors::reverse(snapshots)) {
-    if (id.consistent_at > stop || id.start < cover.wal_from) continue;
+    if (id.consistent_at > stop || id.start < cover.wal_from || failed.contains(id)) continue;
     const Result<bool> trusted = trust == Trust::kAny ? true : IsProven(period, id);
     if (trusted && !*trusted) continue;
     const Result<> present = trusted ? CheckPresent(period, id) : Fail(trusted.error());
@@ -82,13 +84,14 @@ Result<std::optional<SnapshotId>> ChooseSnapshot(const Cover& cover, Lsn stop, T
 
 // The plant's settings change without a commit, so they are taken from `settings_at`, which may be later.
 // NOLINTNEXTLINE(misc-no-recursion): once for each earlier period
-Result<RestorePlan> MakePlan(const Cover& cover, Lsn stop, Lsn settings_at, WallTime time, Trust trust) {
+Result<RestorePlan> MakePlan(const Cover& cover, Lsn stop, Lsn settings_at, WallTime time, Trust trust,
+                             const std::set<SnapshotId>& failed = {}) {
   const Period& period = cover.wal->period();
-  std::optional<SnapshotId> snapshot = TRY(ChooseSnapshot(cover, stop, trust));
+  std::optional<SnapshotId> snapshot = TRY(ChooseSnapshot(cover, stop, trust, failed));
   RestorePlan plan;
   if (!snapshot) {
     const auto& [earlier, at, patch] = *cover.stem;
-    plan = TRY(MakePlan(*earlier, at, at, time, trust));
+    plan = TRY(MakePlan(*earlier, at, at, time, trust, failed));
     if (patch) plan = {.proven = plan.proven, .basis = std::make_shared<const RestorePlan>(plan)};
     snapshot = patch;
   }
@@ -121,8 +124,13 @@ Result<RestorePlan> MakePlan(const Cover& cover, Lsn stop, Lsn settings_at, Wall
 // A leap forward of the plant's clock does not end a span.
 std::vector<VaultSpan> SpansOf(const std::vector<Cover>& covers) {
   std::vector<VaultSpan> spans;
+  std::optional<VaultSpan> unlisted;
   for (const Cover& cover : covers) {
-    const VaultSpan& next = cover.span;
+    VaultSpan next = cover.span;
+    if (unlisted && unlisted->period == next.period && unlisted->to_lsn == next.from_lsn)
+      next.from_lsn = unlisted->from_lsn;
+    unlisted = cover.listed ? std::nullopt : std::optional(next);
+    if (unlisted) continue;
     if (spans.empty() || spans.back().period != next.period || spans.back().to + 1us != next.from)
       spans.push_back(next);
     spans.back().to = next.to;
@@ -150,6 +158,17 @@ class OpenVault final : public Vault {
   Result<RestoreAnswer> Find(const RestoreTarget& target) override {
     if (target.period != 0) TRY(WalOf(target.period));
     return std::visit([&](auto at) { return Resolve(at, target.period); }, target.at);
+  }
+
+  Result<RestorePlan> PlanWithout(const RestorePlan& plan, const std::set<SnapshotId>& failed) override {
+    const std::vector<Cover> covers = Within(covers_, plan.periods.rbegin()->second);
+    const auto cover = std::ranges::find_if(covers, [&](const Cover& each) {
+      return each.consistent_at <= plan.stop && plan.stop <= each.span.to_lsn;
+    });
+    if (cover == covers.end()) return Fail("the vault has no such moment");
+    RestorePlan other = TRY(MakePlan(*cover, plan.stop, plan.stop, plan.time, trust_, failed));
+    other.inventory = plan.inventory;
+    return other;
   }
 
   Result<std::unique_ptr<RestoreSource>> Pin(const RestorePlan& plan) override {
@@ -182,7 +201,7 @@ class OpenVault final : public Vault {
       std::ranges::move(TRY(FindCovers(wal, vouched, trust, covers, patches)), std::back_inserter(covers));
     }
     ForgetUndoneLeaps(covers);
-    return covers;
+    return WithoutTimesOfOtherHistories(std::move(covers), periods_);
   }
 
   static std::vector<Cover> Within(std::vector<Cover> covers, uint32_t period) {
@@ -264,7 +283,7 @@ class OpenVault final : public Vault {
     }
     if constexpr (std::is_same_v<At, WallTime>) {
       const bool is_last = cover.wal == periods_.back() && cover.clock.number == covers_.back().clock.number;
-      if (!settings.gap && is_last && AwaitsLook(cover, at, WallNow())) settings.gap.emplace();
+      if (!settings.gap && is_last && AwaitsLook(cover, at)) settings.gap.emplace();
       if (settings.gap) return RefuseUnknownSettings(at, stop.lsn, *settings.gap);
     }
     if (settings.gap) spdlog::warn("{}, so this restore may have the wrong values", settings.gap->Text());

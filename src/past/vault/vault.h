@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <variant>
 
 #include "base/crypto/key_ring.h"
@@ -15,6 +16,15 @@ namespace pgdiode {
 
 // An Error::code. The message names the file, and nothing of the damaged part has been returned.
 inline constexpr const char* kVaultDamaged = "vault damaged";
+// The same if the disk gives an error for the file, which may pass.
+inline constexpr const char* kVaultUnreadable = "vault unreadable";
+// Either costs only the moments that need that file.
+inline bool IsDamage(const Error& error) {
+  return error.code == kVaultDamaged || error.code == kVaultUnreadable;
+}
+
+// An Error::code: PostgreSQL could not replay the WAL over a snapshot. An earlier snapshot may do.
+inline constexpr const char* kReplayFailed = "replay failed";
 
 struct VaultKeys {
   Verifier verifier;
@@ -117,6 +127,8 @@ class Vault {
   // The same, with the moments that need a patch which may not fit.
   virtual Result<std::vector<VaultSpan>> SpansIfPatchesFit() = 0;
   virtual Result<RestoreAnswer> Find(const RestoreTarget& target) = 0;
+  // The same moment from the last snapshot before it that is not one of those. Fails if there is none.
+  virtual Result<RestorePlan> PlanWithout(const RestorePlan& plan, const std::set<SnapshotId>& failed) = 0;
   // Fails if the snapshot has expired since. The result may outlive this object. For a patch it has no files.
   virtual Result<std::unique_ptr<RestoreSource>> Pin(const RestorePlan& plan) = 0;
   // Gives the patch's content in order, with its signatures checked.

@@ -1,8 +1,9 @@
 // From a time or a position to a plan, or to a refusal.
 #include <gmock/gmock.h>
 
-#include "past/vault/settings_gap.h"
+#include "past/vault/expiry.h"
 #include "pgformat/inventory.h"
+#include "tests/fakes/failing_disk.h"
 #include "tests/fakes/memory_disk.h"
 #include "tests/fixtures/vault_fixture.h"
 
@@ -57,7 +58,8 @@ class VaultTest : public testing::Test {
     return refusal;
   }
 
-  MemoryDisk disk_;
+  MemoryDisk memory_;
+  FailingDisk disk_{memory_};
   Store store_ = TestStore(disk_);
   TestPlant plant_;
   std::unique_ptr<WalWriter> writer_ = plant_.Begin(store_, plant_.wal.begin());
@@ -188,6 +190,108 @@ TEST_F(VaultTest, BothSidesOfAForkAreKeptApartByTimeAndByPeriod) {
   EXPECT_GT(Plan({shared, 2}).time, kNoon + 50s);
 }
 
+// The plant commits until 12:00:50, and is restored to its commit of 12:00:20. It commits again from
+// 12:01:51.
+class RestoredPlantTest : public VaultTest {
+ protected:
+  RestoredPlantTest() {
+    Work(40);
+    EXPECT_TRUE(writer_->Close(plant_.keeper));
+    Fork(20);
+    plant_.Pass(1min);
+  }
+  void BeginAt(Lsn start) {
+    writer_ = plant_.Begin(store_, start, plant_.wal.end());
+    ASSERT_TRUE(plant_.Record(*writer_));
+    plant_.SendCopy(writer_->period()).value();
+  }
+};
+
+TEST_F(RestoredPlantTest, ItsDowntimeIsInNoPeriod) {
+  plant_.Work(5);
+  BeginAt(plant_.wal.begin());
+  EXPECT_EQ(Plan({kNoon + 50s}).periods.rbegin()->second, 1);
+  const RestoreRefusal refusal = Refusal({kNoon + 80s}, RestoreRefusal::kInGap);
+  EXPECT_EQ(refusal.before, kNoon + 50s);
+  EXPECT_EQ(refusal.after, kNoon + 111s);
+  Refusal({kNoon + 30s, 2}, RestoreRefusal::kInGap);
+  EXPECT_EQ(Open()->Spans()->size(), 2);
+  EXPECT_EQ(Plan({kNoon + 111s}).stop, plant_.StopAfter(20));
+  EXPECT_EQ(Plan({plant_.StopAfter(19), 2}).time, kNoon + 20s);
+}
+
+TEST_F(RestoredPlantTest, IfItStaysIdleItsTimesBeginWithItsFirstBeacon) {
+  BeginAt(plant_.commits.back().after);
+  Idle(0s);
+  Idle(10s);
+  EXPECT_EQ(Refusal({kNoon + 80s}, RestoreRefusal::kInGap).after, kNoon + 110s);
+  EXPECT_EQ(Plan({kNoon + 115s}).stop, plant_.StopAfter(19));
+}
+
+TEST_F(RestoredPlantTest, TheAbandonedTimesStayRefusedOnceTheirPeriodHasExpired) {
+  BeginAt(plant_.commits.back().after);
+  Work(5);
+  ASSERT_TRUE(Expiry(store_).Run(plant_.keeper.age));
+  ASSERT_EQ(Period::List(store_)->size(), 1);
+  for (const Duration time : {30s, 80s})
+    EXPECT_TRUE(std::holds_alternative<RestoreRefusal>(Open()->Find({kNoon + time}).value()));
+  EXPECT_EQ(Plan({kNoon + 111s}).stop, plant_.StopAfter(20));
+}
+
+TEST_F(VaultTest, ExpiryKeepsTheSnapshotFromWhichTheMomentsAfterAForkAreRestored) {
+  Work(40);
+  plant_.SendCopy(writer_->period()).value();
+  Work(100);
+  ASSERT_TRUE(writer_->Close(plant_.keeper));
+  const Duration since = plant_.keeper.age;
+  Fork(20);
+  plant_.Work(30);
+  writer_ = plant_.Begin(store_, plant_.wal.begin(), plant_.wal.end());
+  Work(1);
+  plant_.SendCopy(writer_->period()).value();
+  Expiry expiry(store_);
+  ASSERT_TRUE(expiry.Run(since));
+  for (const size_t commit : {20, 35, 49})
+    EXPECT_TRUE(plant_.Check(*Open(), Plan({plant_.commits[commit].time}))) << commit;
+  ASSERT_TRUE(expiry.Run(plant_.keeper.age));
+  EXPECT_EQ(Period::List(store_)->size(), 1);
+}
+
+TEST_F(VaultTest, AFileThatCannotBeReadCostsOnlyTheMomentsThatNeedIt) {
+  Work(200);
+  TakeSnapshot();
+  Work(10);
+  ASSERT_TRUE(writer_->Close(plant_.keeper));
+  const Period period = writer_->period();
+  Path bad = period.PathOf(WalName(1));
+  disk_.fails = [&](FailingDisk::Call call, const Path& path) {
+    return call == FailingDisk::Call::kRead && path == bad;
+  };
+  EXPECT_TRUE(plant_.Check(*Open(), Plan({kNoon + 215s})));
+  EXPECT_THAT(Refusal({kNoon + 100s}, RestoreRefusal::kInGap).error.hint, HasSubstr(bad.string()));
+  EXPECT_TRUE(PeriodAge(period) && Expiry(store_).Run(0s));
+  EXPECT_EQ(WalWriter::Resume(period, kSmallFiles).value()->end(), plant_.wal.end());
+
+  // An error that may pass is no reason to write elsewhere than at the end.
+  bad = period.PathOf(WalName(period.WalFiles(0)->back()));
+  EXPECT_EQ(WalWriter::Resume(period, kSmallFiles).error().code, kVaultUnreadable);
+}
+
+TEST_F(VaultTest, AMomentCanBePlannedFromEachEarlierSnapshot) {
+  Work(10);
+  const SnapshotId second = TakeSnapshot();
+  Work(10);
+  const SnapshotId third = TakeSnapshot();
+  Work(10);
+  const auto vault = Open();
+  const RestorePlan plan = Plan({kNoon + 35s});
+  const RestorePlan earlier = vault->PlanWithout(plan, {third}).value();
+  EXPECT_EQ(std::pair(earlier.snapshot, earlier.stop), std::pair(second, plan.stop));
+  const RestorePlan earliest = vault->PlanWithout(plan, {second, third}).value();
+  EXPECT_TRUE(earliest.snapshot.signed_copy && plant_.Check(*vault, earliest));
+  EXPECT_FALSE(vault->PlanWithout(plan, {earliest.snapshot, second, third}));
+}
+
 TEST_F(VaultTest, WhereTwoHistoriesRanAtOnceTheOneThatWasServedCounts) {
   Work(40);
   Fork(20);
@@ -245,7 +349,9 @@ class SettingsTest : public VaultTest {
     }
   }
   void SendZone(const std::string& zone, WallTime after = {}, WallTime by = {}) {
-    Inventory inventory{.settings = {{"TimeZone", zone}}};
+    Send({.settings = {{"TimeZone", zone}}}, after, by);
+  }
+  void Send(Inventory inventory, WallTime after = {}, WallTime by = {}) {
     inventory.settings_changed_after = after.time_since_epoch() / 1us;
     inventory.settings_changed_by = by.time_since_epoch() / 1us;
     plant_.wal.Append(WalHistory::kHeap, Noise(10, 1));
@@ -264,6 +370,7 @@ class SettingsTest : public VaultTest {
 TEST_F(SettingsTest, OnlyTheMomentsBetweenTwoLooksAreRefused) {
   SendZone("Japan", kNoon + 29s, kNoon + 30500ms);
   Tick(5);
+  Idle(2s);
   EXPECT_EQ(ZoneAt(28900ms), "UTC");
   EXPECT_EQ(ZoneAt(29100ms), "refused");
   EXPECT_EQ(ZoneAt(30400ms), "refused");
@@ -273,6 +380,7 @@ TEST_F(SettingsTest, OnlyTheMomentsBetweenTwoLooksAreRefused) {
 TEST_F(SettingsTest, WalThatWasCutLateKeepsTheSettingsOfItsOwnTime) {
   SendZone("Japan", kNoon + 39s, kNoon + 40s);
   Tick(20, 10s);
+  Idle(2s);
   EXPECT_EQ(ZoneAt(35s), "UTC");
   EXPECT_EQ(ZoneAt(39500ms), "refused");
   EXPECT_EQ(ZoneAt(41s), "Japan");
@@ -280,7 +388,10 @@ TEST_F(SettingsTest, WalThatWasCutLateKeepsTheSettingsOfItsOwnTime) {
 
 TEST_F(SettingsTest, AnOlderSendersChangeCostsFiveSeconds) {
   SendZone("Japan");
+  ASSERT_TRUE(writer_->Sync(plant_.keeper));
+  writer_->NoteQuiet(plant_.wal.RecordEnd(), plant_.clock + 200ms, plant_.keeper);
   Tick(5);
+  Idle(2s);
   EXPECT_EQ(ZoneAt(23500ms), "UTC");
   EXPECT_EQ(ZoneAt(25500ms), "refused");
   EXPECT_EQ(ZoneAt(30500ms), "Japan");
@@ -292,6 +403,7 @@ TEST_F(SettingsTest, MomentsOfASendersAbsenceWaitForItsFirstInventory) {
   Refusal({kNoon + 33s}, RestoreRefusal::kSettingsDue);
   SendZone("UTC");
   Tick(1, 1min);
+  Idle(2s);
   EXPECT_EQ(ZoneAt(33s), "UTC");
 }
 
@@ -308,6 +420,7 @@ TEST_F(SettingsTest, AnExportInAnEndedPeriodHidesNoMomentOfTheNext) {
   Tick(10);
   const Duration before_snapshot = plant_.clock - kNoon - 15s;
   const Duration after = before_snapshot + 10s;
+  Idle(2s);
   EXPECT_EQ(ZoneAt(after), "Japan");
 
   ++plant_.run.run;
@@ -317,17 +430,60 @@ TEST_F(SettingsTest, AnExportInAnEndedPeriodHidesNoMomentOfTheNext) {
   EXPECT_EQ(ZoneAt(100s), "refused");
 }
 
-TEST_F(SettingsTest, TheLatestMomentsWaitForABeaconOnlyWhileFramesCome) {
-  const auto awaits = [&](Duration moment, Duration now) {
-    const auto wal = PeriodWal::Open(writer_->period()).value();
-    return AwaitsLook(FindCovers(wal, true, Trust::kProven)->back(), kNoon + moment, kNoon + now);
-  };
-  EXPECT_TRUE(awaits(28s, 31s));
-  EXPECT_FALSE(awaits(28s, 40s));
+TEST_F(SettingsTest, MomentsAfterTheLastLookAreRefusedWithTheirPositionHoweverOldTheyAre) {
   writer_->NoteQuiet(plant_.StopAfter(28), kNoon + 29s, plant_.keeper);
   Tick(1);
-  EXPECT_FALSE(awaits(28s, 31s));
-  EXPECT_TRUE(awaits(30s, 31s));
+  EXPECT_EQ(ZoneAt(28s), "UTC");
+  EXPECT_THAT(Refusal({kNoon + 30s}, RestoreRefusal::kSettingsDue).error.hint,
+              HasSubstr(FormatLsn(plant_.StopAfter(29))));
+  EXPECT_EQ(Plan({plant_.StopAfter(29)}).stop, plant_.StopAfter(29));
+}
+
+TEST_F(SettingsTest, AnAbsenceBeginsAtTheLastLookAndEndsByThePrimarysClock) {
+  writer_->NoteQuiet(plant_.StopAfter(27), kNoon + 28s, plant_.keeper);
+  Tick(1);
+  ++plant_.run.run;
+  Tick(20, -50s);
+  SendZone("Japan", {}, kNoon + 52s);
+  Tick(5, -50s);
+  Idle(2s);
+  EXPECT_EQ(ZoneAt(27s), "UTC");
+  for (const Duration time : {29s, 40s, 51s}) EXPECT_EQ(ZoneAt(time), "refused");
+  EXPECT_EQ(ZoneAt(53s), "Japan");
+}
+
+TEST_F(SettingsTest, TheAbsenceOfASenderThatDatesNoLookEndsWithItsFirstBeacon) {
+  Idle(2s);
+  ++plant_.run.run;
+  Tick(20, -50s);
+  SendZone("Japan");
+  Tick(1, -50s);
+  Idle(2s);
+  Idle(5s);
+  EXPECT_EQ(ZoneAt(40s), "refused");
+  EXPECT_EQ(ZoneAt(56s), "Japan");
+}
+
+TEST_F(SettingsTest, AnyDifferenceThatLeavesNoTraceInTheWalIsAChange) {
+  const Inventory usual{.settings = {{"TimeZone", "UTC"}}};
+  std::vector<Inventory> others(4, usual);
+  others[0].settings["app.limit"] = "50";
+  others[1].restricted_settings["timescaledb.license"] = "apache";
+  others[2].preloaded_libraries = "timescaledb";
+  others[3].settings["app.limit"] = "50";
+  others[3].sender_version = "9.9.9";
+  for (const Inventory& other : others) {
+    for (const Inventory* next : {&other, &usual}) {
+      Idle(2s);
+      ++plant_.run.run;
+      Tick(5);
+      const Duration absent = plant_.clock - kNoon - 2s;
+      Send(*next, {}, plant_.clock);
+      Tick(1);
+      Idle(2s);
+      EXPECT_EQ(ZoneAt(absent), other.sender_version.empty() ? "refused" : "UTC") << EncodeInventory(other);
+    }
+  }
 }
 
 TEST_F(VaultTest, ARevokedKeyVouchesOnlyUpToItsPosition) {
@@ -398,7 +554,7 @@ TEST_F(VaultTest, AFrameThatThePlantDidNotSignIsNeverServed) {
 
 TEST_F(VaultTest, AnEarlierSnapshotStandsInForADamagedOne) {
   Work(10);
-  ASSERT_TRUE(disk_.FlipBit(writer_->period().PathOf(SnapshotName(TakeSnapshot())), 70));
+  ASSERT_TRUE(memory_.FlipBit(writer_->period().PathOf(SnapshotName(TakeSnapshot())), 70));
   const RestorePlan plan = Plan({kNoon + 20s});
   EXPECT_TRUE(plan.snapshot.signed_copy);
   EXPECT_TRUE(plant_.Check(*Open(), plan));
@@ -406,7 +562,7 @@ TEST_F(VaultTest, AnEarlierSnapshotStandsInForADamagedOne) {
 
 TEST_F(VaultTest, ALostContextCostsNoMomentAfterTheNextFileAndSnapshot) {
   const std::string lost = ContextName(writer_->period().Contexts()->back());
-  ASSERT_TRUE(disk_.FlipBit(writer_->period().PathOf(lost), 70));
+  ASSERT_TRUE(memory_.FlipBit(writer_->period().PathOf(lost), 70));
   EXPECT_THAT(Refusal({kNoon + 10s}, RestoreRefusal::kEmpty).error.hint, HasSubstr(lost));
   Work(1, 10min);
   Work(1);
@@ -437,13 +593,13 @@ TEST_F(VaultTest, CataloguesSpareReadingTheFilesAndCanBeLost) {
     Work(1);
   }
   const auto bytes_to_find = [&] {
-    const uint64_t before = disk_.bytes_read();
+    const uint64_t before = memory_.bytes_read();
     EXPECT_EQ(Plan({plant_.commits[24].time + 5min}).stop, plant_.StopAfter(24));
-    return disk_.bytes_read() - before;
+    return memory_.bytes_read() - before;
   };
   const uint64_t with = bytes_to_find();
   ASSERT_TRUE(disk_.Remove(writer_->period().PathOf(CatalogueName(0))));
-  ASSERT_TRUE(disk_.FlipBit(writer_->period().PathOf(CatalogueName(1)), 100));
+  ASSERT_TRUE(memory_.FlipBit(writer_->period().PathOf(CatalogueName(1)), 100));
   EXPECT_GT(bytes_to_find(), 3 * with);
 }
 

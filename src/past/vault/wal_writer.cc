@@ -84,6 +84,13 @@ Result<std::unique_ptr<WalWriter>> WalWriter::Resume(const Period& period, const
 Result<std::unique_ptr<WalWriter>> WalWriter::Reopen(const Period& period, const Limits& limits) {
   const uint32_t next_file = TRY(SalvageLastFile(period));
   const auto wal = TRY(PeriodWal::Open(period));
+  // A file that could not be read for a moment must not be taken for the end of the WAL.
+  if (next_file > 0 && period.disk().Exists(period.PathOf(WalName(next_file - 1)))) {
+    const std::optional<WalFile> last = TRY(WalFile::Open(period, next_file - 1));
+    if (last && (!wal->total() || wal->total()->end != last->summary().end))
+      return Fail(Error{"cannot read " + period.PathOf(WalName(next_file - 1)).string(), "check the disk",
+                        kVaultUnreadable});
+  }
   if (!wal->total()) return nullptr;
   const WalSummary& total = *wal->total();
 

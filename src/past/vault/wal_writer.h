@@ -23,6 +23,7 @@ class WalWriter {
   // For an empty period. `start` is the first byte of a WAL segment. Frames update the context.
   WalWriter(Period period, WalContext context, Lsn start, const Limits& limits);
   // Finishes the file that was being written. Null if the period has no WAL, or if its end is damaged.
+  // Fails with kVaultUnreadable if its end cannot be read.
   static Result<std::unique_ptr<WalWriter>> Resume(const Period& period, const Limits& limits);
 
   // Takes the frame that holds the byte at end(). It must be the plant's, and of this period's history.

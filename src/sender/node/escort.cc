@@ -1,5 +1,6 @@
 #include "sender/node/escort.h"
 
+#include "pgformat/inventory_changes.h"
 #include "sender/node/duty_runner.h"
 #include "sender/node/rights_reporter.h"
 
@@ -108,11 +109,11 @@ Inventory Escort::Dated(Inventory inventory) {
   const auto by_primary = [&](Instant at) {
     return (origin + at.time_since_epoch()).time_since_epoch() / 1us;
   };
-  if (dated_ && dated_->settings == inventory.settings) {
+  if (dated_ && ChangesOutsideWal(*dated_, inventory).empty()) {
     inventory.settings_changed_after = dated_->settings_changed_after;
     inventory.settings_changed_by = dated_->settings_changed_by;
-  } else if (dated_ && origin != WallTime()) {
-    inventory.settings_changed_after = by_primary(looked_);
+  } else if (origin != WallTime()) {
+    inventory.settings_changed_after = dated_ ? by_primary(looked_) : 0;
     inventory.settings_changed_by = by_primary(Now());
   }
   return *(dated_ = std::move(inventory));
