@@ -1,3 +1,5 @@
+#include <charconv>
+
 #include "cli/commands.h"
 #include "cli/export_draft.h"
 #include "cli/for_plant.h"
@@ -59,6 +61,18 @@ Result<> FromFiles(const NodeConfig& sender, const Path& wal_dir, bool trust_arc
   }
 }
 
+Result<std::set<RunId>> ParseRuns(const std::vector<std::string>& words) {
+  std::set<RunId> runs;
+  for (const std::string& word : words) {
+    RunId run = 0;
+    const char* const end = word.data() + word.size();
+    if (std::from_chars(word.data(), end, run, 16).ptr != end || run == 0)
+      return Fail(fmt::format("\"{}\" is not a run", word), "give its 16 hexadecimal digits");
+    runs.insert(run);
+  }
+  return runs;
+}
+
 }  // namespace
 
 Result<> Export(const Path& config, const Interval& range, const Path& wal_dir, const Path& out,
@@ -109,6 +123,11 @@ Action DeclareExport(CLI::App& app) {
   const auto* without_patches = app.add_flag("--without-patches")
                                     ->description("Stop at a gap even if a patch leads over it")
                                     ->needs(for_plant);
+  const auto* plant_runs =
+      app.add_option("--plant-run", "Take this run for the plant's, though nobody had named it")
+          ->type_name("RUN")
+          ->take_all()
+          ->needs(for_plant);
   auto* copy = app.add_flag("--copy")
                    ->description("Write a base copy to removable disks, or go on with one (plant side)")
                    ->excludes(range.from, wal_dir, for_plant);
@@ -119,7 +138,8 @@ Action DeclareExport(CLI::App& app) {
       return ExportCopy(Value(config), {out->results().begin(), out->results().end()}, !afresh->empty());
     if (out->count() > 1) return Fail("--out is given more than once", "only --copy can span several disks");
     if (*for_plant)
-      return ExportForPlant(Value(config), Value(out), !partial->empty(), without_patches->empty());
+      return ExportForPlant(Value(config), Value(out), !partial->empty(), without_patches->empty(),
+                            TRY(ParseRuns(plant_runs->results())));
     if (!*range.from) throw CLI::RequiredError("--from");
     return Export(Value(config), TRY(range.Parse()), Value(wal_dir), Value(out), !trust_archive->empty());
   };

@@ -1,13 +1,15 @@
+#include <fmt/ranges.h>
+
 #include "base/units.h"
 #include "cli/export_draft.h"
 #include "cli/for_plant.h"
 #include "cli/lsn_ranges.h"
 #include "cli/progress.h"
 #include "link/channel/client.h"
-#include "mirror/branch_record.h"
-#include "mirror/succession.h"
+#include "mirror/node/siblings.h"
 #include "ops/node/config.h"
 #include "ops/node/past_settings.h"
+#include "past/keeper/mirror_stores.h"
 #include "past/plant/gather.h"
 #include "past/vault/signed_copy.h"
 #include "past/vault/signed_history.h"
@@ -34,13 +36,16 @@ class Survey {
     const MirrorConfig mirror = TRY(LoadMirrorConfig(config));
     Survey survey(mirror.keys, partial);
     for (const Endpoint& address : mirror.receivers) TRY(survey.AddReceiver(address));
-    TRY(survey.AddOwnWal(mirror.data_dir));
+    const auto past = TRY(LoadPastConfig(config));
+    if (past && !RealDisk().Exists(past->directory)) Warn(past->directory.string() + " holds no vault");
+    TRY(survey.AddStores(
+        TRY(MirrorStores::Open(mirror.data_dir, past ? past->directory : Path(), mirror.keys))));
     for (const Endpoint& address : mirror.siblings) TRY(survey.AddSibling(address));
-    if (const auto past = TRY(LoadPastConfig(config))) TRY(survey.AddVault(past->directory));
     return survey;
   }
 
   const Keys& keys() const { return keys_; }
+  const std::set<RunId>& only_at_siblings() const { return only_at_siblings_; }
   FrameHolders& holders() { return holders_; }
 
  private:
@@ -84,6 +89,30 @@ class Survey {
       return Silent("mirror " + address.Text(), {"it does not say how far it has got"}, "upgrade it");
     }
     NoteBranch(*branch);
+    return AddLastFramesOf(address, fetch);
+  }
+
+  // Only its own file opens a sibling's waiting WAL and vault. So it says where they end.
+  Result<> AddLastFramesOf(const Endpoint& address, const FrameReader& fetch) {
+    const Result<std::vector<Frame>> frames = fetch({.run = kLastFramesOfStores});
+    if (!frames && frames.error().message.find(Siblings::kNoReceiver) != std::string::npos) {
+      Warn(fmt::format("mirror {} is too old to say whether it keeps WAL beyond its database's",
+                       address.Text()));
+      return {};
+    }
+    if (!frames) return Silent("mirror " + address.Text(), frames.error(), "export with its own file");
+    for (const Frame& frame : *frames) {
+      const FrameHeader& header = frame.header();
+      const auto holds_run = [&](const FrameHolders::Receiver& holder) {
+        return holder.catalog.Find(header.place.segment.run) != nullptr;
+      };
+      if (std::ranges::none_of(holders_.receivers, holds_run))
+        only_at_siblings_.insert(header.place.segment.run);
+      RunSummary run{.run = header.place.segment.run, .facts = RunFacts::Of(header)};
+      run.held.add(Interval(header.start, header.end));
+      holders_.receivers.push_back(
+          {{.runs = {run}}, [frame](const FetchRequest&) { return std::vector{frame}; }});
+    }
     return {};
   }
 
@@ -94,36 +123,32 @@ class Survey {
     if (branch.tip.point.timeline != 0) holders_.known.push_back(KnownWal::Of(branch));
   }
 
-  Result<> AddOwnWal(const Path& data_dir) {
-    Disk& disk = RealDisk();
-    if (!disk.Exists(data_dir)) return {};
-    for (const auto& [number, directory] : TRY(ListDatabases(disk, data_dir))) {
-      const std::optional<Branch> branch = TRY(BranchRecord(disk, directory).Load());
-      if (!branch) continue;
-      NoteBranch(*branch);
-      const std::shared_ptr<Spool> spool =
-          TRY(Spool::Open(disk, directory / "spool", keys_.verifier.OfThePast()));
-      holders_.mirrors.emplace_back([branch,
-                                     spool](const FetchRequest& request) -> Result<std::vector<Frame>> {
-        const auto leg = branch->LegAt(request.from);
+  Result<> AddStores(const MirrorStores& stores) {
+    const auto& [databases, waiting_wal, periods, inbox] = stores;
+    for (const MirrorStores::Database& database : databases) {
+      NoteBranch(database.branch);
+      holders_.mirrors.emplace_back([database](const FetchRequest& request) -> Result<std::vector<Frame>> {
+        const auto leg = database.branch.LegAt(request.from);
         Spool::Cursor cursor;
-        return leg ? spool->ReadBatch(leg->first, request.from, leg->second, cursor) : std::vector<Frame>();
+        return leg ? database.spool->ReadBatch(leg->first, request.from, leg->second, cursor)
+                   : std::vector<Frame>();
       });
     }
-    return {};
+    holders_.receivers.push_back({waiting_wal.catalog, waiting_wal.fetch});
+    // It holds no WAL, so the WAL that is left behind shows whether it was needed.
+    if (!inbox) Warn(inbox.error().message);
+    if (inbox) {
+      holders_.receivers.push_back({inbox->catalog, inbox->fetch});
+      // Only copies that were vouched for are collected.
+      for (const RunSummary& pass : inbox->catalog.runs) holders_.vouched.insert(pass.run);
+    }
+    return periods ? AddVault(*periods) : Silent("the vault", periods.error());
   }
 
   // Of its periods, the last that has WAL says how far the plant had got.
-  Result<> AddVault(const Path& directory) {
-    if (!RealDisk().Exists(directory)) {
-      Warn(directory.string() + " holds no vault");
-      return {};
-    }
-    auto periods = vault::Period::List({&RealDisk(), directory, {keys_.verifier, keys_.exports}});
-    if (!periods) return Silent("the vault", periods.error());
-    std::ranges::reverse(*periods);
+  Result<> AddVault(const std::vector<vault::Period>& periods) {
     std::vector<RunId> runs;
-    for (const vault::Period& period : *periods) {
+    for (const vault::Period& period : periods) {
       if (const Result<> added = AddCopies(period); !added) Warn(added.error().message);
       const Result<> added = AddWal(period, runs);
       if (added) continue;
@@ -182,12 +207,15 @@ class Survey {
   Keys keys_;
   bool partial_;
   FrameHolders holders_;
+  std::set<RunId> only_at_siblings_;
 };
 
 }  // namespace
 
-Result<> ExportForPlant(const Path& config, const Path& out, bool partial, bool use_patches) {
+Result<> ExportForPlant(const Path& config, const Path& out, bool partial, bool use_patches,
+                        const std::set<RunId>& plants_runs) {
   Survey survey = TRY(Survey::Of(config, partial));
+  survey.holders().vouched.insert(plants_runs.begin(), plants_runs.end());
   survey.holders().use_patches = use_patches;
   std::unique_ptr<ExportDraft> draft;
   std::optional<Progress> progress;
@@ -210,11 +238,24 @@ Result<> ExportForPlant(const Path& config, const Path& out, bool partial, bool 
   const Gathered gathered = TRY(Gather(survey.holders(), survey.keys().verifier.OfThePast(), begin, emit));
   progress.reset();
   const std::string end = gathered.chain.DescribeEnd();
+  std::vector<std::string> runs;  // The operator's word would bring these in.
+  for (const RunId run : gathered.unvouched) {
+    if (!survey.only_at_siblings().contains(run)) runs.push_back(FormatRun(run));
+  }
+  if (!gathered.left_behind.empty() && !runs.empty() && !partial) {
+    return Fail(fmt::format("the WAL of the known plant ends at {}, and nobody has said whether the WAL from "
+                            "{} is the plant's or a clone's",
+                            end, FormatLsnRanges(gathered.left_behind)),
+                fmt::format("if the plant sent it, as after a move or a failover, add --plant-run {}. "
+                            "Otherwise add --partial",
+                            fmt::join(runs, " --plant-run ")));
+  }
   if (!gathered.left_behind.empty() && !partial) {
     return Fail(fmt::format("the WAL after the last whole base copy ends at {}, and does not lead on to the "
                             "newer WAL from {}",
                             end, FormatLsnRanges(gathered.left_behind)),
-                "import the missing WAL, or add --partial to rebuild the plant as of that time. Mirrors then "
+                "import the missing WAL, export with the file of a mirror that holds it, or add --partial to "
+                "rebuild the plant as of that time. Mirrors then "
                 "need a reseed");
   }
   TRY(draft->Finish());

@@ -12,10 +12,9 @@ namespace pgdiode {
 class WaitingWal final : public FrameSink {
  public:
   WaitingWal(Disk& disk, const Path& data_dir, Verifier verifier, Sources& sources)
-      : disk_(disk),
-        directory_(data_dir / "waiting-wal"),
-        verifier_(std::move(verifier)),
-        sources_(sources) {}
+      : disk_(disk), directory_(DirectoryIn(data_dir)), verifier_(std::move(verifier)), sources_(sources) {}
+
+  static Path DirectoryIn(const Path& data_dir) { return data_dir / "waiting-wal"; }
 
   // Call often, from one thread. With `from`, it collects the WAL from there on. It takes at most half of
   // what the disk would have to spare without it, and the oldest WAL gives way. Returns whether pulls

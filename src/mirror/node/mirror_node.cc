@@ -15,6 +15,7 @@
 #include "mirror/node/transfers.h"
 #include "ops/status/freshest.h"
 #include "past/history/keeper.h"
+#include "past/keeper/mirror_stores.h"
 #include "past/keeper/vault_keeper.h"
 #include "past/moments/pool.h"
 
@@ -140,6 +141,11 @@ class MirrorNode final : public Node {
       const Replica::Loan database = TRY(lifecycle_->Lend());
       return channel.Send(
           EncodeFrames(TRY(database.replica.follower().Frames(fetch->from, fetch->until, cursor))));
+    }
+    if (const auto* fetch = std::get_if<FetchRequest>(&request); fetch && fetch->run == kLastFramesOfStores) {
+      const MirrorStores stores =
+          TRY(MirrorStores::Open(config_.data_dir, vault_ ? vault_->directory() : Path(), config_.keys));
+      return channel.Send(EncodeFrames(TRY(stores.LastFrames())));
     }
     if (std::holds_alternative<HistoryRequest>(request)) {
       const Replica::Loan database = TRY(lifecycle_->Lend());

@@ -48,6 +48,7 @@ struct Stock {
   std::vector<Copy> patches;
   std::vector<RunId> wal_runs;  // Of the receivers.
   std::vector<KnownWal> known;
+  std::set<RunId> unvouched;  // Their WAL is known, but may be a clone's, and so is not taken.
 };
 
 // Times decide only what is tried first.
@@ -65,12 +66,15 @@ Result<Stock> TakeStock(const FrameHolders& holders) {
   Stock stock{.known = holders.known};
   for (const FrameHolders::VaultCopy& copy : holders.vault_copies)
     stock.copies.push_back({copy.first.header(), TRY(StartOfCopy(copy.first)), 0, copy.for_each_frame});
+  const std::set<RunId> disowned = roll.Disowned();
   for (const RunSummary& run : runs) {
-    if (!roll.Vouched(run.run) || run.held.empty()) continue;
+    const bool vouched = roll.Vouched(run.run) || holders.vouched.contains(run.run);
+    if (run.held.empty() || (!vouched && (run.facts.is_copy || disowned.contains(run.run)))) continue;
     if (!run.facts.is_copy) {
       const Lsn end = run.held.rbegin()->upper();
       const std::vector<Frame> last = TRY(FromReceivers(holders, {run.run, end - 1, end}));
-      stock.wal_runs.push_back(run.run);
+      if (vouched) stock.wal_runs.push_back(run.run);
+      if (!vouched) stock.unvouched.insert(run.run);
       stock.known.push_back({{{run.run, run.held.begin()->lower()}},
                              last.empty() ? LogPoint{.lsn = end} : last.front().header().point(),
                              run.facts.time,
@@ -139,6 +143,14 @@ class Gatherer {
       });
     }
     return certain ? left : Intervals();
+  }
+
+  std::set<RunId> UnvouchedLeftBehind() const {
+    std::set<RunId> runs;
+    for (const KnownWal& wal : stock_.known) {
+      if (stock_.unvouched.contains(wal.legs.back().run) && Lacks(wal)) runs.insert(wal.legs.back().run);
+    }
+    return runs;
   }
 
   // Where the WAL that is left behind may have parted from the chain.
@@ -213,7 +225,11 @@ class Gatherer {
     return ExtendBy(run);
   }
 
-  Result<bool> ExtendBy(RunId run) { return Extend(TRY(FromReceivers(holders_, {run, chain_.end()}))); }
+  // A run that the chain has reached by a copy, a mirror or the vault needs nobody else's word.
+  Result<bool> ExtendBy(RunId run) {
+    if (stock_.unvouched.contains(run) && run != chain_.branch().legs.back().run) return false;
+    return Extend(TRY(FromReceivers(holders_, {run, chain_.end()})));
+  }
 
   // Takes them for as long as they continue the chain, up to a turn. Returns whether any did.
   Result<bool> Extend(const std::vector<Frame>& frames) {
@@ -267,7 +283,9 @@ class Search {
       const Attempt best = *std::exchange(best_, std::nullopt);
       TRY(Try(*best.copy, best.turns));
     }
-    if (best_) return Gathered{best_->gatherer->chain(), best_->gatherer->LeftBehind()};
+    if (best_)
+      return Gathered{best_->gatherer->chain(), best_->gatherer->LeftBehind(),
+                      best_->gatherer->UnvouchedLeftBehind()};
     return Fail(failure_.value_or(Error{"no receiver that answers holds a whole base copy",
                                         "give the file of a mirror that keeps a vault"}));
   }

@@ -21,6 +21,8 @@ struct FrameHolders {
     std::function<Result<>(const OnFrame&)> for_each_frame;
   };
 
+  // These hold frames by their runs, whatever history those are of: receivers, and a mirror's waiting WAL and
+  // inbox.
   std::vector<Receiver> receivers;
   // Each mirror and period gives the WAL of its own history, whichever run is asked for.
   std::vector<FrameReader> mirrors;
@@ -28,6 +30,7 @@ struct FrameHolders {
   std::vector<VaultCopy> vault_copies;
   std::vector<KnownWal> known;  // To the mirrors and the vault.
   RunOrder order;
+  std::set<RunId> vouched;  // Besides those in the receivers' rolls.
   bool use_patches = true;
 };
 
@@ -35,6 +38,7 @@ struct Gathered {
   SignedChain chain;
   Intervals
       left_behind;  // Known WAL that the chain lacks, and that the plant is not proven to have abandoned.
+  std::set<RunId> unvouched;  // The runs with some of that WAL that nobody has named as the plant's.
 };
 
 // Gives `emit` frames that a SignedChain accepts. It calls `begin` first, with the copy's size or 0, and

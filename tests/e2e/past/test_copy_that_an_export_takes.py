@@ -1,6 +1,7 @@
 """An export for the plant takes a vault's newest signed copy, which need not be in the last period."""
 
 import re
+import shutil
 
 from kits.vaults import periods
 from restore_tools import KEEPS_PAST, wait_until_kept
@@ -44,4 +45,5 @@ def test_the_newest_signed_copy_is_found_in_an_earlier_period(start_lab):
     h.receivers[0].stop()
     (copy,) = mirror.data_dir.glob("vault/000002-*/snapshots/*.copy")
     copy.unlink()
+    shutil.rmtree(mirror.data_dir / "vault/inbox.part", ignore_errors=True)  # It may still have that copy.
     assert exported_copy("last") == newer
