@@ -188,7 +188,8 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [Years of readings, in Parquet](history-in-parquet.md)
 - [History by days](history-by-days.md)
 - [History in SQL](history-in-sql.md)
-- [History and rewritten columns](history-and-rewritten-columns.md)
+- [History and rewritten columns](history-and-rewritten-columns.md). *Partly superseded:* [all closed days](what-a-kept-column-means.md) are now compared.
+- [What a kept column means](what-a-kept-column-means.md)
 - [The past through a hub](the-past-through-a-hub.md)
 - [A vault waits for repair after a fork](a-vault-waits-for-repair-after-a-fork.md). *Partly superseded:* an ended period now takes [WAL that comes late](wal-that-comes-late.md).
 - [WAL that comes late](wal-that-comes-late.md)

@@ -42,7 +42,7 @@ Result<> SparingTheDisk(const Path& directory, const std::stop_token& stop,
     const std::filesystem::space_info disk = std::filesystem::space(directory, unknown);
     if (!unknown && disk.available < 2 * DiskReserve(disk.capacity)) either.request_stop();
   });
-  const Result<> done = work(either.get_token());
+  Result<> done = work(either.get_token());
   if (done || stop.stop_requested() || !either.stop_requested()) return done;
   return Fail(directory.string() + " is nearly full", "free that disk, or make this a link to a larger one");
 }

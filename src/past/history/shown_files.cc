@@ -16,7 +16,8 @@ constexpr uint32_t kOid = 26, kFloat4 = 700, kFloat8 = 701, kMoney = 790, kNumer
 
 // The years from 1 to 9999, which Python has. For a decimal, all but its NaN.
 std::pair<int64_t, int64_t> RangeOf(Type type) {
-  constexpr int64_t kFirstDay = -719'162, kLastDay = 2'932'896;
+  constexpr int64_t kFirstDay = -719'162;
+  constexpr int64_t kLastDay = 2'932'896;
   if (type == Type::kDate) return {kFirstDay, kLastDay};
   if (type == Type::kTimestamp || type == Type::kTimestampTz)
     return {kFirstDay * kDay, (kLastDay + 1) * kDay - 1};

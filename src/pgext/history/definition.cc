@@ -1,5 +1,6 @@
 #include "pgext/history/definition.h"
 
+#include <algorithm>
 #include <string_view>
 
 extern "C" {
