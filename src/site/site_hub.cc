@@ -113,12 +113,11 @@ void SiteHubTables::AddTo(SiteService& hub, const std::vector<SiteHistorian>& hi
   std::vector<std::string> retired = hub.values.Words("retired_historians");
   for (const SiteHistorian& historian : historians) {
     if (historian.retired()) retired.push_back(historian.name);
-    const std::vector<const SiteService*> live = historian.Of(Kinds().mirror);
-    if (live.empty() || RolesAt(historian.name).empty()) continue;
+    if (historian.retired() || RolesAt(historian.name).empty()) continue;
     Table table{"[[historian]]", "historian." + historian.name, ConfigValues(HubHistorianSettingList())};
     table.values.Set("name", historian.name);
     table.values.Set("database", historian.database);
-    table.values.Set("mirrors", ReaderAddresses(live));
+    table.values.Set("mirrors", ReaderAddresses(historian.Of(Kinds().mirror)));
     table.values.Set("audit_mirrors", ReaderAddresses(historian.Of(Kinds().audit_mirror)));
     if (!historian.may_lack.empty()) table.values.Set("may_lack", historian.may_lack);
     Append(table, hub);

@@ -160,6 +160,15 @@ TEST(SitePlanTest, AHubLearnsOfRetiredHistoriansAndWhatPlantsMayLackWithoutARest
   EXPECT_EQ(with_family.fixed, hub.fixed);
 }
 
+TEST(SitePlanTest, AHistorianWithoutAMirrorStaysOnTheHub) {
+  const SitePlan plan = Parse(
+                            "\n[hub]\nmachines = 'c'\nmapping = [{role = 'all'}]\n[historian.h2]\nnumber = "
+                            "8\nmirror.machines = []")
+                            .value();
+  EXPECT_THAT(ProgramsOf(plan, "c", "/state").at("hub").files.at("hub/hub.toml"),
+              testing::HasSubstr("mirrors = []\nname = \"h2\""));
+}
+
 TEST(SitePlanTest, AMistakeIsNamedWithItsLine) {
   for (
       const auto& [more, problem] : std::map<std::string, std::string>{

@@ -24,7 +24,7 @@ const SettingList& MachineSettingList() {
        "The address, with no port, on which its services listen"},
       {"no_fibre", setting::Flag{}, Unset{"`false`"},
        "No fibre reaches it, so its receivers live off their peers"},
-      {"follows", Words{}, Unset{"all with receivers"},
+      {"follows", setting::Names{}, Unset{"all with receivers"},
        "The machines whose receivers its mirrors follow, as at [a second site](second-site.md)"},
       {"remote_shell", Words{}, Unset{"`ssh` to `address`"},
        R"(How `pgdiode site apply` runs a command there as root, such as `["ssh", "admin@corp-b", "sudo"]`)"},
@@ -36,8 +36,8 @@ const SettingList& HistorianSettingList() {
   static const SettingList settings = {
       {"number", setting::Whole{1, 1000}, Required{},
        "Its own number, which gives its [ports](#ports). Never change it"},
-      {"database", Text{}, "historian", "The plant's database that [a hub](#a-hub) shows"},
-      {"may_lack", Words{}, Unset{},
+      {"database", setting::Name{}, "historian", "The plant's database that [a hub](#a-hub) shows"},
+      {"may_lack", setting::Names{}, Unset{},
        "[Tables and columns](hub.md#when-plants-have-different-tables) that a hub does not expect it to "
        "have"},
       {"retired", setting::Flag{}, Unset{"`false`"},
@@ -47,7 +47,8 @@ const SettingList& HistorianSettingList() {
 }
 
 const SettingList& PlacementSettingList() {
-  static const SettingList settings = {{"machines", Words{}, Unset{}, "The machines that run one each"}};
+  static const SettingList settings = {
+      {"machines", setting::Names{}, Unset{}, "The machines that run one each"}};
   return settings;
 }
 

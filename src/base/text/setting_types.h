@@ -7,10 +7,12 @@
 namespace pgdiode::setting {
 
 struct Text {};
+struct Name {};  // A text that is taken as VisibleName() gives it.
 struct File {};  // A path. A relative one starts at the configuration file's directory.
 struct Address {};
 struct Addresses {};  // A list, or one address alone.
 struct Words {};      // A list of texts, or one alone.
+struct Names {};      // The same of names.
 struct Flag {};
 struct Number {
   double least, most;

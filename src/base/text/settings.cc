@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/text/visible_name.h"
+
 namespace pgdiode {
 namespace {
 
@@ -17,6 +19,14 @@ struct Reader {
   bool required;
 
   Value operator()(setting::Text /*type*/) const { return required ? file.Text(key) : file.Text(key, ""); }
+  Value operator()(setting::Name /*type*/) const {
+    return VisibleName(std::get<std::string>((*this)(setting::Text())));
+  }
+  Value operator()(setting::Names /*type*/) const {
+    std::vector<std::string> names = file.Words(key);
+    std::ranges::transform(names, names.begin(), VisibleName);
+    return names;
+  }
   Value operator()(setting::File /*type*/) const {
     return !required && file.Text(key, "").empty() ? std::string() : file.FilePath(key).string();
   }
@@ -61,6 +71,8 @@ std::string Grouped(double number) {
 
 struct Range {
   std::string operator()(setting::Text /*type*/) const { return "text"; }
+  std::string operator()(setting::Name /*type*/) const { return "text"; }
+  std::string operator()(setting::Names /*type*/) const { return "a list"; }
   std::string operator()(setting::File /*type*/) const { return "a path"; }
   std::string operator()(setting::Address /*type*/) const { return "an address"; }
   std::string operator()(setting::Addresses /*type*/) const { return "addresses"; }

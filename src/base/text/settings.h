@@ -12,8 +12,9 @@ namespace pgdiode {
 
 struct SettingSpec {
   std::string key;
-  std::variant<setting::Text, setting::File, setting::Address, setting::Addresses, setting::Words,
-               setting::Flag, setting::Number, setting::Whole, setting::Choice, setting::Table>
+  std::variant<setting::Text, setting::Name, setting::Names, setting::File, setting::Address,
+               setting::Addresses, setting::Words, setting::Flag, setting::Number, setting::Whole,
+               setting::Choice, setting::Table>
       type;
   // A flag, a list or a table has no default value but false or empty.
   std::variant<setting::Required, setting::Unset, double, std::string> fallback;

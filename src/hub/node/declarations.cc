@@ -6,6 +6,7 @@
 #include <boost/locale/encoding_utf.hpp>
 
 #include "base/text/quote.h"
+#include "base/text/visible_name.h"
 
 namespace pgdiode {
 namespace {

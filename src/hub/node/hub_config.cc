@@ -12,6 +12,7 @@
 #include "base/text/byte_order_mark.h"
 #include "base/text/printable.h"
 #include "base/text/quote.h"
+#include "base/text/visible_name.h"
 #include "hub/node/hub_settings.h"
 #include "ops/keys/key_file.h"
 #include "ops/node/config.h"
@@ -30,7 +31,7 @@ std::string ReadName(TomlFile& file, const ConfigValues& values, const std::stri
 std::vector<std::string> PartsOfName(const std::string& given) {
   std::vector<std::string> parts;
   boost::split(parts, given, boost::is_any_of("."));
-  for (std::string& part : parts) boost::trim_if(part, boost::is_any_of(" \t\""));
+  for (std::string& part : parts) part = boost::trim_copy_if(VisibleName(part), boost::is_any_of(" \""));
   if (std::ranges::count(parts, "") > 0 || Printable(given) != given) parts.clear();
   return parts;
 }
@@ -65,6 +66,7 @@ std::vector<HubHistorian> ReadHistorians(TomlFile& file, const ConfigValues& hub
       file.Complain(table + "name", "is wrong: " + valid.error().message, valid.error().hint);
     if (std::ranges::count(historians, name, &HubHistorian::name) > 0)
       file.Complain(table + "name", "is that of an earlier historian");
+    if (!values.Has("mirrors")) file.Addresses(table + "mirrors", 1);  // It complains.
     historians.push_back(
         {name, values.Has("database") ? values.Text("database") : hub.Text("postgres.database"),
          values.Has("key_file") ? values.File("key_file")

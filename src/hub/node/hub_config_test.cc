@@ -23,6 +23,18 @@ class HubConfigTest : public testing::Test {
   const Site site_;
 };
 
+TEST_F(HubConfigTest, APastedBlankIsNoPartOfAName) {
+  const HubConfig config =
+      Load("[[historian]]",
+           "[[family]]\nname = 'data\u2060'\ntables = ['a_*\u00a0', '\u3000old\u00a0.b']\n"
+           "[[historian]]\nmay_lack = 'solar\u202f'\ndatabase = '\u00a0plant'")
+          .value();
+  EXPECT_EQ(config.families[0].name, "data");
+  EXPECT_THAT(config.families[0].patterns, testing::ElementsAre("*.a_*", "old.b"));
+  EXPECT_THAT(config.historians[0].may_lack, testing::ElementsAre("*.solar"));
+  EXPECT_EQ(config.historians[0].database, "plant");
+}
+
 TEST_F(HubConfigTest, EachMistakeIsNamed) {
   const std::vector<std::array<std::string, 3>> cases = {
       {"for =", "fro =", "\"mapping[0].fro\" is not a key"},

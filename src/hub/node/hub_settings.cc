@@ -9,7 +9,7 @@ using setting::Addresses, setting::Choice, setting::Number, setting::Required, s
 
 const SettingList& HubSettingList() {
   static const SettingList settings = {
-      {"name", Text{}, "hub", "What its status and its log of readers call it. At most 63 bytes"},
+      {"name", setting::Name{}, "hub", "What its status and its log of readers call it. At most 63 bytes"},
       {"data_dir", setting::File{}, Required{},
        "It is made if missing, and must not be shared. Only a self-signed certificate, tables' names, "
        "groups' members and SQL files' digests last there"},
@@ -18,15 +18,15 @@ const SettingList& HubSettingList() {
       {"sql_dir", setting::File{}, Unset{},
        "A directory of files that end in `.sql`, with [shared views and local "
        "tables](hub.md#add-shared-views-and-local-tables)"},
-      {"may_lack", Words{}, Unset{},
+      {"may_lack", setting::Names{}, Unset{},
        "[Tables and columns that any plant may lack](hub.md#when-plants-have-different-tables), such as "
        "`public.solar` or `sqlt_data_*`"},
-      {"retired_historians", Words{}, Unset{},
+      {"retired_historians", setting::Names{}, Unset{},
        "Names of former historians, which a query may still name. They give no rows"},
       {"postgres.listen", setting::Address{}, Required{}, "For readers"},
       {"postgres.bin_dir", setting::File{}, Unset{"the newest installed"},
        "PostgreSQL's programs, of version 15 to 19. The plants may have any other"},
-      {"postgres.database", Text{}, "historian", "The database that readers connect to"},
+      {"postgres.database", setting::Name{}, "historian", "The database that readers connect to"},
       {"postgres.locale", Text{}, Unset{"the plants'"},
        "It orders the text of local tables, and [text whose collation differs between "
        "plants](hub.md#text-and-settings)"},
@@ -53,11 +53,13 @@ const std::vector<std::string>& FollowedSettings() {
 
 const SettingList& HubHistorianSettingList() {
   static const SettingList settings = {
-      {"name", Text{}, Required{}, "What the column `historian` holds"},
-      {"mirrors", Addresses{}, Required{}, "The `postgres.listen` of each live mirror"},
+      {"name", setting::Name{}, Required{}, "What the column `historian` holds"},
+      {"mirrors", Addresses{}, Unset{"required"},
+       "The `postgres.listen` of each live mirror. If the list is empty, queries that ask this historian "
+       "fail"},
       {"audit_mirrors", Addresses{}, Unset{}, "The same of each audit mirror"},
-      {"database", Text{}, Unset{"`postgres.database`"}, "The plant's database"},
-      {"may_lack", Words{}, Unset{}, "Further tables and columns that this plant may lack"},
+      {"database", setting::Name{}, Unset{"`postgres.database`"}, "The plant's database"},
+      {"may_lack", setting::Names{}, Unset{}, "Further tables and columns that this plant may lack"},
       {"key_file", setting::File{}, Unset{"`NAME.hub.key` in `key_dir`"},
        "For a historian that the hub calls by another name, as it must for a plant's second database"},
   };
@@ -66,22 +68,22 @@ const SettingList& HubHistorianSettingList() {
 
 const SettingList& HubFamilySettingList() {
   static const SettingList settings = {
-      {"name", Text{}, Required{},
+      {"name", setting::Name{}, Required{},
        "What the hub calls [the family](hub.md#families-of-tables), as `NAME` in `public` or as "
        "`SCHEMA.NAME`"},
-      {"tables", Words{}, Required{}, "Patterns of its members, such as `public.sqlt_data_*`"},
+      {"tables", setting::Names{}, Required{}, "Patterns of its members, such as `public.sqlt_data_*`"},
   };
   return settings;
 }
 
 const SettingList& PersonSettingList() {
   static const SettingList settings = {
-      {"name", Text{}, Required{},
+      {"name", setting::Name{}, Required{},
        "The user name: at most 63 bytes, and not beginning with `pg_` or `pgdiode`"},
       {"login", Choice{{"password", "ldap", "kerberos", "certificate", "none"}}, "password",
        "How the person logs in. The last shuts them out"},
       {"password", Text{}, Unset{"required for that login"}, "What `pgdiode password` prints"},
-      {"groups", Words{}, Unset{}, "The person's groups"},
+      {"groups", setting::Names{}, Unset{}, "The person's groups"},
       {"settings", setting::Table{}, Unset{},
        "[What the person's sessions begin with](people.md#give-them-settings). These precede their groups'"},
   };
@@ -90,7 +92,7 @@ const SettingList& PersonSettingList() {
 
 const SettingList& GroupSettingList() {
   static const SettingList settings = {
-      {"name", Text{}, Required{}, "As for a person. No person may have the same"},
+      {"name", setting::Name{}, Required{}, "As for a person. No person may have the same"},
       {"ldap_filter", Text{}, Unset{},
        "Everybody in the directory whom this matches is a member, and may log in"},
       {"login", Choice{{"ldap", "kerberos", "certificate"}}, "ldap",
@@ -103,10 +105,10 @@ const SettingList& GroupSettingList() {
 
 const SettingList& MappingSettingList() {
   static const SettingList settings = {
-      {"role", Text{}, Required{},
+      {"role", setting::Name{}, Required{},
        "The plants' role that these people read as. The mirrors must list it in `hub.roles`"},
-      {"for", Words{}, Unset{"everybody"}, "People and groups"},
-      {"historians", Words{}, Unset{"all"}, "Where it applies"},
+      {"for", setting::Names{}, Unset{"everybody"}, "People and groups"},
+      {"historians", setting::Names{}, Unset{"all"}, "Where it applies"},
       {"direct", setting::Flag{}, Unset{"`false`"},
        "These people may also run any SQL as that role, in [a routed session](routes.md) or by "
        "[`pgdiode.each()`](hub.md#run-any-query-on-every-plant)"},

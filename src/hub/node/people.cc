@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/case_conv.hpp>
-#include <boost/locale/encoding_utf.hpp>
 #include <regex>
 
 #include "base/owned.h"
@@ -61,11 +60,6 @@ LdapConfig ReadLdap(TomlFile& file, bool with_bind_password) {
   return ldap;
 }
 
-std::vector<std::string> VisibleNames(std::vector<std::string> names) {
-  for (std::string& name : names) name = VisibleName(name);
-  return names;
-}
-
 class PeopleReader {
  public:
   explicit PeopleReader(TomlFile& file) : file_(file) {}
@@ -99,7 +93,7 @@ class PeopleReader {
   }
 
   std::string NewName(const std::string& table, const ConfigValues& values) {
-    std::string name = VisibleName(values.Text("name"));
+    std::string name = values.Text("name");
     if (const Result<> valid = CheckRoleName(name); !valid)
       file_.Complain(table + "name", "is wrong: " + valid.error().message);
     if (!names_.insert(name).second) file_.Complain(table + "name", "is that of another person or group");
@@ -136,11 +130,8 @@ class PeopleReader {
   }
 
   void ReadPerson(const std::string& table, const ConfigValues& values) {
-    Person& person = people_.listed.emplace_back(Person{NewName(table, values),
-                                                        Method(table, values),
-                                                        {},
-                                                        VisibleNames(values.Words("groups")),
-                                                        Settings(table, values)});
+    Person& person = people_.listed.emplace_back(Person{
+        NewName(table, values), Method(table, values), {}, values.Words("groups"), Settings(table, values)});
     if (person.login == LoginMethod::kPassword) {
       person.verifier = values.Text("password");
       if (!IsScramVerifier(person.verifier))
@@ -159,7 +150,7 @@ class PeopleReader {
     mapping.direct = values.Flag("direct");
     if (values.Has("historians")) mapping.historians = values.Words("historians");
     if (!values.Has("for")) return;
-    for (const std::string& name : mapping.readers.emplace(VisibleNames(values.Words("for")))) {
+    for (const std::string& name : mapping.readers.emplace(values.Words("for"))) {
       if (!names_.contains(name))
         file_.Complain(table + "for", "lists " + Quoted(name) + ", which is no [[person]] or [[group]]");
     }
@@ -248,21 +239,6 @@ void People::ShutOutAs(const People& next) {
 
 People ReadPeople(TomlFile& file, bool with_bind_password) {
   return PeopleReader(file).Read(with_bind_password);
-}
-
-std::string VisibleName(const std::string& name) {
-  // Unicode's White_Space and Default_Ignorable_Code_Point, but for the controls that CheckSqlName() refuses.
-  static const std::wregex blanks(L"[ \u00a0\u1680\u2000-\u200a\u202f\u205f\u3000]+");
-  static const std::wregex unseen(
-      L"[\u00ad\u034f\u061c\u115f\u1160\u17b4\u17b5\u180b-\u180f\u2060-\u2065\u206a-\u206f\u3164\ufe00-\ufe0f"
-      L"\ufeff\uffa0\U000e0000-\U000e0fff]");
-  static const std::wregex ends(L"^ | $");
-  constexpr size_t kLongest = 1000;  // std::regex recurses at each character.
-  if (name.size() > kLongest) return name;
-  std::wstring text = boost::locale::conv::utf_to_utf<wchar_t>(name);
-  text =
-      std::regex_replace(std::regex_replace(std::regex_replace(text, unseen, L""), blanks, L" "), ends, L"");
-  return boost::locale::conv::utf_to_utf<char>(text);
 }
 
 Result<> CheckSqlName(const std::string& name) {

@@ -100,10 +100,6 @@ struct People {
 // Reads [[person]], [[group]], [[mapping]], [ldap], [kerberos] and [client_certificates].
 People ReadPeople(TomlFile& file, bool with_bind_password);
 
-// The name as it looks: without characters that do not show or blanks at its ends, and with one plain blank
-// for each run of any others. A name that is pasted from a mail or a web page often has those.
-std::string VisibleName(const std::string& name);
-
 // Fails unless PostgreSQL keeps the name whole, and it is printable.
 Result<> CheckSqlName(const std::string& name);
 // Fails unless a person or a group can have a role of that name.

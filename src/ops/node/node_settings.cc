@@ -99,7 +99,7 @@ const SettingList& ReceiverSettingList() {
 const SettingList& MirrorSettingList() {
   static const StandbyConfig usual;
   static const SettingList settings = {
-      {"name", Text{}, Required{},
+      {"name", setting::Name{}, Required{},
        "At most 63 bytes. Keep it unique and lasting: receivers remember by it what this mirror has shown"},
       {"role", Choice{{"live", "audit"}}, "live",
        "Whether [replay or a long query](readers.md#live-and-audit-mirrors) wins a conflict"},
@@ -121,7 +121,8 @@ const SettingList& MirrorSettingList() {
        "`postgres.bin_dir` is then a path inside it"},
       {"postgres.bin_dir", setting::File{}, Unset{"searched"},
        "PostgreSQL's programs, of the plant's major version"},
-      {"postgres.reader_group", Text{}, usual.reader_group, "The plant's role whose members may log in"},
+      {"postgres.reader_group", setting::Name{}, usual.reader_group,
+       "The plant's role whose members may log in"},
       {"postgres.shared_buffers_mb", Whole{16, 1e7}, static_cast<double>(usual.shared_buffers_mb),
        "Replay slows threefold if the active index pages do not fit"},
       {"postgres.reader_memory_mb", Whole{64, 1e7}, Unset{"an eighth of the machine's, and at least 512"},
@@ -137,7 +138,7 @@ const SettingList& MirrorSettingList() {
        "For readers"},
       {"postgres.settings", setting::Table{}, Unset{},
        "A table of [PostgreSQL's harmless settings](readers.md#the-mirrors-postgresql), such as `work_mem`"},
-      {"hub.roles", setting::Words{}, Unset{},
+      {"hub.roles", setting::Names{}, Unset{},
        "The plant's roles that [a hub may read as](people.md#say-what-they-may-read). With none, no hub gets "
        "in"},
       {"log.readers", Choice{{"logins", "statements", "none"}}, usual.log_readers,
@@ -167,16 +168,16 @@ const SettingList& MirrorSettingList() {
       {"past.idle_minutes", Number{0.01, 1440}, 5.0, "How long such a server outlasts its last session"},
       {"past.first_port", Whole{1024, 65504}, Unset{"any free ports"},
        "The first of 32 TCP ports on which hubs reach those servers. A machine's mirrors may share them"},
-      {"past.allow", setting::Words{}, Unset{},
+      {"past.allow", setting::Names{}, Unset{},
        "The [closed objects](past.md#who-may-read) that every server of the past opens, by name or pattern"},
       {"history.tables", setting::Table{}, Unset{},
        "The tables whose rows it [keeps for years](history.md#keep-a-table). It needs a vault"},
-      {"history.database", setting::Text{}, Unset{"required with that"}, "The database that has them"},
-      {"history.small_tables", setting::Words{}, Unset{},
+      {"history.database", setting::Name{}, Unset{"required with that"}, "The database that has them"},
+      {"history.small_tables", setting::Names{}, Unset{},
        "Tables that explain the readings, such as the tags. Each day has all their rows"},
       {"history.directory", setting::File{}, Unset{"`history` in `data_dir`"},
        "The history's directory, which no other mirror may share"},
-      {"history.open", setting::Words{}, Unset{},
+      {"history.open", setting::Names{}, Unset{},
        "Tables, views and functions whose history SQL may read [although they hide "
        "rows](history.md#who-may-read-it)"},
       {"history.basic_encodings", setting::Flag{}, Unset{"`false`"},
