@@ -165,6 +165,7 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [Changes beside a hub's readers](changes-beside-a-hubs-readers.md)
 - [Keys on a hub](keys-on-a-hub.md)
 - [Extracts through a hub](extracts-through-a-hub.md)
+- [Disputed times](times-that-the-rules-dispute.md): a query fails only at the times for which the hub and a plant have other rules.
 
 ## Rights and keys
 

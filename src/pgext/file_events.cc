@@ -8,7 +8,30 @@
 
 namespace pgdiode {
 
+namespace {
+
+enum class ZoneSearch { kNone, kQuiet, kMissed };
+ZoneSearch zone_search = ZoneSearch::kNone;
+
+}  // namespace
+
+const pg_tz* FindZoneUnlessMissing(const char* name) {
+  const pg_tz* volatile zone = nullptr;
+  zone_search = ZoneSearch::kQuiet;
+  PG_TRY();
+  zone = pg_tzset(name);
+  if (zone_search == ZoneSearch::kMissed) zone = nullptr;
+  PG_FINALLY();
+  zone_search = ZoneSearch::kNone;
+  PG_END_TRY();
+  return zone;
+}
+
 void RefuseMissingZone(const char* name) {
+  if (zone_search != ZoneSearch::kNone) {
+    zone_search = ZoneSearch::kMissed;
+    return;
+  }
   // An error would end the postmaster, or a login of the mirror's own.
   if (!IsTransactionState() || (!IsNormalProcessingMode() && !IsReader())) return;
   // The mirror's own checks must see PostgreSQL reject the setting that names it.

@@ -1,12 +1,16 @@
 // What the server's state means for a file that the shim is asked for. See ServerCalls in shared/shim.h.
 #pragma once
 
+struct pg_tz;
+
 namespace pgdiode {
 
 inline constexpr const char* kCureOfZones = "Install the plant's release of tzdata on this mirror's machine.";
 
 // Left to itself, PostgreSQL would read a name such as EST5EDT as a rule.
 void RefuseMissingZone(const char* name);
+// As pg_tzset(), but null where that would be refused.
+const pg_tz* FindZoneUnlessMissing(const char* name);
 
 // A withheld abbreviation follows a zone beneath "UTC". That is a file, so PostgreSQL lists it as a directory
 // only to find such a zone. Left to itself, it would then report bad input, which a query can pass over.

@@ -1,11 +1,13 @@
 #include "pgext/settings.h"
 
 #include "pgext/compat/find_setting.h"
+#include "pgext/file_events.h"
 #include "pgext/history/tables.h"
 #include "pgext/hub_sessions.h"
 #include "pgext/overloads.h"
 #include "pgext/self_test.h"
 #include "pgext/shared/shim.h"
+#include "pgext/zone_offsets.h"
 
 extern "C" {
 #include <storage/sinval.h>
@@ -52,6 +54,14 @@ const char* ShowChanges() {
   return psprintf(UINT64_FORMAT " " INT64_FORMAT, SharedInvalidMessageCounter, PgReloadTime);
 }
 
+char* zone_of_offsets = nullptr;
+
+// Empty for a name that is no zone's, or whose zone this mirror refuses.
+const char* ShowZoneOffsets() {
+  const pg_tz* const zone = *zone_of_offsets == '\0' ? nullptr : FindZoneUnlessMissing(zone_of_offsets);
+  return zone == nullptr ? "" : ZoneOffsets(zone);
+}
+
 // The plant's can change at any failover. Only the titles of running processes would need a restart.
 void LetClusterNameBeReloaded() {
   config_generic* const found = FindSetting("cluster_name");
@@ -78,6 +88,9 @@ void DefineSettings() {
   DefineCustomStringVariable("pgdiode.changes",
                              "Stays the same while this session's catalogs and settings do.", nullptr,
                              &changes, "", PGC_USERSET, GUC_NO_SHOW_ALL, nullptr, nullptr, ShowChanges);
+  DefineCustomStringVariable("pgdiode.zone_offsets", "The rules of the time zone that it is set to.", nullptr,
+                             &zone_of_offsets, "", PGC_USERSET, GUC_NO_SHOW_ALL, nullptr, nullptr,
+                             ShowZoneOffsets);
   DefineOverloads();
   LetClusterNameBeReloaded();
 }

@@ -5,8 +5,8 @@
 
 namespace pgdiode {
 
-// Defines pgdiode.state, pgdiode.reason, pgdiode.runs, pgdiode.changes and history's settings, and lets
-// cluster_name be reloaded.
+// Defines pgdiode.state, pgdiode.reason, pgdiode.runs, pgdiode.changes, pgdiode.zone_offsets and history's
+// settings, and lets cluster_name be reloaded.
 void DefineSettings();
 
 }  // namespace pgdiode

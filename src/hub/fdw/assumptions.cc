@@ -41,7 +41,7 @@ constexpr const char* kFunctionsSql = R"(
   FROM pg_proc WHERE oid >= '16384' AND NOT pg_is_other_temp_schema(pronamespace) AND %s
     AND NOT EXISTS (SELECT FROM pg_type WHERE oid = ANY (proargtypes) AND oid >= '16384' AND typtype = 'b' OFFSET 0))";
 constexpr const char* kResultsSql = R"(
-  SELECT proname, concat_ws(' ', proname, attnum, attname, atttypid::regtype)
+  SELECT proname, concat_ws(' ', proname, attnum, attname, atttypid::regtype, attcollation::regcollation)
   FROM pg_proc p JOIN pg_type t ON t.oid = prorettype JOIN pg_attribute ON attrelid = typrelid
   WHERE p.oid >= '16384' AND NOT pg_is_other_temp_schema(pronamespace) AND attnum > 0 AND %s)";
 constexpr const char* kOperatorsSql = R"(
@@ -136,6 +136,34 @@ List* OperatorsOf(Node* node) {
   return IsA(node, RowCompareExpr) ? As<RowCompareExpr>(node)->opnos : NIL;
 }
 
+// A query that gives an objection if the plant has something of the stub's name, but not the stub's own
+// definition. With nothing of that name, the call fails by itself.
+const char* OtherDefinitionSql(const Stub& stub) {
+  const bool is_operator = stub.kind == Stub::Kind::kOperator;
+  SqlList types;
+  if (is_operator && list_length(stub.types_sql) == 1) types.Add("NONE");
+  for (const char* type : Each<char>(stub.types_sql)) types.Add(type);
+  const char* const signature = quote_literal_cstr(psprintf("%s(%s)", stub.name_sql, types.sql()));
+  return psprintf(
+      "SELECT 'the call finds ' || %1$s || ' on the hub, and this plant has that name only for other types' "
+      "FROM %2$s WHERE %3$s = %4$s AND %5$s(%1$s) IS NULL",
+      signature, is_operator ? "pg_operator" : "pg_proc", is_operator ? "oprname" : "proname",
+      quote_literal_cstr(stub.name), is_operator ? "to_regoperator" : "to_regprocedure");
+}
+
+// The plants' name for `type`, if it is a domain that one of the stubs takes. Otherwise null.
+const char* PlantsDomainTakenBy(const List* stubs, Oid type) {
+  for (const Stub* stub : Each<Stub>(getBaseType(type) == type ? NIL : stubs)) {
+    Oid* types = nullptr;
+    int count = 0;
+    get_func_signature(stub->function, &types, &count);
+    for (int i = 0; i < count; ++i) {
+      if (types[i] == type) return As<char>(list_nth(stub->types_sql, i));
+    }
+  }
+  return nullptr;
+}
+
 // The type that the query's text may have named for `node`, or InvalidOid.
 Oid NamedType(Node* node) {
   const bool may_name = IsA(node, Const) || IsA(node, Param) || IsA(node, CoerceViaIO) ||
@@ -161,7 +189,9 @@ void Assumptions::AddFrom(Query* query) {
       AddName(operators_, get_opname(list_nth_oid(operators, i)));
     const FunctionUse use = FunctionUse::Of(node);
     const bool by_name = !IsA(node, FuncExpr) || As<FuncExpr>(node)->funcformat == COERCE_EXPLICIT_CALL;
-    if (operators == NIL && by_name && (use.IsNamed({"*"}) || FindStub(use.function) != nullptr))
+    const Stub* const stub = FindStub(use.function);
+    if (stub != nullptr) stubs_ = lappend(stubs_, New<Stub>(*stub));
+    if (operators == NIL && by_name && (use.IsNamed({"*"}) || stub != nullptr))
       AddName(functions_, get_func_name(use.function));
     if (const Oid type = NamedType(node); OidIsValid(type) && type < FirstGenbkiObjectId)
       AddName(types_, strchr(TypeSql(type), '.') + 1);
@@ -187,7 +217,41 @@ void Assumptions::AddSearch(Node* node) {
     AddName(searches_, NameStr(As<FormData_pg_ts_config>(GETSTRUCT(row))->cfgname));
 }
 
-const char* Assumptions::ObjectionsSql(const List* tables) const {
+// A query of objections, or "". It finds each column or field whose domain on the hub has led to one of the
+// stubs, and which has another type on the plant.
+const char* Assumptions::OtherDomainsSql(const List* tables) const {
+  SqlList queries(" UNION ALL ");
+  const auto check = [&](const TableUse& use, AttrNumber number, const char* field, Oid type) {
+    const char* const domain = PlantsDomainTakenBy(stubs_, type);
+    if (domain == nullptr) return;
+    queries.Add(psprintf(
+        R"(SELECT format('%%s of %%s is not of the domain %%s here, by which the hub has chosen what to call',
+                         part.attname, a.attrelid::regclass, %1$s)
+           FROM pg_attribute a, pg_attribute part WHERE a.attrelid IN (%2$s) AND a.attname = %3$s AND %4$s
+             AND part.atttypid IS DISTINCT FROM to_regtype(%1$s))",
+        quote_literal_cstr(domain), FleetTable(TableUse{use.table}).OidsSql(),
+        quote_literal_cstr(TextOption(GetForeignColumnOptions(use.table, number), "column_name")),
+        field == nullptr ? "(part.attrelid, part.attnum) = (a.attrelid, a.attnum)"
+                         : psprintf("part.attname = %s AND part.attrelid = (SELECT typrelid FROM pg_type "
+                                    "WHERE a.atttypid IN (oid, typarray) AND typrelid <> '0')",
+                                    quote_literal_cstr(field))));
+  };
+  for (const TableUse* use : Each<TableUse>(stubs_ == NIL ? NIL : tables)) {
+    for (int i = 0; !IsCalledTable(use->table) && i < list_length(use->columns); ++i) {
+      const auto number = static_cast<AttrNumber>(list_nth_int(use->columns, i));
+      const Oid type = get_atttype(use->table, number);
+      check(*use, number, nullptr, type);
+      TupleDesc fields = OidIsValid(CompositeIn(type)) ? FieldsOf(CompositeIn(type)) : nullptr;
+      for (int place = 0; fields != nullptr && place < fields->natts; ++place) {
+        const FormData_pg_attribute& field = *TupleDescAttr(fields, place);
+        check(*use, number, NameStr(field.attname), field.atttypid);
+      }
+    }
+  }
+  return queries.sql();
+}
+
+const char* Assumptions::ObjectionsSql(const List* tables, const List* called) const {
   SqlList definitions(" UNION ALL ");
   // Those queries take long to plan, so these plain ones first ask whether any of them can give a row.
   SqlList candidates(" UNION ALL ");
@@ -237,6 +301,13 @@ const char* Assumptions::ObjectionsSql(const List* tables) const {
       AfterStandIns(
           quote_literal_cstr(psprintf("SELECT tsvector 'found' FROM (%s) c LIMIT 1", candidates.sql()))),
       AnyWordSql(AfterStandIns(WordsLiteral(UnassumedSql(kNotFollowed, definitions.sql(), names))))));
+  SqlList misses(" UNION ALL ");
+  for (int i = 0; i < list_length(called); ++i) {
+    const Stub& stub = *FindStub(list_nth_oid(called, i));
+    if (stub.kind != Stub::Kind::kCast) misses.Add(OtherDefinitionSql(stub));
+  }
+  if (const char* domains = OtherDomainsSql(tables); *domains != '\0') misses.Add(domains);
+  if (!misses.empty()) checks.Add(AnyWordSql(AfterStandIns(WordsLiteral(misses.sql()))));
   SqlList objections;
   objections.Add(psprintf("(SELECT COALESCE(%s) FROM (%s OFFSET 0) h (stand_ins))", checks.sql(),
                           psprintf(kStandInsSql, kNeededCatalogs)));

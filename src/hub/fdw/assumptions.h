@@ -1,8 +1,11 @@
 // Has each mirror confirm that the hub has parsed a statement by the plant's present definitions.
 //
 // The survey takes a digest of each of the plants' definitions, and pgdiode.assumed has those that the hub
-// has followed. A statement fails on a mirror that has another under any name that the statement uses. A
-// definition that is gone needs no check, since a call of it fails there.
+// has followed. A statement fails on a mirror that has another under any name that the statement uses.
+//
+// So a plant's candidates for a call are among the hub's. PostgreSQL's choice among some candidates is also
+// its choice among fewer that include it. The plant therefore finds the same definition if it has that very
+// one, and if the arguments have the same domains there. The mirror proves both.
 #pragma once
 
 #include "hub/fdw/server.h"
@@ -16,11 +19,16 @@ class Assumptions {
 
   // Expressions for a mirror, with commas between them. One gives an objection if the plant hides a catalog,
   // or has a definition that the hub has not followed. `tables` has each TableUse of the statement.
-  const char* ObjectionsSql(const List* tables) const;
+  // It calls the functions `called`, which are stubs.
+  const char* ObjectionsSql(const List* tables, const List* called) const;
+
+  const List* stubs() const { return stubs_; }  // Each Stub that the query calls.
 
  private:
   void AddSearch(Node* node);
+  const char* OtherDomainsSql(const List* tables) const;
 
+  List* stubs_ = NIL;
   // Lists of names.
   List* functions_ = NIL;
   List* operators_ = NIL;

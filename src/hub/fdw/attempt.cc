@@ -442,6 +442,7 @@ void Attempt::TakeMembers(const PGresult* result) {
   if (PQnfields(result) != kAlikeMembersColumns) return;  // It is of another statement of the step.
   members_ = (DigestOfRows(result) ^ DigestOf(mirror_->label)) | 1;
   question_ = New<Question>(FleetTable::WithMembers(*question_, result));
+  if (question_->missing != nullptr && question_->is_known_missing) FailAsLacking();
 }
 
 void Attempt::TakeSettings(const PGresult* result) {
@@ -535,7 +536,7 @@ void Attempt::TakeError(const PGresult* result) {
     return Fail(Outcome::kInterrupted, message);
   }
   if (step_ == Step::kParse && question_->missing != nullptr && IsOneOf(code, {"42P01", "42703", "3F000"}))
-    return FailScan(Outcome::kLacking, psprintf("it has no %s", question_->missing));
+    return FailAsLacking();
   // No such table, column or schema, or a column that is no longer composite or an array.
   if (step_ == Step::kParse && IsOneOf(code, {"42P01", "42703", "3F000", "42809", "42804"}))
     return FailScan(Outcome::kChanged, psprintf("%s: %s", question_->table, message));
@@ -564,7 +565,6 @@ void Attempt::Complete() {
   if (failure_ == nullptr) {
     store_->CompleteBatch(batch_);
     answer_.lacks = question_->lacks;
-    answer_.lacks_table = question_->lacks_table;
     answer_.warns_of_lack = question_->warns_of_lack;
   } else {
     failure_->but_for_error = New<Answer>(answer_);
@@ -603,6 +603,11 @@ void Attempt::FailScan(Outcome outcome, const char* reason) {
 
 void Attempt::FailAsChanged(const char* how) {
   Fail(Outcome::kChanged, psprintf("%s: %s", question_->table, how));
+}
+
+void Attempt::FailAsLacking() {
+  answer_.name_in_may_lack = question_->name_in_may_lack;
+  FailScan(Outcome::kLacking, psprintf("it has no %s", question_->missing));
 }
 
 void Attempt::FailAsLost() {

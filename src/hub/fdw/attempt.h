@@ -90,6 +90,7 @@ class Attempt {
   void Fail(Outcome outcome, const char* reason);
   void FailScan(Outcome outcome, const char* reason);
   void FailAsChanged(const char* how);
+  void FailAsLacking();
   void FailAsLost();
 
   const Question* question_ = nullptr;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "hub/fdw/disputed_times.h"
 #include "hub/fdw/setting_check.h"
 
 extern "C" {
@@ -77,7 +78,7 @@ PGFunction BuiltinInput(Oid type) {
 Datum ReadAsThePlantsDo(FunctionCallInfo call) {
   const Oid type = get_func_rettype(call->flinfo->fn_oid);
   CheckInput(DatumGetCString(call->args[0].value));
-  return BuiltinInput(type)(call);
+  return ReadUndisputedTime(type, BuiltinInput(type), call);
 }
 
 }  // namespace pgdiode::hub

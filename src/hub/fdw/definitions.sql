@@ -38,33 +38,25 @@ BEGIN ATOMIC
          jsonb_array_elements_text(CASE option_name WHEN 'may_lack' THEN option_value END::jsonb) name,
          string_to_array(replace(regexp_replace(name, '[%_\\]', '\\\&', 'g'), '*', '%'), '.') parts
     GROUP BY parts;
-  DELETE FROM pgdiode.lacked_at_upgrade u
-  WHERE historian NOT IN (SELECT historian FROM pgdiode.surveyed)
-     OR historian IN (SELECT pgdiode.excused_at(schema_name, table_name, NULL))
-     OR (pgdiode.table_key(schema_name, table_name), historian) IN (TABLE pgdiode.partitions)
-     OR NOT EXISTS (SELECT FROM pgdiode.plant_tables t WHERE (t.schema_name, t.table_name) = (u.schema_name, u.table_name))
-     OR EXISTS (SELECT FROM pgdiode.plant_tables t
-                WHERE (t.historian, t.schema_name, t.table_name) = (u.historian, u.schema_name, u.table_name));
 END;
 
 -- Sorts the historians that are without a table, or have it without a column. Those of `absent_at` give no rows or
--- nulls, with a warning if they are in `warned_at` too. Those of `missing_at` are asked for it, so the query fails.
--- A family has none of those, since its members come and go.
+-- nulls. Unless they are in `excused_at` too, that serves only to show a column that they have yet to add. Those of
+-- `missing_at` are asked for it, so the query fails. A family's members come and go, so it is excused in advance.
 CREATE FUNCTION pgdiode.lacks(without text[], schema_name text, table_name text, column_name text,
-                              OUT absent_at text[], OUT warned_at text[], OUT missing_at text[])
+                              OUT absent_at text[], OUT excused_at text[], OUT missing_at text[])
 LANGUAGE sql STABLE
 BEGIN ATOMIC
-  SELECT coalesce(array_agg(h ORDER BY h) FILTER (WHERE excused OR tolerated), '{}'),
-         coalesce(array_agg(h ORDER BY h) FILTER (WHERE NOT excused AND tolerated), '{}'),
-         coalesce(array_agg(h ORDER BY h) FILTER (WHERE NOT excused AND NOT tolerated), '{}')
+  SELECT coalesce(array_agg(h ORDER BY h) FILTER (WHERE h = ANY (without) AND (excused OR awaited)), '{}'),
+         coalesce(array_agg(h ORDER BY h) FILTER (WHERE excused), '{}'),
+         coalesce(array_agg(h ORDER BY h) FILTER (WHERE h = ANY (without) AND NOT excused AND NOT awaited), '{}')
   FROM (SELECT h COLLATE "C", h IN (SELECT pgdiode.excused_at($2, $3, $4) EXCEPT
                                     SELECT historian FROM pgdiode.partitions WHERE table_key = pgdiode.table_key($2, $3)) AS excused,
-               CASE WHEN EXISTS (SELECT FROM pgdiode.families f WHERE (f.schema_name, f.table_name) = ($2, $3)) THEN true
-                    WHEN $4 IS NULL
-                    THEN h IN (SELECT historian FROM pgdiode.lacked_at_upgrade u WHERE (u.schema_name, u.table_name) = ($2, $3))
-                    ELSE h NOT IN (SELECT historian FROM pgdiode.former_tables f
-                                   WHERE (f.schema_name, f.table_name) = ($2, $3) AND column_names ? $4) END AS tolerated
-        FROM unnest(without) h) sorted;
+               $4 IS NOT NULL AND (is_family OR h NOT IN (
+                 SELECT historian FROM pgdiode.former_tables f
+                 WHERE (f.schema_name, f.table_name) = ($2, $3) AND column_names ? $4)) AS awaited
+        FROM (SELECT EXISTS (SELECT FROM pgdiode.families f WHERE (f.schema_name, f.table_name) = ($2, $3))) f (is_family),
+             unnest(CASE WHEN is_family THEN ARRAY(SELECT historian FROM pgdiode.surveyed) ELSE without END) h) sorted;
 END;
 
 CREATE AGGREGATE pgdiode.array_cat_agg(anycompatiblearray) (SFUNC = array_cat, STYPE = anycompatiblearray);
@@ -242,19 +234,19 @@ CREATE FUNCTION pgdiode.shown_name(hidden text) RETURNS text LANGUAGE sql IMMUTA
 CREATE VIEW pgdiode.wanted_definitions AS
   SELECT schema_name, table_name,
          ARRAY['schema_name=' || schema_name, 'table_name=' || table_name, 'patterns=' || patterns::text,
-               'absent_at=' || absent_at::text, 'warned_at=' || warned_at::text, 'missing_at=' || missing_at::text,
+               'absent_at=' || absent_at::text, 'excused_at=' || excused_at::text, 'missing_at=' || missing_at::text,
                'unlike_at=' || unlike_at::text, 'encodings=' || encodings::text,
                'order_fault=' || (by_default).order_fault, 'letters_fault=' || (by_default).letters_fault,
-               'has_widened=' || (has_widened IS TRUE),
+               'has_widened=' || (has_widened IS TRUE), 'awaits_columns=' || (awaits_columns IS TRUE OR patterns <> '{}'),
                'has_text_faults=' || (concat(column_fault, (by_default).order_fault, (by_default).letters_fault) <> '')
               ] AS options,
          coalesce(columns, '{}') AS columns
   FROM pgdiode.wanted_tables LEFT JOIN (
     SELECT schema_name, table_name, max(order_fault || letters_fault) AS column_fault,
-           bool_or(widened_from <> '{}') AS has_widened,
+           bool_or(widened_from <> '{}') AS has_widened, bool_or(NOT absent_at <@ excused_at) AS awaits_columns,
            array_agg((pgdiode.hidden_name(column_name), type, typmod, collation_oid,
                       ARRAY['column_name=' || plant_name, 'absent_at=' || absent_at::text,
-                            'warned_at=' || warned_at::text, 'missing_at=' || missing_at::text,
+                            'excused_at=' || excused_at::text, 'missing_at=' || missing_at::text,
                             'unshown=' || unshown, 'has_name=' || has_name,
                             'order_fault=' || order_fault, 'letters_fault=' || letters_fault,
                             'common_labels=' || coalesce(common_labels, '{}')::text, 'collations=' || collations::text,
@@ -287,5 +279,8 @@ CREATE VIEW pgdiode.column_drift AS
   UNION ALL
   SELECT schema_name, table_name, plant_name, lack.*
   FROM pgdiode.wanted_columns,
-       LATERAL (VALUES (absent_at, 'absent', 'read as null'), (missing_at, 'lost', 'queries of it fail')) lack (historians)
+       LATERAL (VALUES (ARRAY(SELECT unnest(absent_at) INTERSECT SELECT unnest(excused_at)), 'absent', 'read as null'),
+                       (ARRAY(SELECT unnest(absent_at) EXCEPT SELECT unnest(excused_at)), 'absent',
+                        'shown as null, and other uses of it fail'),
+                       (missing_at, 'lost', 'queries of it fail')) lack (historians)
   WHERE historians <> '{}';

@@ -1,5 +1,6 @@
 #include "hub/fdw/deparser.h"
 
+#include "hub/fdw/disputed_times.h"
 #include "hub/fdw/query_tree.h"
 #include "hub/fdw/stubs.h"
 
@@ -274,6 +275,7 @@ const char* Deparser::NodeSql(Node* node) {
       return Compose("(CASE WHEN %s THEN NULL ELSE %s END)", equal, Sql(Argument(test->args, 0)));
     }
     case T_FuncExpr:
+      if (Node* time = CheckedTime(node)) return Sql(time);
       return FunctionSql(*As<FuncExpr>(node));
     case T_BoolExpr:
       return Branch([&] { return LogicSql(*As<BoolExpr>(node)); });
@@ -492,7 +494,7 @@ const char* Deparser::StubSql(const Stub& stub, const List* arguments) {
 
 const char* Deparser::FunctionSql(const FuncExpr& call) {
   if (const Stub* stub = FindStub(call.funcid))
-    return Compose("%s::%s", StubSql(*stub, call.args), TypeSql(call.funcresulttype));
+    return Compose("%s::%s", StubSql(*stub, call.args), TypeSql(getBaseType(call.funcresulttype)));
   if (!IsPortableCall(call)) return ZonedFunctionSql(call);
   if (CountsCharacters(call) && !needs_.encodings.CountCharacters()) return nullptr;
   const char* const sql = Compose("pg_catalog.%s(%s)", get_func_name(call.funcid), ListSql(call.args));

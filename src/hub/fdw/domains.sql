@@ -1,5 +1,6 @@
--- A column of a plant's domain has the base type on the hub, unless the plant has an operator or an overload for that
--- domain. Then it has a domain on the hub too, without constraints, so that the parser finds the stub for it alone.
+-- A column of a plant's domain has the base type on the hub, unless the plant has an operator for that domain, or a
+-- function that shares its name with another. Then it has a domain on the hub too, without constraints, so that the
+-- parser chooses among the stubs as the plant's would.
 
 -- The hub's name for a domain that stubs_sql() describes.
 CREATE FUNCTION pgdiode.domain_name(domain jsonb) RETURNS text LANGUAGE sql STABLE
@@ -7,6 +8,12 @@ CREATE FUNCTION pgdiode.domain_name(domain jsonb) RETURNS text LANGUAGE sql STAB
 
 -- As in types.h.
 CREATE FUNCTION pgdiode.is_portable(type oid) RETURNS boolean LANGUAGE c IMMUTABLE STRICT AS 'pgdiode_hub', 'pgdiode_is_portable';
+
+CREATE VIEW pgdiode.stubs_domains AS
+  SELECT DISTINCT pgdiode.domain_name(domain) AS domain_name, (domain ->> 'type')::oid AS base, (domain ->> 'typmod')::int AS base_typmod
+  FROM pgdiode.surveyed,
+       jsonb_path_query(database, '$.stubs[*] ? (@.has_rival == true || @.is_overload == true).arguments[*] ? (@.is_domain == true)') domain
+  WHERE pgdiode.is_portable((domain ->> 'type')::oid);
 
 -- `field` is empty for the column itself.
 CREATE VIEW pgdiode.found_domains AS
@@ -31,7 +38,7 @@ CREATE PROCEDURE pgdiode.create_domains() LANGUAGE plpgsql AS $$
 DECLARE
   d record;
 BEGIN
-  FOR d IN SELECT DISTINCT domain_name, base, base_typmod FROM pgdiode.found_domains WHERE to_regtype(domain_name) IS NULL LOOP
+  FOR d IN SELECT * FROM pgdiode.stubs_domains WHERE to_regtype(domain_name) IS NULL LOOP
     EXECUTE format('CREATE DOMAIN %s AS %s', d.domain_name, format_type(d.base, d.base_typmod));
   END LOOP;
 END

@@ -55,7 +55,9 @@ const Part* PartOfEach(const RangeTblEntry& entry) {
   return New<Part>(
       Part{.sql = psprintf(names.empty() ? "SELECT %s FROM (%s) q" : "SELECT %s FROM (%s) q (%s)",
                            converted.sql(), TableSlotSql(0), names.sql()),
-           .needs = {.parameters = As<FuncExpr>(function.funcexpr)->args, .tables = lappend(NIL, use)}});
+           .needs = {.parameters = As<FuncExpr>(function.funcexpr)->args,
+                     .tables = lappend(NIL, use),
+                     .encodings = PlantEncodings(use->table)}});
 }
 
 // It may end with a semicolon, or with a comment.

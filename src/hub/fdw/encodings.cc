@@ -53,7 +53,8 @@ bool PlantEncodings::HaveHubsOrder() const {
 }
 
 bool PlantEncodings::CountCharacters() const {
-  return AreHubs() || (!IsOneOf("SQL_ASCII", names_) && GetDatabaseEncoding() != PG_SQL_ASCII);
+  return AreHubs() ||
+         (names_ != NIL && !IsOneOf("SQL_ASCII", names_) && GetDatabaseEncoding() != PG_SQL_ASCII);
 }
 
 bool PlantEncodings::CanRepresent(Oid type, Datum value) const {
@@ -64,7 +65,7 @@ bool PlantEncodings::CanRepresent(Oid type, Datum value) const {
   bool is_varlena = false;
   getTypeOutputInfo(type, &output, &is_varlena);
   char* const text = OidOutputFunctionCall(output, value);
-  bool can = true;
+  bool can = names_ != NIL;
   for (const char* name : Each<char>(names_)) can &= CanConvert(text, pg_char_to_encoding(name));
   MemoryContextDelete(MemoryContextSwitchTo(caller));
   return can;

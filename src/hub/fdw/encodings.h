@@ -5,6 +5,7 @@
 
 namespace pgdiode::hub {
 
+// With no table, it lets them do nothing.
 class PlantEncodings {
  public:
   PlantEncodings() = default;

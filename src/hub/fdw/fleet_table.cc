@@ -67,10 +67,13 @@ void AddChecks(Question& all, const Question& one) {
     all.table = *all.table == '\0' ? one.table : psprintf("%s or %s", all.table, one.table);
   if (one.lacks != nullptr && (all.lacks == nullptr || (one.warns_of_lack && !all.warns_of_lack))) {
     all.lacks = one.lacks;
-    all.lacks_table = one.lacks_table;
     all.warns_of_lack = one.warns_of_lack;
   }
-  if (all.missing == nullptr) all.missing = one.missing;
+  if (one.missing != nullptr && (all.missing == nullptr || (one.is_known_missing && !all.is_known_missing))) {
+    all.missing = one.missing;
+    all.name_in_may_lack = one.name_in_may_lack;
+    all.is_known_missing = one.is_known_missing;
+  }
   if (all.encodings == NIL) all.encodings = one.encodings;
   all.columns_sql = SideBySideSql(all.columns_sql, one.columns_sql);
   all.columns = list_concat(all.columns, one.columns);
@@ -113,13 +116,11 @@ FleetTable::FleetTable(const TableUse& use)
 }
 
 FleetTable::Lacks FleetTable::Lacks::In(const List* options) {
-  return {ListOption(options, "absent_at"), ListOption(options, "warned_at"),
+  return {ListOption(options, "absent_at"), ListOption(options, "excused_at"),
           ListOption(options, "missing_at")};
 }
 
-bool FleetTable::Lacks::Excuses(const Historian* historian) const {
-  return IsListed(historian, absent_at) && !IsListed(historian, warned_at);
-}
+bool FleetTable::Lacks::Excuses(const Historian* historian) const { return IsListed(historian, excused_at); }
 
 FleetTable::Column FleetTable::ColumnOf(Oid table, AttrNumber number) {
   const List* const options = GetForeignColumnOptions(table, number);
@@ -243,6 +244,18 @@ const char* FleetTable::NoRowsSql() const {
   return psprintf("SELECT %s WHERE false", converted.sql());
 }
 
+// A pattern cannot hold a name's own dot.
+const char* FleetTable::NameInMayLack(const char* column) const {
+  SqlList parts(".");
+  for (const char* name : {schema_, name_, column}) {
+    if (name == nullptr) continue;
+    char* const part = pstrdup(name);
+    std::ranges::replace(std::span(part, strlen(part)), '.', '*');
+    parts.Add(part);
+  }
+  return parts.sql();
+}
+
 Question FleetTable::QuestionOfTable(const Historian* historian) const {
   if (readers_sql_ != nullptr) return {.table = name_sql_, .rows_sql = readers_sql_};
   if (call_sql_ != nullptr) return {.table = name_sql_, .rows_sql = CallSql()};
@@ -252,13 +265,14 @@ Question FleetTable::QuestionOfTable(const Historian* historian) const {
             .absence_sql = AbsenceSql(nullptr),
             .lacks = name_sql_,
             .lacks_table = true,
-            .warns_of_lack = IsListed(historian, lacks_.warned_at),
             .rows_sql = NoRowsSql()};
   }
   Question question = QuestionOfColumns(historian, nullptr);
   // It may have the table by now, or have it as a partition, which no survey lists.
-  if (question.missing == nullptr && IsListed(historian, lacks_.missing_at))
+  if (question.missing == nullptr && IsListed(historian, lacks_.missing_at)) {
     question.missing = psprintf("table %s.%s", schema_, name_);
+    question.name_in_may_lack = NameInMayLack(nullptr);
+  }
   question.rows_sql = psprintf("%s FROM %s%s", question.rows_sql, use_.only ? "ONLY " : "", name_sql_);
   return question;
 }
@@ -273,7 +287,10 @@ Question FleetTable::QuestionOfFamily(const Historian& historian) const {
     return {.table = name_sql_,
             .lacks = psprintf("any table of the family %s", name_sql_),
             .lacks_table = true,
-            .warns_of_lack = !lacks_.Excuses(&historian),
+            .missing =
+                lacks_.Excuses(&historian) ? nullptr : psprintf("table of the family %s.%s", schema_, name_),
+            .name_in_may_lack = NameInMayLack(nullptr),
+            .is_known_missing = true,
             .rows_sql = NoRowsSql()};
   }
   Question question{.table = name_sql_};
@@ -299,10 +316,19 @@ Question FleetTable::QuestionOfColumns(const Historian* historian, const AlikeMe
   SqlList labels;
   SqlList collations(" ");
   for (const Column& column : columns_) {
-    const bool lacking = members == nullptr ? IsListed(historian, column.lacks.absent_at)
-                                            : !IsOneOf(column.plant_name, members->columns);
-    if (IsListed(historian, column.lacks.missing_at))
-      question.missing = psprintf("column %s.%s.%s any more", schema_, name_, column.plant_name);
+    bool lacking = members == nullptr ? IsListed(historian, column.lacks.absent_at)
+                                      : !IsOneOf(column.plant_name, members->columns);
+    const bool lost = IsListed(historian, column.lacks.missing_at);
+    if (lost ||
+        (lacking && !column.lacks.Excuses(historian) && list_member_int(use_.needed, column.number))) {
+      question.missing =
+          members != nullptr
+              ? psprintf("column %s in the family's table %s", column.plant_name, table_sql)
+              : psprintf("column %s.%s.%s%s", schema_, name_, column.plant_name, lost ? " any more" : "");
+      question.name_in_may_lack = NameInMayLack(column.plant_name);
+      // A table may have the column by now, so it is asked for it.
+      lacking = question.is_known_missing = members != nullptr;
+    }
     if (lacking) {
       question.warns_of_lack |= !column.lacks.Excuses(historian);
       absent.Add(quote_literal_cstr(column.plant_name));

@@ -25,7 +25,8 @@ struct TableUse {
   List* columns = NIL;
   bool names_historian = false;
   bool is_readers_query = false;  // It is pgdiode.plants, in whose place pgdiode.each() has a query.
-  List* key = NIL;  // The numbers of the plants' columns in the primary key, if a GROUP BY rests on that.
+  List* key = NIL;     // The numbers of the plants' columns in the primary key, if a GROUP BY rests on that.
+  List* needed = NIL;  // Those of the columns for which no null may stand in, as NeededColumns finds them.
 };
 
 // Stands in a statement's text for a query of the table that is used at that place among its uses. That query
@@ -55,11 +56,11 @@ class FleetTable {
   // The historians without a table or a column, as pgdiode.lacks() gives them.
   struct Lacks {
     static Lacks In(const List* options);
-    // Whether the historian is known to be without it, and may_lack says that it may be.
+    // Whether may_lack says that the historian may be without it.
     bool Excuses(const Historian* historian) const;
 
     const List* absent_at;
-    const List* warned_at;
+    const List* excused_at;
     const List* missing_at;
   };
 
@@ -85,6 +86,7 @@ class FleetTable {
   // It checks the columns of the table itself, or else of `members`. Its `rows_sql` has no FROM.
   Question QuestionOfColumns(const Historian* historian, const AlikeMembers* members) const;
   const char* NoRowsSql() const;
+  const char* NameInMayLack(const char* column) const;
   const char* OtherCollationSql(const Column& column, const Historian& historian,
                                 const char* table_sql) const;
   const char* LostKeySql() const;

@@ -42,11 +42,11 @@ bool IsAllowed(const char* name, Oid catalog) {
     case UserMappingRelationId:
       return IsOneOf(name, {"user"});
     case ForeignTableRelationId:
-      return IsOneOf(name, {"schema_name", "table_name", "absent_at", "warned_at", "missing_at", "unlike_at",
+      return IsOneOf(name, {"schema_name", "table_name", "absent_at", "excused_at", "missing_at", "unlike_at",
                             "encodings", "order_fault", "letters_fault", "has_text_faults", "has_widened",
-                            "calls", "patterns"});
+                            "awaits_columns", "calls", "patterns"});
     case AttributeRelationId:
-      return IsOneOf(name, {"absent_at", "warned_at", "missing_at", "unshown", "has_name", "column_name",
+      return IsOneOf(name, {"absent_at", "excused_at", "missing_at", "unshown", "has_name", "column_name",
                             "common_labels", "widened_from", "is_opaque_array", "order_fault",
                             "letters_fault", "collations"});
     default:

@@ -5,6 +5,7 @@
 #include "hub/fdw/halves.h"
 #include "hub/fdw/part_writer.h"
 #include "hub/fdw/plain_form.h"
+#include "hub/fdw/shared_subqueries.h"
 
 extern "C" {
 #include <catalog/pg_collation.h>
@@ -593,7 +594,7 @@ bool CutWithin(const QueryScope& scope, bool may_be_joined, bool locks) {
   Query& query = *scope.query;
   if (HasNoRows(query)) return false;
   Query* const rest = MayHavePart(query) ? Cutter(scope, may_be_joined, locks).Cut() : nullptr;
-  if (rest != nullptr) query = *rest;
+  if (rest != nullptr) ShareSubqueries(query = *rest);
   locks |= query.rowMarks != NIL || (query.commandType != CMD_SELECT && query.commandType != CMD_INSERT);
   bool cut = rest != nullptr;
   const auto visit = [&](Node* node, bool joins, const auto& self) -> void {

@@ -36,6 +36,26 @@ CREATE FUNCTION pgdiode.plain_spelling(name text, value text) RETURNS text
   LANGUAGE c IMMUTABLE STRICT AS 'pgdiode_hub', 'pgdiode_plain_spelling';
 REVOKE ALL ON FUNCTION pgdiode.plain_spelling FROM PUBLIC;
 
+-- Each plant's rules for its time zone, and for those of the mapped roles. See disputed_times.h.
+CREATE TABLE pgdiode.plant_zones (name text NOT NULL, offsets text NOT NULL);
+CREATE FUNCTION pgdiode.undisputed_time(anyelement) RETURNS anyelement
+  LANGUAGE c STABLE STRICT PARALLEL SAFE COST 1 AS 'pgdiode_hub', 'pgdiode_undisputed_time';
+
+CREATE PROCEDURE pgdiode.note_zones() LANGUAGE plpgsql AS $$
+DECLARE
+  found_zones pgdiode.plant_zones[] := ARRAY(
+    SELECT DISTINCT (key, value)::pgdiode.plant_zones
+    FROM pgdiode.surveyed, jsonb_each_text(coalesce(nullif(database -> 'zones', 'null'), '{}'))
+    WHERE value ~ '^-?[0-9]+(,-?[0-9]+)+$' ORDER BY 1);
+BEGIN
+  IF found_zones <> ARRAY(SELECT z FROM pgdiode.plant_zones z ORDER BY 1) THEN
+    DELETE FROM pgdiode.plant_zones;
+    INSERT INTO pgdiode.plant_zones SELECT * FROM unnest(found_zones);
+    GRANT USAGE ON SCHEMA pgdiode TO PUBLIC;  -- Any change of a schema makes each session parse its statements again.
+  END IF;
+END
+$$;
+
 -- No hook sees a literal or a parameter before it has become a value, so date_input.cc takes the place of these types' input.
 -- Readers must be able to call these, since the planner does so for them.
 DO $$

@@ -4,14 +4,17 @@
 
 #include "hub/fdw/assumptions.h"
 #include "hub/fdw/constants.h"
+#include "hub/fdw/disputed_times.h"
 #include "hub/fdw/each.h"
 #include "hub/fdw/fleet_table.h"
 #include "hub/fdw/halves.h"
 #include "hub/fdw/mixed_reals.h"
+#include "hub/fdw/needed_columns.h"
 #include "hub/fdw/oid_check.h"
 #include "hub/fdw/opaque_check.h"
 #include "hub/fdw/parts.h"
 #include "hub/fdw/plant_views.h"
+#include "hub/fdw/readings.h"
 #include "hub/fdw/setting_check.h"
 #include "hub/fdw/settings.h"
 #include "hub/fdw/stub_check.h"
@@ -46,6 +49,7 @@ struct Findings {
   bool reads_plants = false;
   SettingSet settings = 0;  // Those that it may depend on.
   List* keys = NIL;         // Of GroupKey.
+  NeededColumns needed;
   Assumptions assumptions;
 };
 Findings planned_query;
@@ -68,7 +72,7 @@ bool MustWatch(Oid function) {
   if (code == nullptr || !IsReadersSession()) return false;
   if (code->prolang != SQLlanguageId) return true;
   const bool is_visited = code->proretset && !code->proisstrict && code->provolatile != PROVOLATILE_VOLATILE;
-  return !is_visited && UnchosenSettings() != 0;
+  return !is_visited && (UnchosenSettings() != 0 || !DisputedSpans().empty());
 }
 
 // A reader's view outlasts the key that it was grouped by. See notes.sql.
@@ -113,11 +117,12 @@ Findings CheckRules(Query* query) {
   if (!reads_plants) return found;
   RequireConstantsCanMatch(query);
   RequireTiedJoins(query);
-  RequirePlantsTextRules(query, tables);
+  found.assumptions.AddFrom(query);
+  RequirePlantsTextRules(query, tables, found.assumptions.stubs());
+  found.needed.AddFrom(query, tables);
   RequireOpaqueUnopened(query);
   RequireOidsApart(query);
   GuardMixedReals(query, tables);
-  found.assumptions.AddFrom(query);
   return found;
 }
 
@@ -125,12 +130,14 @@ Findings CheckRules(Query* query) {
 template <typename... Others>
 PlannedStmt* PlanInParts(Query* query, const char* text, int options, ParamListInfo parameters,
                          Others... others) {
+  if (WasSimpleExpression(*query)) parameters = nullptr;
   auto* const global = makeNode(PlannerGlobal);
   global->boundParams = parameters;
   Query* const cut = planned_query.reads_plants && settings.pushdown ? CutParts(query, global) : nullptr;
-  if (planned_query.reads_plants) RequireStubsInPlace(cut != nullptr ? cut : query, true);
-  PlannedStmt* const plan =
-      planner_after_rules(cut != nullptr ? cut : query, text, options, parameters, others...);
+  if (cut != nullptr) query = cut;
+  if (planned_query.reads_plants) RequireStubsInPlace(query, true);
+  if ((planned_query.settings & kSettingsOfTimes) != 0) query = WithTimesChecked(query);
+  PlannedStmt* const plan = planner_after_rules(query, text, options, parameters, others...);
   if (cut == nullptr) return plan;
   plan->invalItems = list_concat(plan->invalItems, global->invalItems);
   ForgetHalves(plan->invalItems);
@@ -175,8 +182,10 @@ List* KeyOfPlannedQuery(Oid table) {
   return NIL;
 }
 
-const char* ObjectionsToPlannedScanSql(const List* tables) {
-  return planned_query.assumptions.ObjectionsSql(tables);
+List* ColumnsNeededByPlannedQuery(Oid table) { return planned_query.needed.Of(table); }
+
+const char* ObjectionsToPlannedScanSql(const List* tables, const List* called) {
+  return planned_query.assumptions.ObjectionsSql(tables, called);
 }
 
 // A plan's invalItems list the functions that are not built in.

@@ -15,14 +15,16 @@ void InstallPlantRules();
 // Calls `run`, which runs a utility command. The queries of a DO are checked as those of a function.
 void CheckCodeOfCommand(const Node& command, Callback<> run);
 
-// These four are about the query that is being planned.
+// These five are about the query that is being planned.
 bool PlannedQueryReadsPlants();
 // The settings that it may depend on.
 SettingSet SettingsOfPlannedQuery();
 // As TableUse::key.
 List* KeyOfPlannedQuery(Oid table);
+// As TableUse::needed.
+List* ColumnsNeededByPlannedQuery(Oid table);
 // As Assumptions::ObjectionsSql().
-const char* ObjectionsToPlannedScanSql(const List* tables);
+const char* ObjectionsToPlannedScanSql(const List* tables, const List* called);
 
 // The settings that the functions which run `plan`, or which it calls, may depend on.
 SettingSet SettingsOfCodeAround(const PlannedStmt& plan);

@@ -267,6 +267,14 @@ void VisitSources(Node* value, const QueryScope& scope, Callback<const PlantColu
   SourceFinder(visit, [=](Node* node, const QueryScope&) { return hides(node); }).InValue(value, scope, true);
 }
 
+void VisitSourceCalls(Node* value, const QueryScope& scope, Callback<const FunctionUse&> visit) {
+  const auto pass_over = [](const PlantColumn& /*column*/) {};
+  SourceFinder(pass_over, [&](Node* node, const QueryScope& /*own*/) {
+    if (const FunctionUse use = FunctionUse::Of(node); OidIsValid(use.function)) visit(use);
+    return NamesCollation(node);
+  }).InValue(value, scope, true);
+}
+
 void VisitOrigins(Node* reference, const QueryScope& scope, Callback<const PlantColumn&> visit_column,
                   Callback<Node*, const QueryScope&> visit_value) {
   SourceFinder(visit_column, [&](Node* node, const QueryScope& own) {

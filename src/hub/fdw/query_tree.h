@@ -117,12 +117,17 @@ struct PlantColumn {
   bool gives_collation;  // False if the value has been of a type without a collation on the way.
 };
 
+struct FunctionUse;
+
 // Whether `value` has a COLLATE clause other than "default".
 bool NamesCollation(Node* value);
 
 // Visits the plants' columns that `value` is made from, except through a node for which `hides` holds.
 void VisitSources(Node* value, const QueryScope& scope, Callback<const PlantColumn&> visit,
                   bool (*hides)(Node*) = NamesCollation);
+
+// Visits the calls of functions and operators that `value` is made from, except through a COLLATE clause.
+void VisitSourceCalls(Node* value, const QueryScope& scope, Callback<const FunctionUse&> visit);
 
 // Follows a Var, a subquery or its Param by one step, to the plants' columns and the expressions that it
 // stands for.

@@ -54,9 +54,11 @@ struct Question {
   const char* absence_sql = nullptr;
   const char* lacks = nullptr;  // What the hub believes this plant to lack, in words.
   bool lacks_table = false;     // That is a whole table, and not some of its columns.
-  bool warns_of_lack = false;   // The configuration does not say that it may.
-  // A table or column that the plant is asked for, though it had none when last surveyed. In words.
+  bool warns_of_lack = false;   // It is a column, and the configuration does not say that it may.
+  // A table or column that the query needs, though the plant had none when last surveyed. In words.
   const char* missing = nullptr;
+  const char* name_in_may_lack = nullptr;  // Of that.
+  bool is_known_missing = false;           // The family's members show it, so the plant need not be asked.
   // Is only described. Its columns must fit `columns`, a list of ExpectedColumn.
   const char* columns_sql = nullptr;
   List* columns = NIL;
@@ -116,7 +118,7 @@ struct Answer {
   // With its strings in the current memory context.
   Answer Copy() const {
     Answer copy = *this;
-    CopyStrings({&copy.reason, &copy.mirror, &copy.state, &copy.lacks});
+    CopyStrings({&copy.reason, &copy.mirror, &copy.state, &copy.lacks, &copy.name_in_may_lack});
     return copy;
   }
 
@@ -131,9 +133,9 @@ struct Answer {
   int64 rows = 0;
   uint64 digest = 0;  // Of the rows, if the question keeps its snapshot.
   int attempts = 0;
-  const char* lacks = nullptr;  // These three are as in the question.
-  bool lacks_table = false;
+  const char* lacks = nullptr;  // These two are as in the question.
   bool warns_of_lack = false;
+  const char* name_in_may_lack = nullptr;  // With kLacking.
   bool lost_member = false;    // With kInterrupted: a family's member has gone since the snapshot.
   bool required = false;       // The statement has used the historian's rows, so it cannot leave it out.
   bool other_history = false;  // With kBehind: the mirror may be on the other side of a fork.

@@ -103,14 +103,18 @@ bool RunsQueries(Oid function) {
   return FunctionUse{function}.IsNamed({"*_to_xml*", "ts_stat", "ts_rewrite"});
 }
 
+// No condition that was parsed from a text has this place.
+constexpr int kPlaceOfAddedCondition = -2;
+
 // PL/pgSQL works out a simple expression without starting a query, so nothing would join the scans of its
 // functions into one statement. An expression with a WHERE clause is not simple.
 template <typename... Rest>
 void MakeExpressionAQuery(ParseState* parser, Query* query, Rest... rest) {
   const bool of_plpgsql = parser->p_pre_columnref_hook != nullptr;
-  if (of_plpgsql && query->commandType == CMD_SELECT && query->rtable == NIL &&
+  if (of_plpgsql && query->commandType == CMD_SELECT && query->rtable == NIL && !query->hasSubLinks &&
       query->jointree->quals == nullptr && MightAskMirrors(As(query->targetList), nullptr)) {
     query->jointree->quals = makeBoolConst(true, false);
+    As<Const>(query->jointree->quals)->location = kPlaceOfAddedCondition;
   }
   if (next_parse_hook != nullptr) next_parse_hook(parser, query, rest...);
 }
@@ -203,6 +207,11 @@ void RunCommand(const Node& command, Callback<> run) {
 bool MightAskMirrors(Node* node, void* /*context*/) {
   return node != nullptr &&
          (check_functions_in_node(node, MightAsk, nullptr) || AnyChild(node, MightAskMirrors));
+}
+
+bool WasSimpleExpression(const Query& query) {
+  const Node* const condition = query.jointree == nullptr ? nullptr : query.jointree->quals;
+  return condition != nullptr && IsA(condition, Const) && exprLocation(condition) == kPlaceOfAddedCondition;
 }
 
 bool AnyOpenQueryScans() {

@@ -22,6 +22,10 @@ void RunCommand(const Node& command, Callback<> run);
 // Whether `node` calls a function that might read a foreign table.
 bool MightAskMirrors(Node* node, void* context);
 
+// Whether the query stands for an expression of PL/pgSQL that PostgreSQL would work out without one. It must
+// be planned without the variables' values, as that would be, or the planner could skip or hasten a call.
+bool WasSimpleExpression(const Query& query);
+
 // Whether a query that has begun and has yet to finish reads a plant's table.
 bool AnyOpenQueryScans();
 

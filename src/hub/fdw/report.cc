@@ -1,5 +1,6 @@
 #include "hub/fdw/report.h"
 
+#include "hub/fdw/sql_text.h"
 #include "pgext/reader_log.h"
 
 extern "C" {
@@ -49,11 +50,9 @@ Wording WordingOf(Outcome outcome) {
       return {"changed", "has changed a table's definition", ERRCODE_FDW_INCONSISTENT_DESCRIPTOR_INFORMATION,
               "Try again once the hub has followed the change."};
     case Outcome::kLacking:
-      return {
-          "lacking", "lacks a table or column that the query needs",
-          ERRCODE_FDW_INCONSISTENT_DESCRIPTOR_INFORMATION,
-          "Leave it out by a condition on the column historian. If it is not meant to have that, the hub's "
-          "operator can list it in may_lack."};
+      return {"lacking", "lacks a table or column that the query needs",
+              ERRCODE_FDW_INCONSISTENT_DESCRIPTOR_INFORMATION,
+              "Leave it out by a condition on the column historian."};
     case Outcome::kError:
       break;
   }
@@ -64,6 +63,13 @@ const char* DetailOf(const Answer& answer) {
   if (answer.mirror == nullptr) return answer.reason;
   if (answer.outcome > Outcome::kNotLive) return psprintf("Mirror %s: %s", answer.mirror, answer.reason);
   return psprintf("Mirror %s is %s: %s", answer.mirror, answer.state, answer.reason);
+}
+
+const char* CureForLack(const Answer& answer) {
+  if (answer.outcome != Outcome::kLacking) return "";
+  return psprintf(
+      " If it is not meant to have that, the hub's operator can give it the line: may_lack = [%s]",
+      JsonString(answer.name_in_may_lack));
 }
 
 MemoryContext report_memory = nullptr;
@@ -91,8 +97,7 @@ void Warn(const Answer& answer) {
 void WarnOfLack(const Answer& answer) {
   if (!answer.warns_of_lack || std::exchange(WarnedInStatement(*answer.historian).of_lack, true)) return;
   ereport(WARNING,
-          errmsg("historian \"%s\" lacks %s, and gives %s for it", answer.historian->name, answer.lacks,
-                 answer.lacks_table ? "no rows" : "null"),
+          errmsg("historian \"%s\" lacks %s, and gives null for it", answer.historian->name, answer.lacks),
           errhint("If that is meant, the hub's operator can list it in may_lack."));
 }
 
@@ -165,7 +170,7 @@ void RequireAllowed(const List* answers, Tolerance tolerance) {
         answer->outcome == Outcome::kRefused && answer->sqlstate == ERRCODE_INSUFFICIENT_PRIVILEGE;
     ereport_domain(ERROR, by_plants_rights ? kDomainOfPlant : TEXTDOMAIN, errcode(wording.sqlstate),
                    errmsg("historian \"%s\" %s", name, wording.predicate), errdetail("%s", DetailOf(*answer)),
-                   errhint("%s", wording.hint));
+                   errhint("%s%s", wording.hint, CureForLack(*answer)));
   }
 }
 

@@ -4,7 +4,7 @@
 
 #include "hub/fdw/route_login.h"
 #include "hub/fdw/route_relay.h"
-#include "hub/fdw/session_settings.h"
+#include "hub/fdw/sql_text.h"
 #include "pgext/shared/hub_login.h"
 
 #undef ENABLE_GSS  // As in pgext/compat/server.h.
@@ -21,6 +21,7 @@ extern "C" {
 #include <libpq/libpq.h>
 #include <utils/backend_status.h>
 #include <utils/fmgroids.h>
+#include <utils/guc.h>
 #include <utils/rel.h>
 }
 
@@ -28,10 +29,11 @@ namespace pgdiode::hub {
 namespace {
 
 struct {
-  // The supervisor's settings. configure.sql gives the last two, as arrays of "historian=...".
+  // The supervisor's settings. configure.sql gives the last three, as arrays of "name=...".
   char* hubs_database = nullptr;
-  char* servers = nullptr;  // The options of each historian's foreign server.
-  char* roles = nullptr;    // The role of each of this person's routes.
+  char* servers = nullptr;   // The options of each historian's foreign server.
+  char* roles = nullptr;     // The role of each of this person's routes.
+  char* settings = nullptr;  // This person's, as the configuration has them.
 
   ClientAuthentication_hook_type next_login_hook = nullptr;
   const PQcommMethods* plain_methods = nullptr;
@@ -86,11 +88,10 @@ const char* OptionsForMirror() {
   StringInfo options = makeStringInfo();
   AddOption(options, "client_connection_check_interval", "100");  // So a query ends with its session.
   AddOption(options, "application_name", MyProcPort->user_name);
-  for (const config_generic* setting : EverySetting()) {
-    const std::string_view name = setting->name;
-    if (setting->source == PGC_S_DATABASE_USER &&
-        (!name.starts_with("pgdiode.") || name == "pgdiode.history"))
-      AddOption(options, setting->name, GetConfigOption(setting->name, false, false));
+  for (const DefElem* setting : Each<DefElem>(OptionsIn(routing.settings))) {
+    const std::string_view name = setting->defname;
+    if (!name.starts_with("pgdiode.") || name == "pgdiode.history")
+      AddOption(options, setting->defname, strVal(setting->arg));
   }
   appendStringInfoString(options, routing.clients_options);
   return options->data;
@@ -143,7 +144,7 @@ Route FindRoute(const char* name) {
   return route;
 }
 
-// The login's transaction ends after all of PostgreSQL's checks, when the person's settings apply and the
+// The login's transaction ends after all of PostgreSQL's checks, when the person's routes are known and the
 // session is in pg_stat_activity. The newest callback runs first, so a refusal here is not logged as a login.
 void OpenRouteAtLogin(XactEvent event, void* /*argument*/) {
   if (event != XACT_EVENT_PRE_COMMIT || routing.mirror != nullptr) return;
@@ -153,9 +154,8 @@ void OpenRouteAtLogin(XactEvent event, void* /*argument*/) {
   route.options = OptionsForMirror();
   // configure.sql ends the session once the configuration no longer gives these words.
   pgstat_report_activity(
-      STATE_IDLE,
-      psprintf("%s: role %s in database %s%s", route.historian, quote_identifier(route.login.role),
-               quote_identifier(route.login.database), route.logged ? ", logged" : ""));
+      STATE_IDLE, psprintf("%s: role %s in database %s%s", route.historian, JsonString(route.login.role),
+                           JsonString(route.login.database), route.logged ? ", logged" : ""));
   routing.mirror = LogInForRoute(route);
 }
 
@@ -220,6 +220,7 @@ void InstallRoutes() {
   define("pgdiode.database", "The database whose name is no route.", &routing.hubs_database, "", PGC_SIGHUP);
   define("pgdiode.route_servers", "Each historian's options.", &routing.servers, "{}", PGC_SUSET);
   define("pgdiode.routes", "The role of each of a person's routes.", &routing.roles, "{}", PGC_SUSET);
+  define("pgdiode.route_settings", "A person's settings for routes.", &routing.settings, "{}", PGC_SUSET);
   routing.next_login_hook = std::exchange(ClientAuthentication_hook, DivertRoutedLogin);
 }
 

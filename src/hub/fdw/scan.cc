@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "hub/fdw/custom_settings.h"
+#include "hub/fdw/disputed_times.h"
 #include "hub/fdw/each.h"
 #include "hub/fdw/fleet_table.h"
 #include "hub/fdw/history.h"
@@ -349,6 +350,7 @@ class FleetScan {
     }
     readings.Record(questions, answers, tolerance);
     if (const Answer* lacking = LackOfOffsets(answers)) {
+      if (!DisputedSpans().empty()) RefuseDisputedTime();
       ereport(ERROR, errcode(ERRCODE_DATETIME_VALUE_OUT_OF_RANGE),
               errmsg("historian \"%s\" cannot work out summer time after the year 10000",
                      lacking->historian->name));

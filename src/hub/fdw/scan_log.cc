@@ -20,14 +20,15 @@ struct LoggedScan {
 Question DeepCopy(const Question& question) {
   Question copy = question;
   CopyStrings({&copy.table, &copy.locks_sql, &copy.settings.sql, &copy.settings.objections_sql,
-               &copy.absence_sql, &copy.lacks, &copy.missing, &copy.columns_sql, &copy.rows_sql,
-               &copy.labels_sql, &copy.members_sql});
+               &copy.absence_sql, &copy.lacks, &copy.missing, &copy.name_in_may_lack, &copy.columns_sql,
+               &copy.rows_sql, &copy.labels_sql, &copy.members_sql});
   copy.uses = NIL;
   for (const TableUse* use : Each<TableUse>(question.uses)) {
     auto* const own = New<TableUse>(*use);
     CopyStrings({&own->call_sql});
     own->columns = list_copy(use->columns);
     own->key = list_copy(use->key);
+    own->needed = list_copy(use->needed);
     copy.uses = lappend(copy.uses, own);
   }
   copy.enums = NIL;

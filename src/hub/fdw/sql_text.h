@@ -7,6 +7,7 @@
 
 extern "C" {
 #include <mb/pg_wchar.h>
+#include <utils/json.h>
 }
 
 namespace pgdiode::hub {
@@ -18,6 +19,13 @@ constexpr const char* kByBytes = R"( COLLATE pg_catalog."C")";
 inline const char* Quoted(const char* identifier) {
   const char* const quoted = quote_identifier(identifier);
   return quoted == identifier ? psprintf(R"("%s")", identifier) : quoted;
+}
+
+// In quotes that depend on no setting. It is a string of TOML too.
+inline const char* JsonString(const char* text) {
+  StringInfo json = makeStringInfo();
+  escape_json(json, text);
+  return json->data;
 }
 
 // As a bytea, since the plant's encoding may lack its characters. The search path must be pg_catalog.

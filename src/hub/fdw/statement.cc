@@ -55,7 +55,7 @@ List* Statement::ToNodes() const {
     tables = lappend(
         tables, ListOf({lappend_oid(NIL, use->table), makeBoolean(use->only),
                         makeString(pstrdup(use->call_sql)), use->columns, makeBoolean(use->names_historian),
-                        makeBoolean(use->is_readers_query), use->key}));
+                        makeBoolean(use->is_readers_query), use->key, use->needed}));
   }
   List* local_rows = NIL;
   for (const LocalRowsUse* use : Each<LocalRowsUse>(needs.local_rows)) {
@@ -75,7 +75,8 @@ Statement Statement::FromNodes(const List* nodes) {
     needs.tables = lappend(
         needs.tables,
         New<TableUse>(TableUse{table, boolVal(lsecond(use)), strVal(lthird(use)), As<List>(lfourth(use)),
-                               boolVal(list_nth(use, 4)), boolVal(list_nth(use, 5)), As<List>(llast(use))}));
+                               boolVal(list_nth(use, 4)), boolVal(list_nth(use, 5)),
+                               As<List>(list_nth(use, 6)), As<List>(llast(use))}));
     needs.encodings.Add(table);
   }
   for (const List* use : Each<List>(list(3))) {
@@ -177,9 +178,12 @@ PlannedStatement* StatementWriter::Finish() {
   if (statement_.sql == nullptr) return nullptr;
   if (list_length(statement_.targets) >= MaxTupleAttributeNumber) return nullptr;  // RowStore adds a column.
   const Needs& needs = statement_.needs = deparser_.needs();
-  for (TableUse* use : Each<TableUse>(needs.tables)) use->key = KeyOfPlannedQuery(use->table);
+  for (TableUse* use : Each<TableUse>(needs.tables)) {
+    use->key = KeyOfPlannedQuery(use->table);
+    use->needed = ColumnsNeededByPlannedQuery(use->table);
+  }
   statement_.settings = SettingsOfPlannedQuery();
-  statement_.objections_sql = ObjectionsToPlannedScanSql(needs.tables);
+  statement_.objections_sql = ObjectionsToPlannedScanSql(needs.tables, needs.stubs);
   SqlList functions(" UNION ALL ");
   for (int i = 0; i < list_length(needs.stubs); ++i)
     functions.Add(FunctionsBehindSql(*FindStub(list_nth_oid(needs.stubs, i))));

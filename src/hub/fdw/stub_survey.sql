@@ -14,8 +14,9 @@ CREATE FUNCTION pgdiode.unless_hidden_sql(catalog text, query text) RETURNS text
 
 -- A query of one JSON object, with these arrays:
 --   stubs     each definition whose arguments have types that a value on the hub can have, as in pgdiode.found_stubs
---   domains   each column and field of a domain that has an operator or an overload of its own, as in found_domains
+--   domains   each column and field of a domain by which a call chooses among several definitions, as in found_domains
 --   digests   the name and the digest of each row of digests_sql()
+-- It runs within tables_sql(), whose `collations` it reads.
 -- The tests of intarray answer as the built-in ones do. PostgreSQL ignores a cast of a domain.
 CREATE FUNCTION pgdiode.stubs_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
   WITH RECURSIVE domains (oid, base, typmod) AS (
@@ -23,7 +24,7 @@ CREATE FUNCTION pgdiode.stubs_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
     UNION ALL
     SELECT d.oid, base, typmod FROM pg_type d JOIN domains ON domains.oid = d.typbasetype
   ), types AS NOT MATERIALIZED (
-    SELECT t.oid, t.typtype = 'd' AS is_domain, b.typrelid,
+    SELECT t.oid, t.typtype = 'd' AS is_domain, b.typrelid, t.typcollation,
            b.oid < 10000 OR b.typtype IN ('c', 'e') OR (SELECT typtype = 'c' FROM pg_type WHERE oid = b.typelem) IS TRUE AS shown,
            jsonb_build_object('sql', format('%s.%I', t.typnamespace::regnamespace, t.typname), 'is_domain', t.typtype = 'd',
                               'type', CASE WHEN b.oid < 10000 THEN b.oid ELSE 0 END, 'typmod', coalesce(typmod, -1),
@@ -45,11 +46,12 @@ CREATE FUNCTION pgdiode.stubs_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
     FROM pg_type builtin JOIN pg_type own USING (typname)
     WHERE builtin.oid < 10000 AND own.oid >= 16384 AND own.typrelid = 0 AND typname !~ '^_'
   ), wanted AS MATERIALIZED (
-    SELECT defined.*, nspname FROM defined JOIN pg_namespace n ON n.oid = namespace
+    SELECT defined.*, nspname, is_overload OR count(*) OVER (PARTITION BY kind, name) > 1 AS has_rival
+    FROM defined JOIN pg_namespace n ON n.oid = namespace
     WHERE nspname !~ '^(pg_temp_|pg_toast|_timescaledb_|information_schema$|pgdiode(_supervisor|_former_functions)?$)'
       AND (10000 > ALL (arguments) OR NOT EXISTS (SELECT FROM types WHERE oid = ANY (arguments) AND NOT shown))
   ), overloaded AS MATERIALIZED (
-    SELECT oid, described FROM types WHERE is_domain AND oid IN (SELECT unnest(arguments) FROM wanted WHERE is_overload)
+    SELECT oid, described FROM types WHERE is_domain AND oid IN (SELECT unnest(arguments) FROM wanted WHERE has_rival)
   )
   SELECT jsonb_build_object('stubs', ARRAY(
     SELECT jsonb_build_object(
@@ -59,16 +61,21 @@ CREATE FUNCTION pgdiode.stubs_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
       'arguments', ARRAY(SELECT (SELECT described FROM types WHERE oid = type) FROM unnest(arguments) type),
       'labels', ARRAY(SELECT label FROM unnest(proargnames, proargmodes) a (label, mode)
                       WHERE kind = 'f' AND (mode IS NULL OR mode IN ('i', 'b', 'v'))),
-      'columns', ARRAY(
-        SELECT (SELECT described FROM types WHERE oid = type) || jsonb_build_object('name', label) FROM (
-          SELECT attname::text, atttypid, attnum FROM pg_attribute
-          WHERE attrelid = (SELECT typrelid FROM types WHERE oid = result) AND attnum > 0 AND NOT attisdropped
-          UNION ALL
-          SELECT label, type, place FROM unnest(proargnames, proallargtypes, proargmodes) WITH ORDINALITY a (label, type, mode, place)
-          WHERE mode IN ('o', 'b', 't') AND (SELECT typrelid = 0 FROM types WHERE oid = result)
-            AND (proretset OR result = 'record'::regtype)
-        ) c (label, type, place) ORDER BY place))
-    FROM wanted LEFT JOIN pg_proc p ON p.oid = function
+      'columns', coalesce(columns, '[]'), 'has_rival', has_rival,
+      'collated', coalesce(columns_collated, jsonb_build_array(
+        (SELECT description FROM types JOIN collations ON collations.oid = typcollation WHERE types.oid = result))))
+    FROM wanted LEFT JOIN pg_proc p ON p.oid = function, LATERAL (
+      SELECT jsonb_agg((SELECT described FROM types WHERE oid = type) || jsonb_build_object('name', label) ORDER BY place),
+             jsonb_agg((SELECT description FROM collations WHERE oid = collation_oid) ORDER BY place)
+      FROM (SELECT attname::text, atttypid, attcollation, attnum FROM pg_attribute
+            WHERE attrelid = (SELECT typrelid FROM types WHERE oid = result) AND attnum > 0 AND NOT attisdropped
+            UNION ALL
+            SELECT label, type, (SELECT typcollation FROM pg_type WHERE oid = type), place
+            FROM unnest(proargnames, proallargtypes, proargmodes) WITH ORDINALITY a (label, type, mode, place)
+            WHERE mode IN ('o', 'b', 't') AND (SELECT typrelid = 0 FROM types WHERE oid = result)
+              AND (proretset OR result = 'record'::regtype)
+           ) c (label, type, collation_oid, place)
+    ) own (columns, columns_collated)
     WHERE is_overload OR prokind = 'f' AND (result IN ('record'::regtype, 'void'::regtype)
                                             OR (SELECT typtype <> 'p' FROM pg_type WHERE oid = result))
     ORDER BY kind, namespace, name, arguments, result

@@ -31,7 +31,8 @@ Stub* StubOfRow(std::span<Datum> row) {
   return New<Stub>(Stub{DatumGetObjectId(row[0]), DatumGetObjectId(row[1]), DatumGetObjectId(row[2]),
                         static_cast<Stub::Kind>(DatumGetChar(row[3])), DatumGetBool(row[4]),
                         TextDatumGetCString(row[5]), TextDatumGetCString(row[6]), TextList(row[7]),
-                        TextList(row[8]), TextDatumGetCString(row[9])});
+                        TextList(row[8]), TextDatumGetCString(row[9]), TextDatumGetCString(row[10]),
+                        TextDatumGetCString(row[11])});
 }
 
 const char* Describe(const Stub& stub) {

@@ -21,6 +21,9 @@ struct Stub {
   List* types_sql;       // The plant's names for the arguments' types.
   List* labels_sql;      // The arguments' names, or empty texts.
   const char* refusal;   // Why it cannot be sent. It is empty if it can.
+  // Why the hub cannot order text from its result as the plants do, or tell its letters. Empty if it can.
+  const char* order_fault;
+  const char* letters_fault;
 };
 
 // Whether `node` calls the function of that name in the schema pgdiode.

@@ -14,12 +14,12 @@ CREATE FOREIGN TABLE pgdiode.plants (historian text NOT NULL) SERVER "all histor
 COMMENT ON FOREIGN TABLE pgdiode.plants IS 'One row from each historian, for calls of the plants'' own functions';
 GRANT SELECT ON pgdiode.plants TO PUBLIC;
 
--- stubs.cc reads the columns up to `refusal` by their places. `helper` names the stub's function or foreign table in
+-- stubs.cc reads the columns up to `letters_fault` by their places. `helper` names the stub's function or foreign table in
 -- the schema pgdiode, if it has one.
 CREATE TABLE pgdiode.stubs (
   function oid NOT NULL, catalog oid NOT NULL, object oid NOT NULL, kind "char" NOT NULL, is_overload boolean NOT NULL,
   name text NOT NULL, name_sql text NOT NULL, types_sql text[] NOT NULL, labels_sql text[] NOT NULL, refusal text NOT NULL,
-  schema_name text NOT NULL, helper text NOT NULL, digest bytea NOT NULL
+  order_fault text NOT NULL, letters_fault text NOT NULL, schema_name text NOT NULL, helper text NOT NULL, digest bytea NOT NULL
 );
 CREATE INDEX stubs_key ON pgdiode.stubs (function);
 CREATE SEQUENCE pgdiode.stub_helpers;
@@ -40,11 +40,25 @@ CREATE VIEW pgdiode.own_types AS
        ) t (schema_name, table_name, plant_name, hub_type) JOIN pgdiode.plant_columns USING (schema_name, table_name, plant_name)
   GROUP BY 1;
 
--- Each definition that a call on the hub could find, with the hub's types. An overload for a type that no column has is
--- left out. One in a plant's pg_catalog goes to public, where it cannot catch the hub's own queries.
+-- Each definition that a call on the hub could find, with the hub's types. A function that takes a row for which the hub has
+-- no type takes any row, and refuses. An operator, or an overload for an enum, of a type that no column has is left out.
+-- One in a plant's pg_catalog goes to public, where it cannot catch the hub's own queries.
+-- `collated` has the collation of each column, or else of the result, chosen as a table's column's is.
 CREATE VIEW pgdiode.found_stubs AS
-  WITH own_types AS MATERIALIZED (TABLE pgdiode.own_types)
-  SELECT s.*, CASE schema WHEN 'pg_catalog' THEN 'public' ELSE schema END AS schema_name, a.*, returns_rows,
+  WITH own_types AS MATERIALIZED (TABLE pgdiode.own_types), stubs_domains AS MATERIALIZED (TABLE pgdiode.stubs_domains),
+  found (definition, collated) AS (
+    SELECT definition, jsonb_agg(to_jsonb(chosen) || jsonb_build_object('is_opaque', is_opaque) ORDER BY place)
+    FROM (SELECT one - '{collated, has_rival}'::text[], place, bool_or(description LIKE '% nondeterministic') IS TRUE,
+                 array_agg(DISTINCT pgdiode.rules_of(description, encoding)) FILTER (WHERE description IS NOT NULL)
+          FROM (SELECT DISTINCT jsonb_array_elements(database -> 'stubs'), database ->> 'encoding' FROM pgdiode.surveyed) p (one, encoding)
+               LEFT JOIN jsonb_array_elements_text(one -> 'collated') WITH ORDINALITY c (description, place) ON true
+          GROUP BY 1, 2) each_column (definition, place, is_opaque, rules)
+         LEFT JOIN pgdiode.choose_collation(rules) chosen ON true
+    GROUP BY 1
+  )
+  SELECT s.*, CASE schema WHEN 'pg_catalog' THEN 'public' ELSE schema END AS schema_name, a.*, returns_rows, collated,
+         ARRAY(SELECT (SELECT to_regtype(domain_name)::oid FROM stubs_domains WHERE domain_name = pgdiode.domain_name(c - 'name'))
+               FROM jsonb_array_elements(CASE columns WHEN '[]' THEN jsonb_build_array(result) ELSE columns END) c) AS result_domains,
          CASE WHEN is_volatile THEN 'it is VOLATILE'
               WHEN routine_kind <> 'f' THEN 'it is an aggregate or a window function'
               WHEN returns_rows AND is_overload THEN 'it returns rows, and has the name of a built-in one'
@@ -52,7 +66,7 @@ CREATE VIEW pgdiode.found_stubs AS
               WHEN returns_rows AND columns = '[]' AND result ->> 'base' = 'record' THEN 'it does not declare its columns'
               WHEN NOT returns_rows AND NOT pgdiode.is_portable((result ->> 'type')::oid) THEN 'the hub lacks the type of its result'
               ELSE '' END AS refusal
-  FROM (SELECT DISTINCT jsonb_array_elements(database -> 'stubs') FROM pgdiode.surveyed) found (definition),
+  FROM found,
        jsonb_to_record(definition) AS s (
          kind "char", schema text, name text, is_overload boolean, routine_kind "char", is_volatile boolean, is_set boolean,
          result jsonb, defaults int, is_variadic boolean, arguments jsonb, labels text[], columns jsonb),
@@ -64,35 +78,57 @@ CREATE VIEW pgdiode.found_stubs AS
          FROM jsonb_array_elements(arguments) WITH ORDINALITY e (argument, place),
               jsonb_to_record(argument) AS t (type oid, base text, is_domain boolean, is_enum boolean),
               LATERAL (SELECT CASE
-                WHEN is_domain AND is_overload AND pgdiode.is_portable(type) THEN to_regtype(pgdiode.domain_name(argument))::oid
+                WHEN pgdiode.domain_name(argument) IN (SELECT domain_name FROM stubs_domains) THEN to_regtype(pgdiode.domain_name(argument))::oid
                 WHEN type <> 0 THEN (SELECT oid FROM pg_type WHERE oid = type AND typname NOT IN ('internal', 'cstring'))
                 ELSE coalesce((SELECT hub_type FROM own_types WHERE own_types.base = t.base),
-                              CASE WHEN is_enum AND NOT is_overload THEN 'text'::regtype::oid END) END) h (on_hub)
+                              CASE WHEN is_enum THEN CASE WHEN NOT is_overload THEN 'text' END WHEN kind <> 'f' THEN NULL
+                                   WHEN base LIKE '%[]' THEN '_record' ELSE 'record' END::regtype::oid) END) h (on_hub)
        ) a
   WHERE array_position(types, NULL) IS NULL AND name = name::name::text AND schema = schema::name::text;
 
--- As of the last sync_tables(). A failure says why the stub could not be made.
+-- As of the last sync_tables(). A failure says why the stub could not be made. It has yielded if an SQL file has its twin.
 CREATE TABLE pgdiode.wanted_stubs AS
-  SELECT *, NULL::text[] AS text_options, NULL::bytea AS digest, NULL::text AS failure FROM pgdiode.found_stubs LIMIT 0;
+  SELECT *, NULL::text[] AS text_options, NULL::bytea AS digest, NULL::text AS failure, NULL::boolean AS yielded
+  FROM pgdiode.found_stubs LIMIT 0;
 
 -- Makes the foreign table for a function that returns rows, and the stub that reads it.
 CREATE PROCEDURE pgdiode.create_table_stub(s pgdiode.wanted_stubs, helper text, head text) LANGUAGE plpgsql AS $$
 DECLARE
   columns text;
   results text;
+  returned text;
+  has_collation boolean;
+  has_fault boolean;
 BEGIN
-  SELECT string_agg(format('c%s %s', place, type_sql), ', ' ORDER BY place),
-         string_agg(format('%I %s', CASE label WHEN 'historian' THEN 'plant_historian' ELSE label END, type_sql), ', ' ORDER BY place)
-  INTO columns, results
+  SELECT string_agg(format('c%s %s %s %s', place, type_sql,
+                           pgdiode.options_sql(ARRAY[concat('order_fault=', order_fault), concat('letters_fault=', letters_fault)], ''),
+                           collate_sql),
+                    ', ' ORDER BY place),
+         string_agg(format('%I %s %s', CASE label WHEN 'historian' THEN 'plant_historian' ELSE label END, type_sql, collate_sql),
+                    ', ' ORDER BY place),
+         bool_or(collate_sql IS NOT NULL), bool_or(order_fault || letters_fault <> '')
+  INTO columns, results, has_collation, has_fault
   FROM jsonb_array_elements(CASE s.columns WHEN '[]' THEN jsonb_build_array(s.result) ELSE s.columns END) WITH ORDINALITY e (c, place),
-       format_type(coalesce(pgdiode.widest_type(ARRAY[(c ->> 'type')::oid]), 'pgdiode.opaque'::regtype), NULL) type_sql,
+       jsonb_to_record(jsonb_strip_nulls(coalesce(s.collated -> place::int - 1, '{}')))
+         AS chosen (collation_oid oid, order_fault text, letters_fault text, is_opaque boolean),
+       LATERAL (SELECT format_type(oid, NULL),
+                       CASE WHEN typname <> 'opaque' THEN 'COLLATE ' || nullif(collation_oid, typcollation)::regcollation END
+                FROM pg_type
+                WHERE oid = coalesce(CASE WHEN is_opaque IS NOT TRUE
+                                          THEN coalesce(s.result_domains[place], pgdiode.widest_type(ARRAY[(c ->> 'type')::oid])) END,
+                                     'pgdiode.opaque'::regtype)) t (type_sql, collate_sql),
        coalesce(nullif(c ->> 'name', ''), CASE WHEN jsonb_array_length(s.columns) > 1 THEN 'column' || place END, s.name) label;
   EXECUTE format('CREATE FOREIGN TABLE %s (historian text NOT NULL, %s) SERVER "all historians" %s; GRANT SELECT ON %1$s TO PUBLIC',
-                 helper, columns,
-                 pgdiode.options_sql(ARRAY['calls=0', 'schema_name=' || s.schema, 'table_name=' || s.name] || s.text_options, ''));
-  EXECUTE format('CREATE FUNCTION %s RETURNS TABLE (historian text, %s) STABLE '
-                 'BEGIN ATOMIC SELECT * FROM %s t WHERE pgdiode.called_with(t.historian%s); END',
-                 head, results, helper, (SELECT string_agg(', $' || i, '' ORDER BY i) FROM generate_subscripts(s.types, 1) i));
+                 helper, columns, pgdiode.options_sql(ARRAY['calls=0', 'schema_name=' || s.schema, 'table_name=' || s.name] ||
+                   CASE WHEN has_fault THEN array_replace(s.text_options, 'has_text_faults=false', 'has_text_faults=true')
+                        ELSE s.text_options END, ''));
+  returned := format('TABLE (historian text, %s)', results);
+  IF has_collation THEN  -- RETURNS TABLE can name no collation.
+    EXECUTE format('CREATE TYPE %s_row AS (historian text, %s)', helper, results);
+    returned := format('SETOF %s_row', helper);
+  END IF;
+  EXECUTE format('CREATE FUNCTION %s RETURNS %s STABLE BEGIN ATOMIC SELECT * FROM %s t WHERE pgdiode.called_with(t.historian%s); END',
+                 head, returned, helper, (SELECT string_agg(', $' || i, '' ORDER BY i) FROM generate_subscripts(s.types, 1) i));
 END
 $$;
 
@@ -104,7 +140,16 @@ DECLARE
   routine text := CASE s.kind WHEN 'f' THEN shown ELSE helper END;
   types text[] := ARRAY(SELECT format_type(unnest(s.types), NULL));
   signature text := format('%s(%s)', routine, array_to_string(types, ', '));
-  result text := coalesce((SELECT format_type(oid, NULL) FROM pg_type WHERE oid = (s.result ->> 'type')::oid), 'pgdiode.opaque');
+  result text := coalesce((SELECT format_type(oid, NULL) FROM pg_type WHERE oid = coalesce(
+                             CASE WHEN s.kind <> 'c' THEN s.result_domains[1] END, (s.result ->> 'type')::oid)), 'pgdiode.opaque');
+  -- A call's result cannot have a collation of its own on the hub.
+  own_collation text := (
+    SELECT 'its result has a collation of its own' FROM jsonb_to_record(s.collated -> 0) c (collation_oid oid, is_opaque boolean), pg_type
+    WHERE oid = (s.result ->> 'type')::oid AND (collation_oid <> typcollation OR is_opaque));
+  faults text[] := ARRAY(
+    SELECT coalesce(own_collation, s.collated -> 0 ->> name,
+                    (SELECT option_value FROM pg_options_to_table(s.text_options) WHERE option_name = name), '')
+    FROM unnest('{order_fault, letters_fault}'::text[]) name);
   labels text[] := ARRAY(SELECT coalesce(quote_ident(nullif(s.labels[i], '')), '') FROM generate_subscripts(types, 1) i);
   head text;
   function oid := 0;
@@ -146,8 +191,8 @@ BEGIN
   END IF;
   INSERT INTO pgdiode.stubs VALUES (
     function, catalog, coalesce(object, function), s.kind, s.is_overload, s.name,
-    format(CASE s.kind WHEN 'o' THEN '%I.%s' ELSE '%I.%I' END, s.schema, s.name), s.types_sql, labels, s.refusal, s.schema_name,
-    helper, s.digest);
+    format(CASE s.kind WHEN 'o' THEN '%I.%s' ELSE '%I.%I' END, s.schema, s.name), s.types_sql, labels, s.refusal,
+    faults[1], faults[2], s.schema_name, helper, s.digest);
 END
 $$;
 
@@ -158,7 +203,8 @@ BEGIN
   IF known.identity IS NOT NULL THEN
     EXECUTE format('DROP %s %s %s', known.type, known.identity, CASE WHEN cascades THEN 'CASCADE' END);
   END IF;
-  EXECUTE format('DROP FUNCTION IF EXISTS %1$s CASCADE; DROP FOREIGN TABLE IF EXISTS %1$s CASCADE', s.helper);
+  EXECUTE format('DROP FUNCTION IF EXISTS %1$s CASCADE; DROP FOREIGN TABLE IF EXISTS %1$s CASCADE; '
+                 'DROP TYPE IF EXISTS %1$s_row CASCADE', s.helper);
   DELETE FROM pgdiode.stubs WHERE helper = s.helper;
 END
 $$;
@@ -183,7 +229,7 @@ BEGIN
       made := true;
     EXCEPTION
       WHEN duplicate_function OR duplicate_object THEN
-        NULL;
+        UPDATE pgdiode.wanted_stubs SET yielded = true WHERE digest = s.digest;
       WHEN OTHERS THEN
         UPDATE pgdiode.wanted_stubs SET failure = SQLERRM WHERE digest = s.digest;
     END;
@@ -204,10 +250,11 @@ DECLARE
           FROM pgdiode.surveyed HAVING count(*) > 0) s (encodings, rules), pgdiode.choose_collation(rules, only_default => true));
   old pgdiode.stubs;
   changed boolean := false;
+  made boolean;
   waiting text[] := ARRAY(SELECT table_name FROM pgdiode.found_drift WHERE starts_with(on_hub, 'not followed: a transaction'));
 BEGIN
   DELETE FROM pgdiode.wanted_stubs;
-  INSERT INTO pgdiode.wanted_stubs SELECT *, CASE WHEN returns_rows THEN options END FROM pgdiode.found_stubs;
+  INSERT INTO pgdiode.wanted_stubs SELECT *, options FROM pgdiode.found_stubs;
   -- Of definitions that the hub cannot tell apart, one stays, and refuses.
   WITH twins AS (
     SELECT ctid, row_number() OVER same AS place, count(*) OVER same > 1 AS differ FROM pgdiode.wanted_stubs w
@@ -217,7 +264,7 @@ BEGIN
     DELETE FROM pgdiode.wanted_stubs WHERE ctid IN (SELECT ctid FROM twins WHERE place > 1)
   )
   UPDATE pgdiode.wanted_stubs SET refusal = 'the plants declare it in more than one way'
-  WHERE ctid IN (SELECT ctid FROM twins WHERE place = 1 AND differ);
+  WHERE ctid IN (SELECT ctid FROM twins WHERE place = 1 AND differ) AND NOT types && '{record, _record}'::regtype[]::oid[];
   UPDATE pgdiode.wanted_stubs w SET digest = sha256(convert_to(w::text, 'UTF8'));
 
   FOR old IN SELECT * FROM pgdiode.stubs WHERE digest NOT IN (SELECT digest FROM pgdiode.wanted_stubs) LOOP
@@ -229,7 +276,8 @@ BEGIN
       waiting := waiting || old.name;
     END;
   END LOOP;
-  IF pgdiode.create_stubs() OR changed THEN
+  made := pgdiode.create_stubs();
+  IF made OR changed THEN
     RETURN QUERY VALUES ('the plants'' functions', 'redeclared', NULL);
   END IF;
   BEGIN
@@ -251,14 +299,16 @@ BEGIN
 END
 $$;
 
--- The names of `waiting` keep the digests that they have. A name whose stub could not be made is not assumed, so no query
--- takes a built-in function for it.
+-- The names of `waiting` keep the digests that they have. A name that lacks one of its stubs is not assumed, so no query takes
+-- another definition for that one.
 CREATE PROCEDURE pgdiode.assume_definitions(waiting text[]) LANGUAGE plpgsql AS $$
 BEGIN
   WITH surveyed_digests AS MATERIALIZED (
     SELECT DISTINCT (one ->> 0)::name AS name, (one ->> 1)::bigint AS digest
     FROM pgdiode.surveyed, jsonb_array_elements(database -> 'digests') one
-    WHERE one ->> 0 <> ALL (waiting) AND one ->> 0 NOT IN (SELECT name FROM pgdiode.wanted_stubs WHERE failure IS NOT NULL AND is_overload)
+    WHERE one ->> 0 <> ALL (waiting) AND one ->> 0 NOT IN (
+      SELECT name FROM pgdiode.wanted_stubs
+      WHERE digest NOT IN (SELECT digest FROM pgdiode.stubs) AND (failure IS NOT NULL OR is_overload AND yielded IS NOT TRUE))
   ), old AS (
     DELETE FROM pgdiode.assumed a WHERE name <> 'text search' AND name <> ALL (waiting)
       AND NOT EXISTS (SELECT FROM surveyed_digests f WHERE (f.name, f.digest) = (a.name, a.digest))

@@ -163,7 +163,11 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
   ), collations AS MATERIALIZED (
     $$ || pgdiode.collations_sql() || $$
     WHERE c.oid = ANY (ARRAY(SELECT attcollation FROM columns UNION SELECT attcollation FROM fields
-                            UNION SELECT '"default"'::regcollation::oid))
+                            UNION SELECT attcollation FROM pg_attribute WHERE attrelid = ANY (ARRAY(
+                              SELECT (SELECT typrelid FROM pg_type WHERE oid = coalesce(base, prorettype))
+                              FROM pg_proc LEFT JOIN domains ON domains.oid = prorettype WHERE pg_proc.oid >= 16384))
+                            UNION SELECT typcollation FROM pg_type WHERE oid >= 16384 AND typtype = 'd'
+                            UNION VALUES ('"C"'::regcollation::oid), ('"default"'::regcollation::oid)))
   )
   SELECT DISTINCT jsonb_build_object(
     'schema_name', nspname, 'table_name', relname, 'family', family, 'encoding', getdatabaseencoding(), 'notes', notes,
@@ -202,6 +206,12 @@ CREATE FUNCTION pgdiode.tables_sql() RETURNS text LANGUAGE sql STABLE RETURN $$
                         WHERE relispartition AND relkind IN ('r', 'p', 'f')
                           AND name = ANY ($$ || quote_literal(pgdiode.keys_of_lacked_tables()) || $$::text[]) ORDER BY 1),
     'role_settings', ARRAY($$ || pgdiode.role_settings_sql() || $$),
+    -- A mirror shows the rules of the zone that this setting names. One of 0.6.0 lacks the setting.
+    'zones', (SELECT jsonb_object_agg(name, set_config('pgdiode.zone_offsets', name, true) ORDER BY name)
+              FROM (SELECT current_setting('TimeZone')
+                    UNION SELECT (word::text[])[3] FROM ($$ || pgdiode.role_settings_sql() || $$) w
+                          WHERE (word::text[])[2] = 'TimeZone') z (name)
+              WHERE current_setting('pgdiode.zone_offsets', true) IS NOT NULL),
     -- A plant may hide pg_settings too. The session's own search path shows while it is reset.
     'settings', (SELECT jsonb_object_agg(name, CASE name WHEN 'search_path'
                    THEN (ARRAY[set_config(name, NULL, true), set_config(name, 'pg_catalog', true)])[1]
@@ -219,9 +229,6 @@ CREATE TABLE pgdiode.former_tables (
   historian text COLLATE "C", schema_name text COLLATE "C", table_name text COLLATE "C", column_names jsonb
 );
 CREATE INDEX ON pgdiode.former_tables (schema_name, table_name);
--- The tables that a hub of 0.5.1 read as empty, until the plant has them or the configuration lists them.
-CREATE TABLE pgdiode.lacked_at_upgrade (historian text COLLATE "C", schema_name text COLLATE "C", table_name text COLLATE "C");
-CREATE INDEX ON pgdiode.lacked_at_upgrade (schema_name, table_name);
 CREATE VIEW pgdiode.current_tables AS
   SELECT historian, schema_name, table_name, jsonb_path_query_array(columns, '$[*].name') AS column_names
   FROM pgdiode.plant_tables;
@@ -235,10 +242,8 @@ CREATE VIEW pgdiode.last_survey AS SELECT json_build_object(
   'members', ARRAY(SELECT t FROM (SELECT array_agg(historian) AS historians, family, encoding, columns
                                   FROM pgdiode.plant_members GROUP BY 2, 3, 4) t),
   'lost', ARRAY(SELECT t FROM (SELECT array_agg(historian) AS historians, schema_name, table_name, column_names
-                               FROM pgdiode.former_tables GROUP BY 2, 3, 4) t),
-  'lacked_at_upgrade', ARRAY(SELECT t FROM (SELECT array_agg(historian) AS historians, schema_name, table_name
-                                            FROM pgdiode.lacked_at_upgrade GROUP BY 2, 3) t))::text;
--- It also takes the known-tables.json of 0.5.1, which read a table as empty unless it was lost in the last day.
+                               FROM pgdiode.former_tables GROUP BY 2, 3, 4) t))::text;
+-- It also takes the known-tables.json of 0.5.1, which counted a table as lost for one day.
 CREATE PROCEDURE pgdiode.recall_survey(known json)
 BEGIN ATOMIC
   INSERT INTO pgdiode.surveyed SELECT * FROM json_populate_recordset(NULL::pgdiode.surveyed, known -> 'databases');
@@ -252,15 +257,6 @@ BEGIN ATOMIC
     SELECT unnest(historians), schema_name, table_name, column_names FROM json_to_recordset(known -> 'lost')
       AS (historians text[], schema_name text, table_name text, column_names jsonb, lost_at timestamptz)
     WHERE (lost_at < now() - interval '24 h') IS NOT TRUE;
-  INSERT INTO pgdiode.lacked_at_upgrade
-    SELECT unnest(historians), schema_name, table_name FROM json_to_recordset(known -> 'lacked_at_upgrade')
-      AS (historians text[], schema_name text, table_name text);
-  INSERT INTO pgdiode.lacked_at_upgrade
-    SELECT s.historian, schema_name, table_name
-    FROM pgdiode.surveyed s, (SELECT DISTINCT schema_name, table_name FROM pgdiode.plant_tables) t
-    WHERE known -> 'lacked_at_upgrade' IS NULL
-    EXCEPT SELECT historian, schema_name, table_name FROM pgdiode.plant_tables
-    EXCEPT SELECT historian, schema_name, table_name FROM pgdiode.former_tables;
 END;
 
 -- Refreshes those tables. Returns the historians that did not answer, whose rows stay as they were.

@@ -163,6 +163,7 @@ BEGIN
   DELETE FROM pgdiode.found_drift;
   CALL pgdiode.read_may_lack();
   CALL pgdiode.derive_settings();
+  CALL pgdiode.note_zones();
   CALL pgdiode.create_collations();
   RETURN QUERY SELECT command, 'labelled', NULL FROM pgdiode.alter_enums() command;
   CALL pgdiode.create_domains();

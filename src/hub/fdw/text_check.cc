@@ -53,14 +53,28 @@ const char* FaultOf(const PlantColumn& column, TextRule rule, Oid collation) {
   return FaultIn(GetForeignTable(column.table)->options, rule);
 }
 
-void RefuseText(TextRule rule, const PlantColumn& column, const char* fault) {
+// The same for text from the result of a call, which has the plants' default collation. A stub that returns
+// rows reads a table, whose columns have their own faults.
+const char* FaultOf(const Stub* stub, TextRule rule) {
+  if (stub == nullptr || get_func_retset(stub->function)) return nullptr;
+  const char* const fault = rule == TextRule::kOrder ? stub->order_fault : stub->letters_fault;
+  return *fault == '\0' ? nullptr : fault;
+}
+
+void RefuseText(TextRule rule, const char* source, const char* fault, const char* collation) {
   ereport(ERROR, errcode(ERRCODE_INDETERMINATE_COLLATION),
-          errmsg(R"(the hub cannot %s text from column "%s" of "%s" as the plants do: %s)",
-                 rule == TextRule::kOrder ? "order" : "tell letters and their case in",
-                 get_attname(column.table, column.number, false),
-                 TextOption(GetForeignTable(column.table)->options, "table_name"), fault),
-          errhint(R"(To use the hub's rules, give the value a collation, as in COLLATE "%s".)",
-                  PlantEncodings(column.table).HaveHubsOrder() ? "C" : "ucs_basic"));
+          errmsg("the hub cannot %s text from %s as the plants do: %s",
+                 rule == TextRule::kOrder ? "order" : "tell letters and their case in", source, fault),
+          errhint(R"(To use the hub's rules, give the value a collation, as in COLLATE "%s".)", collation));
+}
+
+void RefuseText(TextRule rule, const PlantColumn& column, const char* fault) {
+  const char* const table = TextOption(GetForeignTable(column.table)->options, "table_name");
+  RefuseText(rule,
+             IsCalledTable(column.table)
+                 ? psprintf(R"(the rows of "%s")", table)
+                 : psprintf(R"(column "%s" of "%s")", get_attname(column.table, column.number, false), table),
+             fault, PlantEncodings(column.table).HaveHubsOrder() ? "C" : "ucs_basic");
 }
 
 // The plants have C and POSIX too, and there these order the bytes of the plant's encoding.
@@ -84,6 +98,11 @@ void RequireRule(TextRule rule, Oid collation, Node* value, const QueryScope& sc
   if (rule == TextRule::kOrder) RequireOrderOfBytes(collation, value, scope);
   VisitSources(value, scope, [&](const PlantColumn& column) {
     if (const char* fault = FaultOf(column, rule, collation)) RefuseText(rule, column, fault);
+  });
+  if (collation != DEFAULT_COLLATION_OID && collation != kAnyCollation) return;
+  VisitSourceCalls(value, scope, [&](const FunctionUse& use) {
+    const Stub* const stub = FindStub(use.function);
+    if (const char* fault = FaultOf(stub, rule)) RefuseText(rule, stub->name_sql, fault, "ucs_basic");
   });
 }
 
@@ -153,13 +172,16 @@ void CheckTextIn(Node* node, const QueryScope& scope) {
 
 }  // namespace
 
-void RequirePlantsTextRules(Query* query, const List* tables) {
+void RequirePlantsTextRules(Query* query, const List* tables, const List* stubs) {
+  bool has_fault = false;
   for (int i = 0; i < list_length(tables); ++i) {
     const Oid table = list_nth_oid(tables, i);
     const char* const faulty = TextOption(GetForeignTable(table)->options, "has_text_faults");
-    if (!PlantEncodings(table).HaveHubsOrder() || (faulty != nullptr && IsOneOf(faulty, {"true"})))
-      return VisitQuery(query, [](Node* node, const QueryScope& scope) { CheckTextIn(node, scope); });
+    has_fault |= !PlantEncodings(table).HaveHubsOrder() || (faulty != nullptr && IsOneOf(faulty, {"true"}));
   }
+  for (const Stub* stub : Each<Stub>(stubs))
+    has_fault |= FaultOf(stub, TextRule::kOrder) != nullptr || FaultOf(stub, TextRule::kLetters) != nullptr;
+  if (has_fault) VisitQuery(query, [](Node* node, const QueryScope& scope) { CheckTextIn(node, scope); });
 }
 
 }  // namespace pgdiode::hub

@@ -8,7 +8,7 @@
 
 namespace pgdiode::hub {
 
-// `tables` has the OIDs of the foreign tables that the query reads.
-void RequirePlantsTextRules(Query* query, const List* tables);
+// `tables` has the OIDs of the foreign tables that the query reads, and `stubs` each Stub that it calls.
+void RequirePlantsTextRules(Query* query, const List* tables, const List* stubs);
 
 }  // namespace pgdiode::hub

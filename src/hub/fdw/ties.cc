@@ -290,7 +290,9 @@ class TieFinder {
     List* possible = NIL;
     for (Node* arm : Each<Node>(arms)) {
       List* own = NIL;
+      const int first = ties_.count();
       ReadLinks(arm, {position.negated, true}, level, own);
+      if (ties_.count() > first) ties_.Apply(own, first);  // Its subqueries' rows count only where it holds.
       if (own != NIL || !NeverHolds(arm, position.negated)) possible = lappend(possible, own);
     }
     if (list_length(possible) == 1) {

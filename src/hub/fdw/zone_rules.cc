@@ -1,42 +1,23 @@
 #include "hub/fdw/zone_rules.h"
 
+#include <algorithm>
 #include <optional>
 
+#include "hub/fdw/disputed_times.h"
+#include "pgext/zone_offsets.h"
+
 extern "C" {
-#include <pgtime.h>
 #include <utils/timestamp.h>
 }
 
 namespace pgdiode::hub {
 namespace {
 
-constexpr pg_time_t kYear1800 = -5'364'662'400;
-constexpr pg_time_t kYear2100 = 4'102'444'800;
 constexpr pg_time_t kYear10001 = 253'433'923'200;
 // A timestamp can hold this instant's local time in every zone.
 constexpr pg_time_t kEarliest = (DATETIME_MIN_JULIAN + 8 - UNIX_EPOCH_JDATE) * pg_time_t{SECS_PER_DAY};
 
 constexpr const char* kNoOffset = "pgdiode sent no offset for this year";
-
-// The stretch from `start` in which a zone's offset stays the same.
-struct Period {
-  int64 offset_s = 0;
-  std::optional<pg_time_t> end;
-};
-
-Period PeriodFrom(pg_time_t start, const pg_tz* zone) {
-  // At the very instant of the last change that it has stored, PostgreSQL overlooks that the rules go on.
-  const pg_time_t within = start + 1;
-  Period period;
-  int64 next_offset_s = 0;
-  int is_summer = 0;
-  pg_time_t end = 0;
-  const int found =
-      pg_next_dst_boundary(&within, &period.offset_s, &is_summer, &end, &next_offset_s, &is_summer, zone);
-  if (found < 0) elog(ERROR, "could not read the rules of a time zone");
-  if (found > 0) period.end = end;
-  return period;
-}
 
 }  // namespace
 
@@ -58,7 +39,8 @@ void ZoneRules::SetParameters(const char* zone_name, ZoneYears years, const Para
   if (zone == nullptr) elog(ERROR, "time zone \"%s\" is gone", zone_name);
 
   std::array<ArrayBuildState*, kParameterTypes.size()> arrays{};
-  const auto append = [&](TimestampTz start, std::optional<int64> offset_s) {
+  const auto append = [&](TimestampTz start, std::optional<int64> offset_s,
+                          int64 least_s = -7 * SECS_PER_DAY) {
     const auto to = [&](Parameter array, Oid type, Datum value, bool is_null = false) {
       arrays[array] = accumArrayResult(arrays[array], value, is_null, type, CurrentMemoryContext);
     };
@@ -67,7 +49,7 @@ void ZoneRules::SetParameters(const char* zone_name, ZoneYears years, const Para
     to(kStarts, TIMESTAMPTZOID, TimestampTzGetDatum(start));
     // PostgreSQL reads a skipped local time by the earlier offset, and a repeated one by the later. So in
     // both cases an offset applies from the first local time that it gives. None is over 7 days.
-    const int64 to_local = offset_s ? offset.time : -7 * USECS_PER_DAY;
+    const int64 to_local = offset_s.value_or(least_s) * USECS_PER_SEC;
     to(kLocalStarts, TIMESTAMPOID,
        TimestampGetDatum(TIMESTAMP_NOT_FINITE(start) ? start : Max(start + to_local, MIN_TIMESTAMP)));
   };
@@ -76,14 +58,23 @@ void ZoneRules::SetParameters(const char* zone_name, ZoneYears years, const Para
   const pg_time_t first = all ? kEarliest : kYear1800;
   const pg_time_t limit = all ? kYear10001 : kYear2100;
   // Most zones had only one offset until after 1800. One that is given as a POSIX rule has no beginning.
-  const Period oldest = PeriodFrom(kEarliest - 366 * pg_time_t{SECS_PER_DAY}, zone);
+  const ZonePeriod oldest = ZonePeriodFrom(kEarliest - 366 * pg_time_t{SECS_PER_DAY}, zone);
   append(DT_NOBEGIN, oldest.offset_s);
-  if (oldest.end && *oldest.end < first) append(MIN_TIMESTAMP, std::nullopt);
+  auto disputes = strcmp(zone_name, kSessionZone) == 0 ? DisputedSpans() : std::span<const DisputedSpan>();
+  if ((oldest.end && *oldest.end < first) || (!disputes.empty() && disputes[0].from < first))
+    append(MIN_TIMESTAMP, std::nullopt);
   std::optional<pg_time_t> start = first;
   while (start && *start < limit) {
-    const Period period = PeriodFrom(*start, zone);
+    if (!disputes.empty() && disputes[0].from <= *start) {
+      append(time_t_to_timestamptz(*start), std::nullopt, disputes[0].least_offset_s);
+      for (; !disputes.empty() && disputes[0].from <= *start; disputes = disputes.subspan(1))
+        start = disputes[0].until;
+      if (*start >= limit) start.reset();
+      continue;
+    }
+    const ZonePeriod period = ZonePeriodFrom(*start, zone);
     append(time_t_to_timestamptz(*start), period.offset_s);
-    start = period.end;
+    start = disputes.empty() ? period.end : std::min(period.end.value_or(limit), disputes[0].from);
   }
   if (start) append(time_t_to_timestamptz(*start), std::nullopt);
   append(DT_NOEND, 0);

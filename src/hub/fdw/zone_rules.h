@@ -16,7 +16,7 @@ constexpr const char* kSessionZone = "";
 enum class ZoneYears { k1800To2099, kAllTo10000 };
 
 // One zone's parameters in a statement. The methods that return SQL return null if their argument is null.
-// Their SQL fails for a time whose offset was not sent.
+// Their SQL fails for a time whose offset was not sent. That of a disputed time never is.
 class ZoneRules {
  public:
   static constexpr std::array<Oid, 3> kParameterTypes = {INTERVALARRAYOID, TIMESTAMPTZARRAYOID,

@@ -12,7 +12,8 @@ CREATE TABLE pgdiode_supervisor.roles (name text PRIMARY KEY, login text, verifi
 CREATE TABLE pgdiode_supervisor.changed_logins (name text, committed_by timestamptz);
 
 -- A routed session runs in the database "@", where it can read only the catalogs that all databases share. So it is
--- given the servers and its person's routes as settings, which fdw/routes.cc reads.
+-- given the servers, and its person's routes and settings, as texts that fdw/routes.cc reads. The person's settings are
+-- for the mirror to judge, and never apply to the hub's own process there.
 CREATE TABLE pgdiode_supervisor.people (name text PRIMARY KEY, settings jsonb, routes jsonb);
 -- Those of their settings that the server does not take, and that are therefore left out.
 CREATE TABLE pgdiode_supervisor.wrong_settings (name text, setting text, value text, why text);
@@ -26,14 +27,13 @@ CREATE VIEW pgdiode_supervisor.mistakes_in_settings AS
 CREATE FUNCTION pgdiode_supervisor.as_options(object jsonb) RETURNS text[]
 RETURN ARRAY(SELECT key || '=' || value FROM jsonb_each_text(object));
 
--- The setting is the person's on the hub and in their routes.
+-- The setting is the person's on the hub.
 CREATE PROCEDURE pgdiode_supervisor.give_setting(person text, setting text, value text) LANGUAGE plpgsql AS $$
 DECLARE
   own_path text := current_setting('search_path');
   -- A literal would be taken for the name of one schema.
   how text := CASE setting WHEN 'search_path' THEN 'FROM CURRENT' ELSE '= ' || quote_literal(value) END;
-  command text := format('ALTER ROLE %1$I IN DATABASE %2$I SET %3$I %4$s; ALTER ROLE %1$I IN DATABASE "@" SET %3$I %4$s',
-                         person, current_database(), setting, how);
+  command text := format('ALTER ROLE %I IN DATABASE %I SET %I %s', person, current_database(), setting, how);
 BEGIN
   IF setting = 'search_path' THEN PERFORM set_config(setting, value, true); END IF;
   EXECUTE command;
@@ -73,6 +73,8 @@ BEGIN
           VALUES (r.name, setting.key, setting.value, format('"%s" is not a setting that a reader may SET', setting.key));
       END IF;
     END LOOP;
+    EXECUTE format('ALTER ROLE %I IN DATABASE "@" SET pgdiode.route_settings = %L', r.name, pgdiode_supervisor.as_options(
+      r.settings - ARRAY(SELECT w.setting FROM pgdiode_supervisor.wrong_settings w WHERE w.name = r.name)));
   END LOOP;
 END
 $$;
@@ -178,8 +180,8 @@ CREATE VIEW pgdiode_supervisor.revoked_routes AS
        LEFT JOIN pgdiode_supervisor.people ON people.name = usename
        LEFT JOIN (SELECT srvname, option_value AS database FROM pg_foreign_server, pg_options_to_table(srvoptions)
                   WHERE option_name = 'dbname') s ON srvname = historian,
-       format('role %I in database %I', coalesce(routes ->> historian, routes ->> 'all historians', ''),
-              coalesce(database, '')) granted
+       format('role %s in database %s', to_json(coalesce(routes ->> historian, routes ->> 'all historians', '')),
+              to_json(coalesce(database, ''))) granted
   WHERE datname = '@' AND client_addr IS NOT NULL AND query <> ''
     AND query <> historian || ': ' || granted || ', logged'
     AND (query <> historian || ': ' || granted OR current_setting('pgdiode.log_readers') = 'statements');

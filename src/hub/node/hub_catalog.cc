@@ -256,10 +256,6 @@ Result<> HubCatalog::SyncTables(const std::set<std::string>& historians, Applied
       next.changed_tables.insert(subject);
     }
   }
-  next.lacked_at_upgrade = TRY(Query(R"(
-    SELECT array_to_string(names[:10], ', ') || CASE WHEN cardinality(names) > 10 THEN ', and more' ELSE '' END
-    FROM (SELECT array_agg(DISTINCT schema_name || '.' || table_name) FROM pgdiode.lacked_at_upgrade) t (names))"))
-      [0][0];
   next.empty_families = TRY(Query(R"(
     SELECT string_agg(schema_name || '.' || table_name, ', ') FROM pgdiode.families
     WHERE pgdiode.family_key(schema_name, table_name) NOT IN (SELECT family FROM pgdiode.plant_members))"))
@@ -393,11 +389,6 @@ std::vector<std::string> HubCatalog::Warnings() const {
     warnings.push_back(fmt::format("table {} does not follow the plants': {}", table, reason));
   for (const std::string& table : applied_.busy_tables)
     warnings.push_back(fmt::format("a change of table {} waits for a transaction that uses it", table));
-  if (!applied_.lacked_at_upgrade.empty()) {
-    warnings.push_back(fmt::format(
-        "some plants lack tables that may_lack does not list, and give no rows as before the upgrade: {}",
-        applied_.lacked_at_upgrade));
-  }
   if (!applied_.empty_families.empty())
     warnings.push_back("no plant has a table of these families: " + applied_.empty_families);
   if (!applied_.hidden_catalogs.empty()) {

@@ -73,7 +73,6 @@ class HubCatalog {
     std::optional<Path> restricting_file;   // A failed file for which all others are left out.
     bool files_read_configuration = false;  // What they make may depend on the people and historians.
     std::set<std::string> busy_tables;
-    std::string lacked_at_upgrade;         // Some of those tables, in words.
     std::string empty_families;            // Those of which no plant has a member.
     std::string hidden_catalogs;           // The historians that are served without some, and the cure.
     std::set<std::string> changed_tables;  // Since the files' views were last made.

@@ -222,7 +222,7 @@ def hub(request, labs):
         "postgres.locale": "C",
         "postgres.timezone": "UTC",
         "postgres.settings": own,
-        "may_lack": ["c", "public.a.s"],
+        "may_lack": ["c", "public.a.s", "public.*.note"],
     }
     with hub_over(labs, request.param, allow_stale=True, **chosen) as hub:
         (hub.sql_dir / "local.sql").write_text(_LOCAL)

@@ -104,6 +104,7 @@ def no_imports(hub):
 
 
 def test_generated_queries_get_the_unions_answer(hub, labs):
+    hub.reload({"may_lack": ["c", "public.a.s"]})
     hub.admin.sql("DROP DATABASE IF EXISTS local WITH (FORCE)")
     hub.admin.sql("CREATE DATABASE local")
     with hub.admin.connect(dbname="local", options="-c search_path=public") as union, hub.session() as alice:
@@ -134,29 +135,33 @@ def test_members_come_and_go_between_two_imports(hub, labs, alice):
 
         change(labs["north"], "CREATE TABLE data_4 AS SELECT 5 AS m")
         change(labs["south"], "DROP TABLE data_1")
-        assert rows(alice, _TOTAL) == [("north", 110)]
-        assert [re.sub(", and gives.*", "", warning) for warning in warnings] == [
-            "historian \"north\" lacks 'n' of public.data_4",
-            'historian "south" lacks any table of the family "public"."data"',
-        ]
+        for name, lack, line in (
+            ("north", "column n in the family's table public.data_4", "public.data.n"),
+            ("south", "table of the family public.data", "public.data"),
+        ):
+            with fails("HV021", rf'"{name}" lacks.*it has no {lack}.*may_lack = \["{line}"\]'):
+                alice.execute(f"SELECT sum(n) FROM data WHERE historian = '{name}'")
+        shown = rows(alice, "SELECT n FROM data WHERE historian = 'north'")
+        assert sorted(shown, key=str) == [(10,), (100,), (None,)]
+        assert warnings == ["historian \"north\" lacks 'n' of public.data_4, and gives null for it"]
 
         change(labs["south"], member("data_5", 0.5, "numeric"))
         with fails("HV021", '"south" has changed.*no longer of type integer'):
-            alice.execute(_TOTAL)
+            alice.execute("SELECT sum(n) FROM data WHERE historian = 'south'")
     warnings.clear()
     hub.reload({"may_lack": ["public.data.n"]})
     assert (rows(alice, _TOTAL), warnings) == ([("north", 110), ("south", 0.5)], [])
 
 
 def test_a_family_outlasts_its_last_member(hub, labs, alice):
+    hub.reload({"may_lack": ["data"]})
     for lab in labs.values():
         change(lab, "DROP TABLE data_1")
     hub.reload()
     hub.wait_until(
         lambda status: "no plant has a table of these families: public.data" in str(status), "warn"
     )
-    warnings = warnings_of(alice)
-    assert (rows(alice, _TOTAL), len(warnings)) == ([], 2)
+    assert rows(alice, _TOTAL) == []
 
 
 def test_members_come_and_go_during_queries(labs, alice):

@@ -83,7 +83,7 @@ def test_a_subquery_needs_its_table_only_where_a_row_reaches_it(hub, labs):
     "drop, names, lacks",
     [
         ("DROP TABLE daily", ["daily"], _NAME),
-        ("DROP TABLE daily", ["other", ' Public . "D*y" '], _NAME),
+        ("DROP TABLE daily", ["other", ' Public\u00a0. "D*y"\u3000'], _NAME),
         ("ALTER TABLE daily DROP mwh", ["public.daily.mwh"], f"'mwh' of {_NAME}"),
     ],
 )
@@ -117,7 +117,7 @@ def test_a_table_of_one_plant_is_read_by_asking_that_historian(hub, labs):
     change(labs["south"], "DROP TABLE solar")
 
 
-def test_a_column_that_a_historian_never_had_is_null(hub, labs):
+def test_a_column_that_a_historian_never_had_is_null_only_where_that_shows(hub, labs):
     change(labs["south"], "ALTER TABLE daily ADD peak int DEFAULT 7")
     hub.reload()
     with hub.session() as alice:
@@ -126,6 +126,26 @@ def test_a_column_that_a_historian_never_had_is_null(hub, labs):
         assert rows(alice, "SELECT peak FROM daily ORDER BY historian") == [(None,), (7,)]
         assert warnings == [f"""historian "north" lacks 'peak' of {_NAME}, and gives null for it"""]
         assert last_query(alice, "lacks") == {"north": f"'peak' of {_NAME}", "south": None}
+        shown = "SELECT * FROM (SELECT d.* FROM daily d JOIN sites USING (historian) WHERE mwh > 0 LIMIT 5) d"
+        assert rows(alice, f"{shown} ORDER BY historian") == [("north", 1, 1000, None), ("south", 1, 1000, 7)]
+        worked_on = [
+            "SELECT sum(peak) FROM daily",
+            "SELECT sum(mwh) FROM daily WHERE peak > 0",
+            "SELECT mwh - peak FROM daily",
+            "SELECT peak, sum(mwh) FROM daily GROUP BY 1",
+            "SELECT mwh FROM daily ORDER BY peak DESC NULLS LAST LIMIT 1",
+            f"SELECT sum(peak) FROM ({shown}) s",
+            "SELECT 1 WHERE 7 IN (SELECT peak FROM daily)",
+            "SELECT 7 INTERSECT SELECT peak FROM daily",
+            "WITH d AS MATERIALIZED (TABLE daily) SELECT max(peak) FROM d",
+        ]
+        for query in worked_on:
+            with fails("HV021", r'"north" lacks.*may_lack = \["public.daily.peak"\]'):
+                alice.execute(query)
+        assert rows(alice, "SELECT sum(peak) FROM daily WHERE historian = 'south'") == [(7,)]
+        hub.reload({"may_lack": ["public.daily.peak"]})
+        for query in worked_on:
+            assert rows(alice, query)
 
 
 @pytest.mark.parametrize("name", ["last-survey.json", "known-tables.json"])
@@ -149,7 +169,7 @@ def test_a_hub_that_starts_with_an_empty_disk_gives_no_short_total(hub, labs):
         hub.sql(_TOTAL)
 
 
-def test_an_upgraded_hub_serves_what_it_served_until_the_configuration_says_so(hub, labs):
+def test_a_table_that_a_hub_of_0_5_1_read_as_empty_must_be_listed_too(hub, labs):
     change(labs["north"], "DROP TABLE daily")
     hub.reload()
     hub.stop()
@@ -160,16 +180,10 @@ def test_an_upgraded_hub_serves_what_it_served_until_the_configuration_says_so(h
         hub.stop()
         start(hub)
         assert not older.exists()
-        with hub.session() as alice:
-            warnings = warnings_of(alice)
-            assert rows(alice, _TOTAL) == [(1000,)]
-            assert f'historian "north" lacks {_NAME}, and gives no rows for it' in warnings
-    wait_for(lambda: "before the upgrade: public.daily" in str(hub.status()["warnings"]), "a warning")
-    hub.reload({"may_lack": ["daily"]})
-    wait_for(lambda: "upgrade" not in str(hub.status()["warnings"]), "the warning to end")
-    hub.reload({"may_lack": None})
-    with fails("HV021", 'historian "north" lacks'):
-        hub.sql(_TOTAL)
+        with fails("HV021", r'historian "north" lacks.*may_lack = \["public.daily"\]'):
+            hub.sql(_TOTAL)
+    hub.reload({"may_lack": ["public.daily"]})
+    assert hub.value(_TOTAL) == 1000
 
 
 @pytest.mark.parametrize("upgraded", [True, False])
@@ -195,7 +209,6 @@ def test_a_table_that_one_plant_has_as_a_partition_is_not_lacked(hub, labs, upgr
     hub.reload()
     try:
         assert hub.value(_TOTAL) == 2000
-        wait_for(lambda: "upgrade" not in str(hub.status()["warnings"]), "no warning")
     finally:
         change(labs["north"], "DROP TABLE years")
 

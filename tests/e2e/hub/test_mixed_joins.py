@@ -205,9 +205,25 @@ def test_a_view_and_a_plants_function_count_as_their_tables(sessions):
 def test_an_arm_of_a_union_that_renames_its_historians_is_not_tied(sessions):
     with fails("0A000", "other historians' rows"):
         sessions[0].execute(
-            """SELECT FROM readings r JOIN (SELECT historian, id FROM tags UNION ALL SELECT 'north', id FROM tags) t
+            """SELECT FROM readings r
+               JOIN (SELECT historian, id FROM tags UNION ALL SELECT 'north', id FROM tags) t
                ON (t.historian, id) = (r.historian, tag_id)"""
         )
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "readings WHERE {} = historian",
+        "readings WHERE (historian = {} AND value > 0) OR (historian = 'north' AND value < 0)",
+        "tags t LEFT JOIN readings r ON (r.historian, tag_id) = (t.historian, id) WHERE r.historian = {}",
+    ],
+)
+def test_a_subquery_that_ties_is_asked_for_once(sessions, source):
+    """Both sites have the least id, and two runs could each choose another."""
+    query = "SELECT count(*) FROM " + source.format("(SELECT historian FROM tags ORDER BY id LIMIT 1)")
+    assert rows(sessions[0], query) == [(2,)]
+    assert sum("LIMIT" in line for line, in rows(sessions[0], f"EXPLAIN {query}")) == 1
 
 
 def test_a_setting_allows_it(sessions):

@@ -314,6 +314,28 @@ def test_a_persons_settings_apply_on_the_hub_and_in_a_route(hub):
     assert settings_of("historian") == before
 
 
+def test_a_persons_settings_reach_a_route_as_written_and_never_apply_to_the_hubs_process(hub, lab):
+    change(
+        lab, "CREATE TEXT SEARCH CONFIGURATION alarms (COPY = simple); ALTER ROLE crew SET DateStyle = 'DMY'"
+    )
+    settings = {
+        "DateStyle": "ISO",
+        "default_text_search_config": "public.alarms",
+        "quote_all_identifiers": True,
+    }
+    people = [hub.person("alice"), hub.person("bob", settings=settings)]
+    hub.reload({"person": people, "mapping": [{"role": "crew", "for": ["bob"], "direct": True}, _DIRECT]})
+    with route(hub, person="bob") as bob, lab.historian.mirrors[0].connect(
+        user="crew", password="x", options="-cDateStyle=ISO"
+    ) as direct:
+        assert value(bob, "SHOW DateStyle") == value(direct, "SHOW DateStyle")
+        assert value(bob, "SHOW default_text_search_config") == '"public"."alarms"'
+        assert hub.admin.sql("TABLE pgdiode_supervisor.revoked_routes") == []
+    with route(hub) as alice, hub.admin.connect(options="-cquote_all_identifiers=on") as supervisor:
+        assert rows(supervisor, "TABLE pgdiode_supervisor.revoked_routes") == []
+        assert ended(alice) is None
+
+
 def test_a_hub_starts_without_a_wrong_setting_and_warns(hub):
     def left_out(status):
         return [warning for warning in status["warnings"] if "a setting is left out" in warning]

@@ -18,7 +18,10 @@ CREATE TABLE places AS
     ARRAY[name] AS names
   FROM unnest('{Zone,Šibenik,évry,Évry,Œuilly,alpha,Bravo,µS}'::text[]) WITH ORDINALITY u (name, id);
 CREATE TABLE bays (id int, code text COLLATE "C", label text COLLATE by_number);
-INSERT INTO bays VALUES (1, 'bay 9', 'bay 9'), (2, 'Bay 10', 'bay 10')"""
+INSERT INTO bays VALUES (1, 'bay 9', 'bay 9'), (2, 'Bay 10', 'bay 10');
+CREATE FUNCTION all_bays() RETURNS SETOF bays STABLE BEGIN ATOMIC TABLE bays; END;
+CREATE FUNCTION place_names() RETURNS TABLE (name text) STABLE BEGIN ATOMIC SELECT name FROM places; END;
+CREATE FUNCTION name_of(n int) RETURNS text STABLE RETURN (SELECT name FROM places WHERE id = n)"""
 _WITHOUT_ICU = _PLANT.replace("provider = icu, locale = 'en-u-kn'", "locale = 'C'")
 
 _ORDER = [
@@ -46,6 +49,8 @@ _ORDER = [
     "SELECT 'f' UNION SELECT name FROM places ORDER BY 1",
     "SELECT name FROM places a FULL JOIN places b USING (name) ORDER BY 1",
     "SELECT max(n) FROM places, unnest(names) n",
+    "SELECT min(name), max(name) FROM place_names()",
+    "SELECT min(name) FROM (SELECT name_of(id) AS name FROM places OFFSET 0) p",
     "SELECT max(value) FROM places, jsonb_each_text(extra)",
     "WITH RECURSIVE r (n) AS (SELECT name FROM places UNION SELECT n FROM r) SELECT (SELECT max(n) FROM r)",
 ]
@@ -122,7 +127,8 @@ def test_a_hub_with_no_settings_treats_text_as_its_plant_does(plant_with, initdb
     lab = plant_with(initdb_args)
     with hub_over({"north": lab}, HUB_SERVERS[0], allow_stale=True) as hub:
         queries = _ORDER + _LETTERS + _BYTES + _CHARACTERS + _NO_RULES
-        require_same(hub, lab, [*queries, "SELECT max(label), max(code) FROM bays"])
+        own = [f"SELECT max(label), max(code) FROM {source}" for source in ("bays", "all_bays()")]
+        require_same(hub, lab, [*queries, *own, "SELECT id FROM all_bays() WHERE label > 'bay 9'"])
         assert hub.sql("TABLE pgdiode.drift") == []
     lab.stop()
 
@@ -163,6 +169,7 @@ def test_where_plants_differ_only_what_depends_on_the_difference_fails(plain, en
             hub, [*_ORDER, "SELECT * FROM last_name()"], "cannot order.*plants have C or icu en-us"
         )
         require_refused(hub, _LETTERS, "cannot tell letters.*plants have C or icu en-us")
+        require_refused(hub, ["SELECT min(name_of(1)) FROM pgdiode.plants"], "order text from public.name_of")
         named = [
             'SELECT max(name COLLATE "C") FROM places',
             """SELECT max(id) FROM places WHERE name < 'a' COLLATE "C" """,
@@ -280,3 +287,13 @@ def test_a_named_collation_orders_as_on_the_plant_or_fails(plant_with):
     right = old.historian.primary.value(query)
     old.stop()
     promise(error or got == right, f"{got} for the plant's {right}: {error}")
+
+
+def test_a_condition_on_the_rows_of_each_counts_characters_as_the_hub_does(plant_with, plain):
+    in_bytes = plant_with(["--encoding=SQL_ASCII"])
+    with hub_over({"north": in_bytes, "south": plain}, HUB_SERVERS[0], allow_stale=True) as hub:
+        query = """SELECT count(*)
+                   FROM pgdiode.each('SELECT name FROM places') AS t (historian text, name text)
+                   WHERE length(name) = 2"""
+        assert hub.value(query) == 2
+    in_bytes.stop()
