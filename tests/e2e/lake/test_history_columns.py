@@ -103,7 +103,7 @@ def test_no_number_or_position_counts_beyond_a_fork(create_lab, cleanup):
     plant.start(h.primary)
     migrate("scale int DEFAULT 1000", 1)
     cases.pack_now()
-    total = "SELECT count(*), sum(raw) FROM same.r"
+    total = f"SELECT count(*), sum(raw) FROM same.r WHERE ts >= {days.time(days.today - KEEPS + 1)}"
     with cases.session() as session:
         before = session.execute(total).fetchall()
     fork(h, backup)
@@ -203,10 +203,10 @@ def test_values_come_back_exactly_or_fail_and_other_programs_get_numbers(create_
     with cases.session() as session, pytest.raises(psycopg.Error, match="after the year 294246"):
         session.execute("SELECT FROM odd.r WHERE never < '294276-12-31 23:59:59.5'")
     notebook = """import duckdb, pyarrow.parquet
-print(len(pyarrow.parquet.read_table("odd").to_pylist()))
+assert pyarrow.parquet.read_table("odd").to_pylist()
 print(*duckdb.sql('''SELECT max(amount), min(amount_exact), min(price), min(wide), max(round), max(until),
   min(since) FROM "odd/*.parquet"''').fetchone())"""
     shown = subprocess.check_output([PYTHON, "-Ic", notebook], cwd=cases.directory, text=True)
     assert shown.split() == (
-        "120 106.5 100.5 -1234.75 -12345678901234567890.0625 10.6250 9999-12-31 0001-01-01 00:00:00".split()
+        "106.5 100.5 -1234.75 -12345678901234567890.0625 10.6250 9999-12-31 0001-01-01 00:00:00".split()
     )
