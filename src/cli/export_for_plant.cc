@@ -124,7 +124,7 @@ class Survey {
   }
 
   Result<> AddStores(const MirrorStores& stores) {
-    const auto& [databases, waiting_wal, periods, inbox] = stores;
+    const auto& [databases, waiting_wal, periods, inbox, held_wal] = stores;
     for (const MirrorStores::Database& database : databases) {
       NoteBranch(database.branch);
       holders_.mirrors.emplace_back([database](const FetchRequest& request) -> Result<std::vector<Frame>> {
@@ -137,10 +137,15 @@ class Survey {
     holders_.receivers.push_back({waiting_wal.catalog, waiting_wal.fetch});
     // It holds no WAL, so the WAL that is left behind shows whether it was needed.
     if (!inbox) Warn(inbox.error().message);
-    if (inbox) {
-      holders_.receivers.push_back({inbox->catalog, inbox->fetch});
-      // Only copies that were vouched for are collected.
-      for (const RunSummary& pass : inbox->catalog.runs) holders_.vouched.insert(pass.run);
+    if (!held_wal) TRY(Silent("the vault", held_wal.error()));
+    // Only runs that were vouched for come to the vault's disk.
+    const std::set<RunId> disowned = waiting_wal.catalog.roll.Disowned();
+    for (const Result<MirrorStores::RunStore>& store : {inbox, held_wal}) {
+      if (!store) continue;
+      holders_.receivers.push_back({store->catalog, store->fetch});
+      for (const RunSummary& run : store->catalog.runs) {
+        if (!disowned.contains(run.run)) holders_.vouched.insert(run.run);
+      }
     }
     return periods ? AddVault(*periods) : Silent("the vault", periods.error());
   }

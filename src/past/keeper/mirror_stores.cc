@@ -38,6 +38,14 @@ Result<MirrorStores::RunStore> OpenInbox(const vault::Store& vault) {
   return store;
 }
 
+Result<MirrorStores::RunStore> OpenHeldWal(const vault::Store& vault) {
+  const auto held = std::make_shared<HeldWal>(vault);
+  TRY(held->Open());
+  return MirrorStores::RunStore{{.runs = held->runs()}, [held](const FetchRequest& request) {
+                                  return held->Read(request.run, request.from);
+                                }};
+}
+
 }  // namespace
 
 Result<MirrorStores> MirrorStores::Open(const Path& data_dir, const Path& vault, const Keys& keys) {
@@ -55,15 +63,18 @@ Result<MirrorStores> MirrorStores::Open(const Path& data_dir, const Path& vault,
   stores.periods = vault::Period::List({&disk, vault, {keys.verifier, keys.exports}});
   if (stores.periods) std::ranges::reverse(*stores.periods);
   stores.inbox = OpenInbox({&disk, vault, {verifier, keys.exports}});
+  stores.held_wal = OpenHeldWal({&disk, vault, {verifier, keys.exports}});
   return stores;
 }
 
 Result<std::vector<Frame>> MirrorStores::LastFrames() const {
   std::vector<Frame> frames;
-  for (const RunSummary& run : waiting_wal.catalog.runs) {
-    if (run.held.empty()) continue;
-    const Lsn end = run.held.rbegin()->upper();
-    std::ranges::move(TRY(waiting_wal.fetch({run.run, end - 1, end})), std::back_inserter(frames));
+  for (const RunStore& store : {waiting_wal, TRY(held_wal)}) {
+    for (const RunSummary& run : store.catalog.runs) {
+      if (run.held.empty()) continue;
+      const Lsn end = run.held.rbegin()->upper();
+      std::ranges::move(TRY(store.fetch({run.run, end - 1, end})), std::back_inserter(frames));
+    }
   }
   for (const vault::Period& period : TRY(periods)) {
     const auto wal = TRY(vault::PeriodWal::Open(period));

@@ -32,7 +32,8 @@ struct MirrorStores {
   RunStore waiting_wal;
   // Damage to the vault must not hide the other stores.
   Result<std::vector<vault::Period>> periods;  // The newest first.
-  Result<RunStore> inbox;
+  Result<RunStore> inbox;                      // Base copies and patches.
+  Result<RunStore> held_wal;
 };
 
 }  // namespace pgdiode

@@ -43,7 +43,7 @@ Result<std::vector<VaultInbox::Collection>> VaultInbox::Collections(const vault:
 
 VaultInbox::VaultInbox(const MirrorConfig& config, const vault::Store& vault, const vault::Space& space,
                        WaitingWal& waiting_wal)
-    : config_(config), store_(InboxOf(vault)), space_(space), waiting_wal_(waiting_wal) {}
+    : config_(config), store_(InboxOf(vault)), space_(space), waiting_wal_(waiting_wal), held_wal_(vault) {}
 
 void VaultInbox::Collection::Note(const FrameHeader& header) {
   pass.run = header.place.segment.run;
@@ -64,8 +64,10 @@ std::vector<EarlierPass> VaultInbox::Wanted(const Outlook& receivers, const Outl
     if (HasAllPasses(run, catalog.runs) && (ended == nullptr || run.facts.time > ended->facts.time))
       ended = &run;
   }
+  std::vector<RunSummary> kept = held_wal_.runs();
+  if (waiting != nullptr) kept.insert(kept.end(), waiting->runs.begin(), waiting->runs.end());
   const auto waits = [&](const RunSummary& copy) {
-    return waiting != nullptr && Holds(HeldLog(waiting->runs, copy.facts.system_id), copy.facts.log_start);
+    return Holds(HeldLog(kept, copy.facts.system_id), copy.facts.log_start);
   };
   std::vector<const RunSummary*> copies{newest, ended != newest ? ended : nullptr};
   for (const HeldCopy& held : HeldCopy::All(with_inbox)) {
@@ -108,6 +110,7 @@ Result<> VaultInbox::KeepOnly(const std::vector<EarlierPass>& wanted) {
 Result<bool> VaultInbox::Step(const Outlook& receivers, const Catalog* waiting, const std::stop_token& stop) {
   // With two plants no copy suits, and either's may be wanted later.
   if (receivers.plants == Plants::kTwo) return false;
+  TRY(held_wal_.Open());
   if (!std::exchange(resumed_, false)) TRY(Resume());
   const Outlook with_inbox = AddTo(receivers);
   const std::vector<EarlierPass> wanted = Wanted(receivers, with_inbox, waiting);
@@ -180,7 +183,19 @@ Result<> VaultInbox::Resume() {
   return {};
 }
 
+// The vault needs as much room again to take it, and the copies come first.
+Result<bool> VaultInbox::HoldWal(const std::vector<RunSummary>& offered) {
+  uint64_t bytes = held_wal_.bytes() + kFileBytes;
+  for (const auto& [run, collection] : collections_.Get()) bytes += collection.stored_bytes;
+  if (offered.empty() || space_.room() / 2 < bytes) return false;
+  return held_wal_.Collect(offered, [&](const FetchRequest& request) {
+    return waiting_wal_.ReadUnshown(request.run, request.from);
+  });
+}
+
 Outlook VaultInbox::AddTo(Outlook outlook) const {
+  // Only runs that were vouched for are held.
+  for (const RunSummary& run : held_wal_.runs()) AddRun(run, outlook.catalog.runs);
   collections_.With([&](const ByRun& all) {
     for (const auto& [run, collection] : all) AddRun(collection.pass, outlook.catalog.runs);
   });
@@ -193,20 +208,13 @@ Result<std::vector<Frame>> VaultInbox::Read(RunId run, uint64_t position) const 
     if (found == all.end() || !Holds(found->second.pass.held, position)) return std::nullopt;
     return found->second;
   });
-  return collection ? collection->Read(position) : waiting_wal_.ReadUnshown(run, position);
+  if (collection) return collection->Read(position);
+  std::vector<Frame> frames = waiting_wal_.ReadUnshown(run, position);
+  return frames.empty() ? held_wal_.Read(run, position) : frames;
 }
 
 Result<std::vector<Frame>> VaultInbox::Collection::Read(uint64_t position) const {
-  std::vector<Frame> frames;
-  const auto file =
-      TRY(vault::SealedReader::Open(files, vault::DataName(*std::prev(starts.upper_bound(position)))));
-  TRY(file.ForEachBlock([&](const vault::SealedReader::Block& block) -> Result<> {
-    std::optional<Frame> frame = Frame::Parse(block.content);
-    if (!frame) return file.Malformed();
-    if (frame->header().end > position) frames.push_back(std::move(*frame));
-    return {};
-  }));
-  return frames;
+  return ReadFrames(files, *std::prev(starts.upper_bound(position)), position);
 }
 
 }  // namespace pgdiode

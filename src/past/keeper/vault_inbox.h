@@ -3,7 +3,7 @@
 #include "base/thread.h"
 #include "mirror/waiting_wal.h"
 #include "ops/node/config.h"
-#include "past/vault/period.h"
+#include "past/keeper/held_wal.h"
 #include "past/vault/space.h"
 
 namespace pgdiode {
@@ -35,6 +35,11 @@ class VaultInbox {
   // `waiting` is what the WaitingWal holds, or null. Returns whether there may be more to collect at once.
   Result<bool> Step(const Outlook& receivers, const Catalog* waiting, const std::stop_token& stop);
 
+  // Copies the waiting WAL that `offered` names, while the vault's disk has room. Returns whether there may
+  // be more.
+  Result<bool> HoldWal(const std::vector<RunSummary>& offered);
+  HeldWal& held_wal() { return held_wal_; }
+
   // Adds what is here to the catalog.
   Outlook AddTo(Outlook outlook) const;
   // The first holds `position`. None if that is neither here nor among the WAL that waits.
@@ -59,6 +64,7 @@ class VaultInbox {
   const vault::Store store_;
   const vault::Space& space_;
   WaitingWal& waiting_wal_;
+  HeldWal held_wal_;
   bool resumed_ = false;  // The disk has only what `collections_` says.
   mutable Guarded<ByRun> collections_;
   Guarded<std::set<RunId>> released_;

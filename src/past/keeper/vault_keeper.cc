@@ -108,9 +108,12 @@ void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std:
   }
   const std::lock_guard one_at_a_time(recorder_);
   state_.With([](State& state) { ++state.databases; });
+  Outlook outlook;
   VaultRecorder recorder(config_, store_, inbox_, replica, stop);
-  const auto step = [&](const Outlook& outlook) -> Result<bool> {
+  const auto step = [&]() -> Result<bool> {
     TRY(Open());
+    TRY(inbox_.held_wal().Open());
+    outlook = AllThatIsHeld(sources);
     TRY(space_.Check(kLeastRoom));
     const bool caught_up = TRY(recorder.Step(outlook, now()));
     if (const State before = state_.Get(); before.closes_done < before.closes_asked) {
@@ -124,8 +127,7 @@ void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std:
     last = stop.stop_requested();
     const Instant began = Now();
     const uint64_t asked = close_asked_.count();
-    const Outlook outlook = inbox_.AddTo(sources.OutlookOfBranches(began));
-    const Result<bool> caught_up = step(outlook);
+    const Result<bool> caught_up = step();
     const uint64_t room = space_.room();
     if (!stop.stop_requested()) troubles_.Note("no WAL is stored in the vault", caught_up);
     state_.With([&](State& state) {
@@ -140,8 +142,12 @@ void VaultKeeper::RecordWal(Replica& replica, const Sources& sources, const std:
       state.failing = !caught_up;
       if (writer == nullptr) return state.recording.reset();
       if (!state.recording || state.recording->period.name() != writer->period().name()) changed_.Notify();
-      state.recording = {recorder.is_of_database() ? &replica : nullptr, writer->period(), writer->layout(),
-                         writer->record_end(), writer->latest_time()};
+      state.recording = {recorder.is_of_database() ? &replica : nullptr,
+                         writer->period(),
+                         writer->layout(),
+                         writer->record_end(),
+                         writer->latest_time(),
+                         writer->run()};
       state.caught_up = caught_up.value_or(false);
       if (state.caught_up) state.caught_up_at = began;
     });
@@ -191,6 +197,26 @@ void VaultKeeper::WatchDoubts(Replica& replica, const std::stop_token& stop) {
   }
 }
 
+Outlook VaultKeeper::AllThatIsHeld(const Sources& sources) const {
+  Outlook outlook = inbox_.AddTo(sources.OutlookOfBranches(Now()));
+  outlook.shunned.merge(sources.roll().Disowned());
+  return outlook;
+}
+
+// On one disk, a second copy would only take room from the first.
+std::vector<RunSummary> VaultKeeper::WalToHold(const Sources& sources) const {
+  const std::shared_ptr<const Catalog> waiting = sources.waiting();
+  const State state = state_.Get();
+  if (!waiting || (state.recording && !state.stalled_since) || !space_.HasDiskApartFrom(config_.data_dir))
+    return {};
+  std::vector<RunSummary> runs = waiting->runs;
+  std::erase_if(runs, [roll = sources.roll()](const RunSummary& run) { return !roll.Vouched(run.run); });
+  for (RunSummary& run : runs) {
+    if (state.recording && run.run == state.recording->run) run.held -= Interval(0, state.recording->end);
+  }
+  return runs;
+}
+
 // If this fails, the receivers may yet hold all of the copy.
 void VaultKeeper::CollectCopies(const Sources& sources, const std::stop_token& stop) {
   const vault::StoppableDisk::Deadline deadline(stop);
@@ -201,7 +227,10 @@ void VaultKeeper::CollectCopies(const Sources& sources, const std::stop_token& s
     const Result<bool> more = inbox_.Step(sources.outlook(Now()), sources.waiting().get(), stop);
     if (!more && std::exchange(last_failure, more.error().message) != more.error().message)
       spdlog::info("the vault cannot collect the base copy that is arriving: {}", last_failure);
-    if (!more.value_or(false)) Sleep(kBetweenSteps / 2, stop);
+    const Result<bool> more_wal = inbox_.HoldWal(WalToHold(sources));
+    if (!stop.stop_requested())
+      troubles_.Note("the WAL that waits is not kept on the vault's disk", more_wal);
+    if (!more.value_or(false) && !more_wal.value_or(false)) Sleep(kBetweenSteps / 2, stop);
   }
 }
 
@@ -256,8 +285,12 @@ void VaultKeeper::Maintain(Lifecycle& lifecycle, const std::stop_token& stop) {
       if (stored) next_expiry = std::min(next_expiry, Now() + kAfterLateWal);
       const bool failed = stop.stop_requested() || next_late_wal_ > Now() + kBetweenLateWal;
       // An ended period may need the waiting WAL too, and only a survey finds that it has ended.
-      if (has_all && !stored && !failed && recording->period.name() == state_.Get().surveyed)
+      if (has_all && !stored && !failed && recording->period.name() == state_.Get().surveyed) {
         waiting_wal_.NoteStored(state.caught_up_at);
+        // The mirror removes its own once it is live, and the vault has caught up since.
+        if (!state.stalled_since && !RealDisk().Exists(WaitingWal::DirectoryIn(config_.data_dir)))
+          troubles_.Note("the WAL that has waited stays on the vault's disk", inbox_.held_wal().Clear());
+      }
     }
     // That WAL may take the very room that the vault lacks.
     if (state.full) waiting_wal_.NoteStored(Now());
@@ -344,7 +377,7 @@ bool VaultKeeper::StoreLateWal(const Sources& sources, const std::stop_token& st
   next_late_wal_ = Now() + kBetweenLateWal;
   HeldFrames held(config_, inbox_, stop);
   const auto stored =
-      late_wal_.Step(sources.OutlookOfBranches(Now()), std::bind_front(&HeldFrames::Fetch, &held), now());
+      late_wal_.Step(AllThatIsHeld(sources), std::bind_front(&HeldFrames::Fetch, &held), now());
   if (stop.stop_requested()) return false;
   // A full vault has its own warning.
   if (stored || stored.error().code != kDiskFull)

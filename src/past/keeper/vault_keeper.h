@@ -49,6 +49,7 @@ class VaultKeeper {
     WalLayout layout;
     Lsn end = 0;  // Durable.
     WallTime until;
+    RunId run = 0;  // At `end`.
   };
   struct Newest {
     SnapshotId id;
@@ -90,6 +91,10 @@ class VaultKeeper {
   // Keeps restores from the snapshots that hold a page which the standby withholds.
   void WatchDoubts(Replica& replica, const std::stop_token& stop);
   void CollectCopies(const Sources& sources, const std::stop_token& stop);
+  // The waiting WAL that the vault's disk should keep too.
+  std::vector<RunSummary> WalToHold(const Sources& sources) const;
+  // With the inbox and the waiting WAL.
+  Outlook AllThatIsHeld(const Sources& sources) const;
   Result<> WriteRecords();
   Result<> Expire();
   Result<> Survey();

@@ -18,14 +18,22 @@ uint64_t Space::RoomOnDisk() const {
   return disk_.Call(measure).value_or(UINT64_MAX);
 }
 
-void Space::LeaveRoom(const Path& directory, uint64_t bytes) {
+Result<bool> Space::SharesDiskWith(const Path& directory) const {
   const auto compare = [directory, vault = config_.directory]() -> Result<bool> {
     struct stat own {};
     struct stat other {};
     return stat(vault.c_str(), &own) == 0 && stat(directory.c_str(), &other) == 0 &&
            own.st_dev == other.st_dev;
   };
-  if (const Result<bool> same_disk = disk_.Call(compare)) left_ = *same_disk ? bytes : 0;
+  return disk_.Call(compare);
+}
+
+bool Space::HasDiskApartFrom(const Path& directory) const {
+  return !SharesDiskWith(directory).value_or(true);
+}
+
+void Space::LeaveRoom(const Path& directory, uint64_t bytes) {
+  if (const Result<bool> same_disk = SharesDiskWith(directory)) left_ = *same_disk ? bytes : 0;
 }
 
 Result<> Space::Check(uint64_t bytes) const {

@@ -18,6 +18,8 @@ class Space {
   // Takes the size that has been measured.
   void Set(uint64_t bytes) { used_ = bytes; }
 
+  // False if that cannot be told.
+  bool HasDiskApartFrom(const Path& directory) const;
   // Keeps so many more bytes free, if that directory is on the vault's disk.
   void LeaveRoom(const Path& directory, uint64_t bytes);
 
@@ -27,6 +29,7 @@ class Space {
  private:
   uint64_t RoomUnderLimit() const { return config_.max_bytes - std::min(config_.max_bytes, used()); }
   uint64_t RoomOnDisk() const;
+  Result<bool> SharesDiskWith(const Path& directory) const;
 
   const PastConfig config_;
   const StoppableDisk& disk_;

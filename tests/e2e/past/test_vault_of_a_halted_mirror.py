@@ -1,5 +1,7 @@
 """A vault gets the moments whose WAL the receivers evict while its mirror waits for an operator."""
 
+import os
+import shutil
 from datetime import datetime
 
 from kits.damage import lose_wal, outrun_the_sender
@@ -262,3 +264,36 @@ def test_after_a_fork_whose_wal_comes_only_once_the_next_period_has_begun(new_la
     wait_for(kept, "the vault to store that WAL", PATIENCE, 1)
     assert [period["period"] for period in periods(mirror)] == [1, 2, 3]
     assert not verify(lab, mirror.home / "data/vault")
+
+
+def test_at_a_gap_that_outlasts_the_room_on_the_mirrors_own_disk(disks, new_lab):
+    own, vault = disks.in_memory(1000), disks.in_memory(1500)
+    config = {"mirror": {"past.keep_days": 1, "past.directory": str(vault)}, "receiver": SMALL_RECEIVER}
+    lab = new_lab(FOR_READERS, config=config, diode_args=LOSSLESS, places={"h1-mirror-1": str(own)})
+    h, mirror, moments = lab.historian, lab.historian.mirrors[0], {}
+    lab.site.hand_over(vault)
+    commit(h)
+    bring_up(lab)
+    wait_until_stored(h)
+    lose_wal(h)
+    wait_for_cause(mirror, "halted", "gap", PATIENCE)
+    note(h, moments)
+    outlast_the_receiver(h)
+    waiting = mirror.data_dir / "waiting-wal"
+    stored = used_bytes(waiting)
+    wait_for(
+        lambda: sum(map(used_bytes, vault.glob("held-wal.part"))) > stored - 6e6, "a copy of it", PATIENCE
+    )
+
+    # With no room to spare, the mirror gives up all the WAL that waits on its own disk.
+    with open(own / "filler", "wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(own).free - (150 << 20))
+    wait_for(lambda: used_bytes(waiting) < 1e6, "the waiting WAL to give way", PATIENCE)
+    (own / "filler").unlink()
+    send_a_copy(h)
+    mirror.stop()
+    mirror.start()
+    wait_for_cause(mirror, "halted", "gap", PATIENCE)
+    mirror.run("reseed")
+    assert_kept(h, moments)
+    wait_for(lambda: not (vault / "held-wal.part").exists(), "the vault to free that room", PATIENCE)
