@@ -6,7 +6,7 @@
 
 **Cause.** The new period began with a commit from before the backup, and so claimed all the time since.
 
-**Fix.** A period has no time between its last commit before an earlier period's end and its first commit or beacon after it. Comparing the two periods' WAL was rejected, since the backup can be older than all that the earlier one still has. A receipt keeps that end after expiry.
+**Fix.** A period has no time between its last commit before an earlier period's end and its first commit or beacon after it. Comparing the two periods' WAL was rejected, since the backup can be older than all that the earlier one still has. A receipt keeps that end after expiry. `AbandonedRuns` writes the same receipt when abandoned WAL comes that has no period.
 The cost is that a restored plant's idle time before its first beacon in the vault is refused.
 
 **Test.** `RestoredPlantTest`.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "past/keeper/abandoned_runs.h"
 #include "tests/fakes/failing_disk.h"
 #include "tests/fakes/memory_disk.h"
 #include "tests/fixtures/vault_fixture.h"
@@ -56,8 +57,9 @@ class LateWalTest : public testing::Test {
     for (;;) {
       const auto stored = late_.Step(outlook_, fetch, plant_.keeper);
       ASSERT_TRUE(stored || failures_-- > 0) << stored.error().message;
-      if (stored && !*stored) return;
+      if (stored && !*stored) break;
     }
+    ASSERT_TRUE(AbandonedRuns(store_).Step(outlook_, fetch));
   }
   // Runs `story` once for each change of the disk in it, which then fails.
   void FailEachChangeInTurn(const std::function<void()>& story) {
@@ -208,6 +210,25 @@ TEST_F(LateWalTest, WalFromAfterTheForkNeitherContinuesThePeriodNorTakesTheFreeN
   EXPECT_EQ(EndOf(0), end);
   Arrives(plant_, plant_.wal.begin());
   EXPECT_TRUE(Restores(plant_, 60));
+}
+
+TEST_F(LateWalTest, AForkBeyondThePeriodsEndTakesItsTimesOnceTheAbandonedWalComes) {
+  const TestPlant restarted = plant_;
+  ++plant_.run.run;
+  plant_.Work(30);
+  const TestPlant abandoned = plant_;
+  Fork(110);
+  Record(10);
+  outlook_.heard.emplace().beacon.run = plant_.run.run;
+  Arrives(restarted, restarted.wal.begin());
+  EXPECT_TRUE(writer_->period().EarlierEnds()->empty());
+
+  Arrives(abandoned, abandoned.wal.begin());
+  const auto vault = Vault::Open(disk_, store_.directory, store_.keys).value();
+  for (const size_t commit : {110, 129})
+    EXPECT_TRUE(
+        std::holds_alternative<RestoreRefusal>(vault->Find({abandoned.commits[commit].time}).value()));
+  for (const size_t commit : {99, 108, 110, 118}) EXPECT_TRUE(Restores(plant_, commit)) << commit;
 }
 
 TEST_F(LateWalTest, AnotherHistoryDoesNotContinueAPeriod) {

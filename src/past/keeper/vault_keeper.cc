@@ -376,9 +376,15 @@ vault::SnapshotWriter::Options VaultKeeper::WriterOptions() const {
 bool VaultKeeper::StoreLateWal(const Sources& sources, const std::stop_token& stop) {
   next_late_wal_ = Now() + kBetweenLateWal;
   HeldFrames held(config_, inbox_, stop);
-  const auto stored =
-      late_wal_.Step(AllThatIsHeld(sources), std::bind_front(&HeldFrames::Fetch, &held), now());
+  const Outlook outlook = AllThatIsHeld(sources);
+  const auto fetch = std::bind_front(&HeldFrames::Fetch, &held);
+  const auto stored = late_wal_.Step(outlook, fetch, now());
+  Result<> noted;
+  if (const State state = state_.Get(); state.caught_up && state.recording && outlook.heard &&
+                                        state.recording->run == outlook.heard->beacon.run)
+    noted = abandoned_runs_.Step(outlook, fetch);
   if (stop.stop_requested()) return false;
+  troubles_.Note("the vault has not noted a fork", noted);
   // A full vault has its own warning.
   if (stored || stored.error().code != kDiskFull)
     troubles_.Note("late WAL is not stored in the vault", stored);

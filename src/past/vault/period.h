@@ -57,7 +57,7 @@ std::string WalReceiptName(uint32_t number);
 // Empty files that show the loss of a period at either end of a vault. Expiry removes the first.
 inline constexpr const char* kEarlierPeriodReceipt = "receipts/earlier-period";
 inline constexpr const char* kLaterPeriodReceipt = "receipts/later-period";
-// An empty file that says where an earlier period ended, once that has expired. See earlier_histories.h.
+// An empty file that says where an earlier period or an abandoned run ended. See earlier_histories.h.
 std::string EarlierEndName(const PeriodEndTimes& end);
 // While this file exists, the snapshot may hold a wrong page. See doubts.h.
 std::string DoubtName(const SnapshotId& id);

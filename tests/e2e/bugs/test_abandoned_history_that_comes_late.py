@@ -8,7 +8,7 @@ from steps import within
 from story import commit, wait_until_sent
 from verdict import open_bug, promise
 
-from lab import plant
+from lab import plant, wait_for
 from lab.disk import Snapshot
 
 COUNT = "SELECT count(*) FROM public.notes"
@@ -41,4 +41,5 @@ def test_a_vault_stores_the_history_that_a_plant_left_beyond_the_vaults_end(new_
     h.sender.start()
     wait_until_stored(h)
     h.receivers[0].run("import", carried, check=False)
-    promise(within(10, lambda: past_answer(h, moment, COUNT) == rows), "the abandoned moment")
+    wait_for(lambda: past_answer(h, moment, COUNT) in (rows, "refused"), "no wrong rows", plant.PATIENCE)
+    promise(within(5, lambda: past_answer(h, moment, COUNT) == rows), "the abandoned moment")
