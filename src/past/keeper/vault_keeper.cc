@@ -1,5 +1,7 @@
 #include "past/keeper/vault_keeper.h"
 
+#include <boost/range/adaptor/reversed.hpp>
+
 #include "base/units.h"
 #include "mirror/seeder.h"
 #include "pagestore/slice_reader.h"
@@ -19,7 +21,8 @@ constexpr Duration kBetweenLateWal = 2s;  // Each piece of it takes a file.
 constexpr Duration kAfterLateWal = 10s;
 constexpr Duration kRetry = 1min;
 constexpr Duration kLongStall = 10s;
-constexpr int kRestPerFailure = 5;  // Work that fails gets a sixth of the time.
+constexpr Duration kCopyPatience = 15s;  // A copy that has been sent may still need repair.
+constexpr int kRestPerFailure = 5;       // Work that fails gets a sixth of the time.
 constexpr uint64_t kLeastRoom = 1 << 20;
 // A scrub reads this fast, or as fast as it must to finish within kLongestScrub.
 constexpr double kScrubBytesPerSecond = 20e6;
@@ -28,6 +31,20 @@ constexpr Duration kBetweenScrubNotes = 10s;
 
 Json Milliseconds(const std::optional<WallTime>& time) {
   return time ? Json(time->time_since_epoch() / 1ms) : Json();
+}
+
+// Whether a signed copy has WAL and patches that lead on to the last period.
+Result<bool> LeadsFromCopy(const std::vector<vault::Period>& periods) {
+  std::optional<Lsn> joint;  // An earlier period must reach this, unless a patch follows it.
+  for (const vault::Period& period : boost::adaptors::reverse(periods)) {
+    const auto total = TRY(vault::PeriodWal::Open(period))->total();
+    if (!total || total->end < joint.value_or(0)) continue;
+    const std::vector<SnapshotId> stored = TRY(period.SnapshotsAndPatches());
+    if (std::ranges::any_of(stored, [](const SnapshotId& id) { return id.signed_copy && !id.patch; }))
+      return true;
+    joint = std::ranges::any_of(stored, &SnapshotId::patch) ? 0 : total->start;
+  }
+  return false;
 }
 
 }  // namespace
@@ -271,6 +288,10 @@ void VaultKeeper::Maintain(Lifecycle& lifecycle, const std::stop_token& stop) {
         latest.copies_stored_until.reset();
         if (settled.value_or(false) && outlook.heard && !outlook.heard->beacon.copy.owed)
           latest.copies_stored_until = outlook.heard->beacon.copy.run;
+        const bool lacks =
+            !latest.leads_from_copy && latest.copies_stored_until && outlook.catalog.importing.empty();
+        latest.without_copy_since =
+            lacks ? std::optional(latest.without_copy_since.value_or(began)) : std::nullopt;
       });
       if (!troubles_.Note("the plant's base copy is not stored in the vault", settled)) {
         next_copy_ = Now() + kRetry + (Now() - began) * kRestPerFailure;
@@ -311,7 +332,7 @@ Result<> VaultKeeper::WriteRecords() {
     const std::pair end(period.name(), total->end);
     if (&period == &periods.back() && std::exchange(last_end_, end) != end) continue;
     // A full or damaged vault has its own warning.
-    const Result<> recorded = vault::PeriodKeys::Record(period, total->end);
+    Result<> recorded = vault::PeriodKeys::Record(period, total->end);
     if (!recorded && recorded.error().code != kDiskFull && !IsDamage(recorded.error())) return recorded;
   }
   return {};
@@ -352,7 +373,9 @@ Result<> VaultKeeper::Survey() {
     for (const auto& [path, file] : newest.index.files) database_bytes += file.stamp.bytes;
     space_.LeaveRoom(config_.data_dir, database_bytes);  // For a rebuild.
   }
+  const bool leads_from_copy = signed_copy || TRY(LeadsFromCopy(periods));
   state_.With([&](State& state) {
+    state.leads_from_copy = leads_from_copy;
     state.surveyed = last.name();
     state.snapshot = snapshot;
     state.signed_copy = signed_copy;
@@ -626,6 +649,11 @@ void VaultKeeper::Describe(Json& status) const {
         "the vault is behind the plant, and cannot store the WAL that has crossed yet. Hint: it goes on once "
         "the "
         "mirror does, or after a fork once the plant's new base copy has come");
+  }
+  if (!state.leads_from_copy && Now() - state.without_copy_since.value_or(Now()) > kCopyPatience) {
+    warn(
+        "the vault has no base copy of the plant's that leads to the present, so it cannot rebuild the "
+        "plant. Hint: run `pgdiode resend --copy` on the plant side, or import a copy's disks again");
   }
   if (state.recording && !state.full && state.room < space_.used() / 10)
     warn("the vault is over 90% full. Hint: give it more room, or lower past.keep_days");

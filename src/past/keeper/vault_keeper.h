@@ -61,21 +61,23 @@ class VaultKeeper {
     std::optional<Recording> recording;
     uint64_t databases = 0;  // That have been recorded.
     bool caught_up = false;
+    bool failing = false;  // The last step of recording did.
     Instant caught_up_at = Now();
     std::optional<Instant> stalled_since;  // It has stored nothing since, though it is behind the plant.
-    bool failing = false;                  // The last step of recording did.
     std::optional<Error> full;
     uint64_t room = 0;
     uint64_t closes_asked = 0;  // Of the WAL file that is being written.
     uint64_t closes_done = 0;
-    bool withholding = false;     // The database that is recorded has pages in doubt.
-    bool doubts_changed = false;  // Since the last expiry.
-    uint64_t requests = 0;        // For a snapshot.
+    std::optional<Instant> without_copy_since;  // Of the plant's, and none is on its way.
+    bool withholding = false;                   // The database that is recorded has pages in doubt.
+    bool doubts_changed = false;                // Since the last expiry.
+    uint64_t requests = 0;                      // For a snapshot.
     Instant requested_at;
     bool healing = false;  // The newest snapshot may use a damaged file.
     // The sender's last copy, as of the last time that no copy waited to be stored.
     std::optional<RunId> copies_stored_until;
     // What the last period holds.
+    bool leads_from_copy = true;  // Its own signed copy, or an earlier period's, does.
     std::string surveyed;
     std::optional<Newest> snapshot;
     std::optional<SnapshotId> signed_copy;

@@ -1,6 +1,7 @@
 """A failed write, a file that cannot be read or a new cluster costs a vault no other moment."""
 
 import re
+import shutil
 
 from kits.damage import lose_wal
 from kits.vaults import (
@@ -112,3 +113,23 @@ def test_a_restore_that_fails_in_replay_tries_the_snapshot_before(new_lab):
     assert "invalid lp" in done.stderr and "the one before it is tried" in done.stderr
     with stock_server(h, out) as server:
         assert server.value(COUNT) == rows
+
+
+def test_a_vault_warns_while_no_plant_can_be_rebuilt_from_it(new_lab):
+    lab, h = create(new_lab)
+    mirror = h.mirrors[0]
+    bring_up(lab)
+    wait_for_signed_copies(mirror, 1)
+    mirror.stop()
+    shutil.rmtree(mirror.data_dir / "vault")
+    (mirror.data_dir / "vault.period").unlink()
+    h.sender.stop()
+    h.receivers[0].stop()
+    h.receivers[0].wipe()
+    shutil.rmtree(h.sender.data_dir / "spool")  # No repair can bring that copy again.
+    for node in (h.receivers[0], h.sender, mirror):
+        node.start()
+    wait_for_warning(mirror, "cannot rebuild the plant")
+    h.sender.run("resend", "--copy")
+    wait_for_warning(mirror, "cannot rebuild the plant", given=False)
+    wait_for_signed_copies(mirror, 1)
