@@ -1,5 +1,7 @@
 #include "sender/blender.h"
 
+#include "sender/link_extras.h"
+
 namespace pgdiode {
 namespace {
 
@@ -59,11 +61,19 @@ std::vector<Duration> Blender::TapAges() {
   return ages;
 }
 
+// A small blend's rest gathers the next one's symbols.
+double Blender::UsualSymbols(double symbols_per_second) {
+  const double rested = symbols_per_second * Seconds(kLongestRest);
+  return std::max(rested / (1 + rested / kAmpleSymbols), symbols_per_second * Seconds(kLeastLead));
+}
+
 Blender::Blender(Spool& spool, const FrameLimits& limits, uint64_t reach, Instant now)
     : spool_(spool), limits_(limits), started_(now), sent_(SentLog(reach)) {
   for (const Duration age : TapAges()) {
     const int turn = static_cast<int>(taps_.size());
-    taps_.push_back({age, age < kYoungStrand ? turn % kStrands : age < kOldStrand ? 2 - turn % 2 : 3});
+    taps_.push_back({age, age < kYoungStrand ? turn % Extras::kUsualStrands
+                          : age < kOldStrand ? 2 - turn % 2
+                                             : 3});
   }
 }
 
@@ -83,9 +93,10 @@ Instant Blender::due() {
     for (Tap& tap : taps_) {
       // Ages come from the spool's stamps, so a restart puts each tap back where it was.
       if (!tap.offset) tap.offset = sent.SentBy(started_ - tap.age - kLostInFlight);
+      outrun_ |= &tap == &taps_.front() && *tap.offset < sent.begin();
       tap.offset = std::max(*tap.offset, sent.begin());
       tap.due = *tap.offset < sent.end() ? sent.TimeOf(*tap.offset) + tap.age : Instant::max();
-      tap.due = std::max(tap.due, rests_until_.at(tap.strand));
+      tap.due = std::max(tap.due, tap.rests_until);
       first = std::min(first, tap.due);
     }
     return first;
@@ -94,27 +105,39 @@ Instant Blender::due() {
 
 bool Blender::Short(Instant now) { return now < sharing_until_ || due() <= now - kLateAgain; }
 
-std::optional<Blender::Blend> Blender::Next(Instant now, bool thrifty) {
+Duration Blender::Behind(Instant now) {
+  due();
+  return std::exchange(outrun_, false) ? Duration::max() : now - std::min(now, taps_.front().due);
+}
+
+int Blender::StrandOf(const Tap& tap, int strands) const {
+  return strands == 2 ? static_cast<int>(&tap - taps_.data()) % 2 : std::min(tap.strand, strands - 1);
+}
+
+std::optional<Blender::Blend> Blender::Next(Instant now, int strands) {
   if (due() > now) return std::nullopt;
   std::vector<Tap*> order;
   for (Tap& tap : taps_) order.push_back(&tap);
   std::stable_sort(order.begin(), order.end(), [](const Tap* a, const Tap* b) { return a->due < b->due; });
-  const int strand = order.front()->strand;
-  const bool lately = now < sharing_until_;
-  const bool shared =
-      (lately && thrifty) || order.front()->due <= now - (lately || thrifty ? kLateAgain : kLate);
-  if (shared) sharing_until_ = now + kSharingMemory;
+  if (order.front()->due <= now - (now < sharing_until_ ? kLateAgain : kLate)) {
+    sharing_until_ = now + kSharingMemory;
+    strands = 1;
+  }
+  const bool shared = strands == 1;
+  const int strand = StrandOf(*order.front(), strands);
+  std::erase_if(order, [&](const Tap* tap) { return StrandOf(*tap, strands) != strand; });
 
   // The taps that are due come first, and decide the size. The others take what room that leaves.
   Blend blend;
+  bool full = false;
   for (Tap* tap : order) {
-    if (tap->strand != strand && !shared) continue;
     const bool due = tap->due <= now;
     const Duration lead = kLeastLead + (due && shared ? 0s : tap->age / kAgePerLead);
     const Instant newest = now - tap->age + lead;
     const uint64_t until = sent_.With([&](const SentLog& sent) { return sent.SentBy(newest); });
     if (due) {
       Pour(*tap, std::max(until, *tap->offset + 1), limits_.segment_symbols, now, blend);
+      full |= *tap->offset < until;
     } else {
       Pour(*tap, until, blend.symbols.size() / limits_.symbol_size, now, blend);
     }
@@ -123,9 +146,9 @@ std::optional<Blender::Blend> Blender::Next(Instant now, bool thrifty) {
   if (blend.symbols.empty()) return std::nullopt;
   const double smallness =
       1 - static_cast<double>(blend.symbols.size()) / (kAmpleSymbols * limits_.symbol_size);
-  if (smallness > 0) {
-    rests_until_.at(strand) = now + FromSeconds(smallness * Seconds(kLongestRest));
-    if (shared) rests_until_.fill(rests_until_.at(strand));
+  // Segments may be small too, and a rest after each full blend would hold repair below the log.
+  if (smallness > 0 && !full) {
+    for (Tap* tap : order) tap->rests_until = now + FromSeconds(smallness * Seconds(kLongestRest));
   }
   return blend;
 }

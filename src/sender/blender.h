@@ -11,17 +11,18 @@ namespace pgdiode {
 //
 // A *tap* follows the log at a fixed age, and each tap is less than twice as old as the last. So an outage is
 // covered in less time than it lasted. The taps of one *strand* are XORed into one blend. Neighbours are in
-// different strands, which lets a receiver take blends apart. If the link cannot carry every strand, they
-// share one blend.
+// different strands, which lets a receiver take blends apart. A link that cannot carry every strand gets
+// fewer, down to one that all taps share.
 //
 // Add() is thread-safe. The rest is for one thread at a time.
 class Blender {
  public:
-  static constexpr int kStrands = 3;  // And one more for log that is over a day old.
   // A small blend needs relatively more symbols: 2.4 times its size at 25, and 1.35 at 1,000. So after one,
   // its strand rests for up to this long.
   static constexpr Duration kLongestRest = 2s;
   static std::vector<Duration> TapAges();  // The youngest first.
+  // The size of a blend that is on time, for a log of so many symbols a second.
+  static double UsualSymbols(double symbols_per_second);
 
   // Only the newest `reach` bytes are blended, since a blend is useless to a receiver that has evicted a
   // part.
@@ -34,16 +35,19 @@ class Blender {
   void Skip(Instant now);
 
   Instant due();
-  // Whether the strands have lately had to share, or are about to.
+  // Whether its blends have lately been late.
   bool Short(Instant now);
+  // For how long the youngest tap has been due. That is for ever if, since the last call, log has left the
+  // reach before that tap came to it.
+  Duration Behind(Instant now);
   struct Blend {
     Recipe recipe;
     Bytes symbols;
     // Segments that a tap has now left, and when it had poured the last of all their frames.
     std::vector<std::pair<SegmentId, Instant>> passed;
   };
-  // The next blend, if one is due. It waits for the disk. While `thrifty`, strands that share go on sharing.
-  std::optional<Blend> Next(Instant now, bool thrifty);
+  // The next blend, if one is due, of as many `strands` as the link affords. It waits for the disk.
+  std::optional<Blend> Next(Instant now, int strands);
 
  private:
   struct Tap {
@@ -51,11 +55,13 @@ class Blender {
     int strand = 0;
     std::optional<uint64_t> offset;  // Of the next frame.
     Instant due;
+    Instant rests_until;
     Spool::Cursor cursor;
     SymbolRange poured;  // With no hole, from the start of a segment.
     Instant poured_at;
   };
 
+  int StrandOf(const Tap& tap, int strands) const;
   void Pour(Tap& tap, uint64_t until, uint32_t room, Instant now, Blend& blend);
   void NotePoured(Tap& tap, const SymbolRange& place, Instant now, Blend& blend) const;
   std::optional<Frame> Read(Tap& tap, uint64_t until, uint64_t& after);
@@ -66,7 +72,7 @@ class Blender {
   Guarded<SentLog> sent_;
   std::vector<Tap> taps_;
   Instant sharing_until_;
-  std::array<Instant, 4> rests_until_{};  // For each strand.
+  bool outrun_ = false;  // For Behind().
 };
 
 }  // namespace pgdiode

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "sender/link_extras.h"
 #include "tests/fakes/memory_disk.h"
 #include "tests/fixtures/wire_fixture.h"
 
@@ -36,9 +37,9 @@ class BlenderTest : public ::testing::Test {
       ASSERT_TRUE(spool->Put(frames.back()));
       Announce(frames.size() - 1);
       if (steps_per_blend == 0) {
-        while (const auto blend = blender->Next(now, thrifty)) Check(*blend);
+        while (const auto blend = blender->Next(now, strands)) Check(*blend);
       } else if (step % steps_per_blend == 0) {
-        if (const auto blend = blender->Next(now, thrifty)) Check(*blend);
+        if (const auto blend = blender->Next(now, strands)) Check(*blend);
       }
     }
   }
@@ -72,7 +73,7 @@ class BlenderTest : public ::testing::Test {
   MemoryDisk disk;
   std::unique_ptr<Spool> spool = Spool::Open(disk, "/spool", PlantVerifier()).value();
   std::optional<Blender> blender;
-  bool thrifty = false;
+  int strands = Extras::kMostStrands;
   TestRun run;
   Instant now = kStart;
   std::vector<Frame> frames;
@@ -104,16 +105,16 @@ TEST_F(BlenderTest, OnAThinLinkTheStrandsShareOneBlend) {
   EXPECT_GT(ages[0].back(), 3min);
 }
 
-TEST_F(BlenderTest, WhileACopyWaitsStrandsThatShareGoOnSharing) {
+TEST_F(BlenderTest, FewerStrandsCostLessAndAreStillOnTime) {
   Start();
-  thrifty = true;
-  Run(10s, 40);
-  Run(10min);
-  EXPECT_LT(Cost(), 1.3);
-  for (size_t i = 200; i < frames.size(); ++i) ASSERT_NO_FATAL_FAILURE(ExpectAgesLessThanDouble(i));
-  thrifty = false;
-  Run(10min);
-  EXPECT_GT(Cost(), 2);
+  for (strands = 1; strands <= 3; ++strands) {
+    const size_t before = symbols_sent;
+    Run(5min);
+    EXPECT_NEAR(static_cast<double>(symbols_sent - before) / (5min / kStep * kSymbols), strands,
+                0.15 * strands);
+    EXPECT_FALSE(blender->Short(now));
+  }
+  for (size_t i = 0; i < frames.size(); ++i) ASSERT_NO_FATAL_FAILURE(ExpectAgesLessThanDouble(i));
 }
 
 TEST_F(BlenderTest, NothingBeyondItsReachIsBlended) {

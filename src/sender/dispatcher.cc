@@ -13,14 +13,19 @@ constexpr double kForbearanceSeconds = 1;
 // Repair gives way to another historian's flood, but not to a storm, nor until its blends are late.
 constexpr Duration kStorm = 2s;
 constexpr Duration kStarvationMemory = 10s;
-constexpr double kUnusedSeconds = 0.1;  // Of its share of a link, that a historian can save up.
-// What live frames leave goes to a base copy before repair, so that the copy ends soon. But the log's repair
-// must not fall behind for the hours that this may take, and a copy that waits for its own repair is that
-// repair.
+// A copy whose frames have had no end for this long is held up by the link. It counts as such for a while.
+constexpr Duration kCopyBacklog = 500ms;
+constexpr Duration kCopyBacklogMemory = 2s;
+// What the logs leave goes to a base copy before further strands, so that the copy ends soon. Repair that is
+// late on a link that cannot afford it still gets most. A copy's owed repair counts as the copy.
 constexpr double kCopyWeight = 20;
 constexpr double kLogRepairWeight = 2;
 constexpr double kShortRepairWeight = 40;
-constexpr double kCopyRepairWeight = 0.5;
+// The parts of a historian's share that flows keep under any load.
+constexpr double kSmallRepairFloor = 0.015;
+constexpr double kRepairFloor = 0.03;
+constexpr double kCopyFloor = 0.04;
+constexpr double kSurplusFloor = 0.005;      // So that a visit which has begun comes to an end.
 constexpr double kSmallRepairWeight = 1000;  // The Repairer rations it.
 constexpr Duration kLatestEarlyWave = 30ms;  // The next wave is then as near.
 // The link's thread is not woken for a wave until it is this late, so that most leave with something else.
@@ -53,13 +58,15 @@ Dispatcher::Dispatcher(Hatch& hatch, const SymbolPool& pool, const LinkBudget& b
       second_waves_{hatch.sent.live_bytes},
       early_waves_{hatch.sent.live_bytes},
       third_waves_{hatch.sent.live_bytes},
-      small_repair_{hatch.sent.log_repair_bytes, 0.015, kSmallRepairWeight},
-      log_repair_{hatch.sent.log_repair_bytes, 0.03, kLogRepairWeight},
-      copy_{hatch.sent.copy_bytes, 0.04, kCopyWeight},
-      copy_repair_{hatch.sent.copy_repair_bytes, 0.01, kCopyRepairWeight},
+      small_repair_{hatch.sent.log_repair_bytes},
+      log_repair_{hatch.sent.log_repair_bytes},
+      visits_{hatch.sent.log_repair_bytes},
+      copy_{hatch.sent.copy_bytes, kCopyFloor, kCopyWeight, Claim::kBulk},
+      copy_repair_{hatch.sent.copy_repair_bytes},
       asked_at_(now),
       floor_base_(budget.bytes_per_second),
-      drained_at_(now) {
+      drained_at_(now),
+      copy_drained_at_(now) {
   hatch_.asked_at = now;
   hatch_.frame_interval = planner_.frame_interval();
 }
@@ -81,18 +88,37 @@ void Dispatcher::Collect() {
   // What it has just sent counts against no share, so it must not meet the first batch on the link.
   if (!std::exchange(muted_, hatch_.muted)) spare_may_send_at_ = asked_at_ + 2 * kSparesBatch;
   waiting_wire_bytes_ = hatch_.waiting_wire_bytes;
-  log_repair_.weight = hatch_.log_repair_is_short ? kShortRepairWeight : kLogRepairWeight;
-  copy_repair_.weight = hatch_.copy_waits_for_repair ? kCopyWeight : kCopyRepairWeight;
-  if (muted_) log_repair_.weight = copy_repair_.weight = kLogRepairWeight;
   if (const Instant late = hatch_.blends_late_at; late != Instant())
     starved_until_ = std::max(starved_until_, late + kStarvationMemory);
+}
+
+// Gives each flow of repair the claim that its present work has.
+void Dispatcher::Rank() {
+  const auto owed = [&](Errand errand) { return hatch_.owed[static_cast<size_t>(errand)].load(); };
+  const auto rank = [&](Flow& flow, Claim claim, double weight, double floor) {
+    if (muted_) std::tie(claim, weight) = std::pair(Claim::kBulk, kLogRepairWeight);
+    if (std::exchange(flow.claim, claim) != claim) flow.served = 0;
+    std::tie(flow.weight, flow.floor) = std::pair(weight, floor);
+  };
+  // Blends of several strands that are on time can give way: if they fall late, they need only one.
+  const bool is_short = hatch_.log_repair_is_short;
+  const bool needed = affords_blend_ && (is_short || extras_.strands == 1 || owed(Errand::kLog));
+  const double weight = is_short ? kShortRepairWeight : kLogRepairWeight;
+  rank(log_repair_, needed ? Claim::kRepair : Claim::kBulk, weight, kRepairFloor);
+  // They are meant to overtake large blocks, but are an extra all the same.
+  rank(small_repair_, extras_.third_wave ? log_repair_.claim : Claim::kSurplus, kSmallRepairWeight,
+       kSmallRepairFloor);
+  owed(Errand::kVisit) ? rank(visits_, Claim::kBulk, weight, kRepairFloor)
+                       : rank(visits_, Claim::kSurplus, kLogRepairWeight, kSurplusFloor);
+  copy_repair_is_owed_ = owed(Errand::kCopy) || hatch_.copy_waits_for_repair;
+  copy_repair_is_owed_ ? rank(copy_repair_, Claim::kBulk, kCopyWeight, kCopyFloor)
+                       : rank(copy_repair_, Claim::kSurplus, kLogRepairWeight, 2 * kSurplusFloor);
 }
 
 void Dispatcher::Book(WaveBlock& block) {
   if (block.type == PacketType::kExpress) return express_.Push(block);
   if (block.type == PacketType::kFragment) return (block.of_copy ? copy_frames_ : log_frames_).Push(block);
-  if (block.overtakes) return small_repair_.waves.Add(block.main, block.main.due);
-  Flow& repair = block.of_copy ? copy_repair_ : log_repair_;
+  Flow& repair = FlowOf(block.errand);
   const bool is_new = block.main.sent == 0;
   repair.new_blocks += is_new;
   // NoteStall() could not reach one whose wave was being loaded.
@@ -100,15 +126,14 @@ void Dispatcher::Book(WaveBlock& block) {
 }
 
 void Dispatcher::ShowRepair() {
-  const auto show = [](const Flow& flow, Hatch::Repair& shown) {
+  for (size_t errand = 0; errand < kBookedErrands; ++errand) {
+    const Flow& flow = FlowOf(static_cast<Errand>(errand));
+    Hatch::Repair& shown = hatch_.repair[errand];
     shown.due.store(flow.waves.due(), std::memory_order_relaxed);
     shown.bytes.store(flow.waves.bytes(), std::memory_order_relaxed);
     shown.spilled_bytes.store(flow.waves.spilled_bytes(), std::memory_order_relaxed);
     shown.new_blocks.store(flow.new_blocks, std::memory_order_release);
-  };
-  show(log_repair_, hatch_.log_repair);
-  show(copy_repair_, hatch_.copy_repair);
-  hatch_.starved_until.store(guaranteed_ > 0 ? starved_until_ : Instant(), std::memory_order_relaxed);
+  }
 }
 
 void Dispatcher::Return(WaveBlock& block) {
@@ -117,17 +142,27 @@ void Dispatcher::Return(WaveBlock& block) {
 }
 
 Dispatcher::Wants Dispatcher::wants(Instant now) {
-  const bool copy_waits = copy_frames_.front() || copy_repair_.weight == kCopyWeight;
-  return {planner_.wants(now), copy_waits || log_repair_.weight == kShortRepairWeight,
-          now - drained_at_ > kStorm};
+  if (now - copy_drained_at_ > kCopyBacklog) copy_waits_until_ = now + kCopyBacklogMemory;
+  const CopyWork copy = muted_                                            ? CopyWork::kNone
+                        : now < copy_waits_until_ || copy_repair_is_owed_ ? CopyWork::kWaiting
+                        : copy_frames_.front()                            ? CopyWork::kSending
+                        : copy_repair_.waves.due() != Instant::max()      ? CopyWork::kFurtherRound
+                                                                          : CopyWork::kNone;
+  return {planner_.wants(now), hatch_.log_repair_is_short, copy, now - drained_at_ > kStorm};
 }
 
 void Dispatcher::SetShare(const Share& share) {
   planner_.SetShare(share.attainable);
-  floor_base_ = std::max(share.equal, std::min(share.attainable, planner_.wants(asked_at_).quick));
+  planner_.SetCrowding(share.load, share.extras.third_wave);
+  const LogCost cost = planner_.wants(asked_at_).recent;
+  floor_base_ = std::max(share.equal, std::min(share.attainable, cost.wave + cost.burst_wave));
   if (share.beside_storm) starved_until_ = asked_at_ + kStarvationMemory;
-  guaranteed_ = share.guaranteed;
-  early_count_ = share.early_waves;
+  if (hatch_.log_repair_is_short) planner_.NoteLateBlends();
+  extras_ = share.extras;
+  affords_blend_ = planner_.AffordsBlend();
+  hatch_.strands.store(extras_.strands, std::memory_order_relaxed);
+  hatch_.needed_blend_bytes.store(affords_blend_ ? planner_.BlendsInFlight(cost.blend) : 0,
+                                  std::memory_order_relaxed);
 }
 
 Instant Dispatcher::NextWave(const Flow& flow) const {
@@ -141,11 +176,11 @@ bool Dispatcher::HasWork(const Flow& flow, Instant now) const {
           memory_.Allows(Use::kCopy, flow.waves.bytes(), pool_lent_));
 }
 
-Dispatcher::Flow* Dispatcher::LeastServed(Instant now) {
+Dispatcher::Flow* Dispatcher::LeastServed(Claim claim, Instant now) {
   Flow* least_served = nullptr;
   for (Flow* flow : Background()) {
-    if (!HasWork(*flow, now)) continue;
-    flow->served = std::max(flow->served, served_);  // Idle time earns nothing.
+    if (flow->claim != claim || !HasWork(*flow, now)) continue;
+    flow->served = std::max(flow->served, served_[static_cast<size_t>(claim)]);  // Idle time earns nothing.
     if (!least_served || flow->served < least_served->served) least_served = flow;
   }
   return least_served;
@@ -154,7 +189,7 @@ Dispatcher::Flow* Dispatcher::LeastServed(Instant now) {
 Dispatcher::Choice Dispatcher::Pick(Instant now) {
   if (beacon_ || express_.front()) return {nullptr, Claim::kLive};
   // A spare's frames go nowhere, so they must not keep its repair from its share.
-  if (Flow* const repair = muted_ ? LeastServed(now) : nullptr) return {repair, Claim::kBackground};
+  if (Flow* const repair = muted_ ? LeastServed(Claim::kBulk, now) : nullptr) return {repair, Claim::kBulk};
   if (live_.waves.due() <= now) return {&live_, Claim::kLive};
   if (second_waves_.waves.due() <= now - kMaxLateness) return {&second_waves_, Claim::kLive};
   while (third_waves_.waves.due() <= now - kMaxLateness) FinishLive(third_waves_.waves.Take().block);
@@ -167,11 +202,14 @@ Dispatcher::Choice Dispatcher::Pick(Instant now) {
       memory_.Allows(Use::kLive, live_.waves.bytes() + second_waves_.waves.bytes(), pool_lent_))
     return {&live_, Claim::kLive};
   if (second_waves_.waves.due() <= now) return {&second_waves_, Claim::kLive};
-  if (now < starved_until_ && unused_ > 0 && HasWork(log_repair_, now)) return {&log_repair_, Claim::kLive};
+  if (Flow* const needed = LeastServed(Claim::kRepair, now))
+    return {needed, now < starved_until_ ? Claim::kLive : Claim::kRepair};
   if (early_waves_.waves.due() <= now) return {&early_waves_, Claim::kSpareWave};
   if (third_waves_.waves.due() <= now) return {&third_waves_, Claim::kSpareWave};
-  Flow* const least_served = LeastServed(now);
-  return {least_served, least_served ? Claim::kBackground : Claim::kNone};
+  for (const Claim claim : {Claim::kBulk, Claim::kSurplus}) {
+    if (Flow* const least_served = LeastServed(claim, now)) return {least_served, claim};
+  }
+  return {};
 }
 
 // Waves that left late must not come closer to the next ones, or one burst could take both.
@@ -179,18 +217,18 @@ void Dispatcher::NoteStall(Duration length, std::optional<Instant> holding) {
   stalled_ += length;
   if (!holding) return;
   held_ += length;
-  for (Flow* flow :
-       {&live_, &second_waves_, &third_waves_, &small_repair_, &log_repair_, &copy_, &copy_repair_})
-    flow->waves.Postpone(*holding, length);
+  for (Flow* flow : {&live_, &second_waves_, &third_waves_}) flow->waves.Postpone(*holding, length);
+  for (Flow* flow : Background()) flow->waves.Postpone(*holding, length);
 }
 
 Dispatcher::Need Dispatcher::Ask(Instant now, Instant idle_at) {
   Collect();
+  Rank();
   const double waited = Seconds(now - std::max(asked_at_, idle_at));
-  const double seconds = Seconds(now - std::exchange(asked_at_, now));
+  asked_at_ = now;
   hatch_.asked_at.store(now, std::memory_order_relaxed);
-  unused_ = std::min(unused_ + guaranteed_ * seconds, guaranteed_ * kUnusedSeconds);
   if (!log_frames_.front()) drained_at_ = now;
+  if (!copy_frames_.front()) copy_drained_at_ = now;
   // A frame that waits for memory gets no signal when another historian frees some.
   Instant due = log_frames_.front() || copy_frames_.front() ? now + kPatience : Instant::max();
   Instant holds_until = due;
@@ -222,11 +260,10 @@ size_t Dispatcher::Send(Claim claim, size_t bytes, Pacer& pacer, const Fresh& fr
   while (sent <= bytes && pacer.Ready(now)) {
     const Choice choice = Pick(now);
     if (choice.claim != claim) break;
-    if (claim == Claim::kBackground) served_ = choice.flow->served;
+    if (choice.flow) served_[static_cast<size_t>(choice.flow->claim)] = choice.flow->served;
     if (choice.flow && choice.flow->waves.due() > now && !StartFrame(*choice.flow, now)) break;
     const size_t wire_bytes = choice.flow ? Emit(*choice.flow, now, out) : EmitUrgent(out);
     pacer.Sent(wire_bytes, now);
-    unused_ = std::max(unused_ - static_cast<double>(wire_bytes), -guaranteed_ * kUnusedSeconds);
     sent += wire_bytes;
   }
   return sent;
@@ -360,7 +397,7 @@ void Dispatcher::Rebook(Flow& flow, Booking& booking, Instant now) {
 }
 
 void Dispatcher::BookEarlyWaves(WaveBlock& block, Instant now) {
-  const EarlyWaves early = planner_.Early(block.range.count, block.main.waves, early_count_);
+  const EarlyWaves early = planner_.Early(block.range.count, block.main.waves, extras_.early_waves);
   if (early.waves.count == 0) return;
   block.early.waves = early.waves;
   block.early.distinct = early.waves.size;

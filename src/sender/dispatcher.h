@@ -12,7 +12,14 @@
 namespace pgdiode {
 
 // What a historian wants the link for, the most urgent first.
-enum class Claim { kLive, kSpareWave, kBackground, kNone };
+enum class Claim {
+  kLive,
+  kRepair,     // That its log needs in order to keep up.
+  kSpareWave,  // An early or a third one.
+  kBulk,       // A base copy and its first round of repair, further strands, and WAL that is in no blend.
+  kSurplus,    // Further rounds of visits.
+  kNone,
+};
 constexpr size_t kClaims = static_cast<size_t>(Claim::kNone);
 
 // All that a historian's threads and the link's thread share. Among hundreds of busy threads, the holder of a
@@ -24,6 +31,7 @@ struct Hatch {
   std::atomic<bool> changed = true;          // Set after any of these that may give it a claim.
   std::atomic<bool> muted = false;
   std::atomic<bool> copy_waits_for_repair = false;
+  std::array<std::atomic<bool>, kBookedErrands> owed{};  // As Repairer::Owes(), until those blocks have left.
   std::atomic<bool> log_repair_is_short = false;
   std::atomic<Instant> blends_late_at;
   std::atomic<Instant> offered_at;               // The log's latest frame.
@@ -32,16 +40,16 @@ struct Hatch {
 
   // From the link.
   Mailbox returned;
-  struct Repair {  // Of one lane.
+  struct Repair {  // Of one errand.
     std::atomic<Instant> due = Instant::max();
     std::atomic<size_t> bytes = 0;
     std::atomic<size_t> spilled_bytes = 0;
     std::atomic<uint64_t> new_blocks = 0;  // That the three above take account of.
   };
-  Repair log_repair;
-  Repair copy_repair;
+  std::array<Repair, kBookedErrands> repair;
   std::atomic<Instant> asked_at;
-  std::atomic<Instant> starved_until;  // Others leave the log's repair nothing.
+  std::atomic<int> strands = Extras::kMostStrands;
+  std::atomic<size_t> needed_blend_bytes = 0;  // What one strand keeps in flight, if the link affords it.
   std::atomic<Duration> frame_interval;
   struct Sent {
     std::atomic<uint64_t> packets = 0;
@@ -56,7 +64,7 @@ struct Hatch {
 
 // Makes one historian's packets from the blocks that its Transmitter lends, in this order: beacons; express
 // reports; booked waves without which a live frame cannot be rebuilt; new live frames, within the planner's
-// window; their second, early and third whole waves, which matter only after a burst; repair and base copies.
+// window; their second whole waves, which matter only after a burst; and then the rest, by its Claim.
 // But a second wave waits a second at most, and repair and copies each keep a small share whatever the load.
 //
 // A Link decides when. For that link's thread alone. It takes no lock, and neither allocates nor frees.
@@ -83,17 +91,24 @@ class Dispatcher {
   // It is known to have had no claim from the last call until `idle_at`.
   Need Ask(Instant now, Instant idle_at = {});
 
+  enum class CopyWork {
+    kNone,
+    kFurtherRound,
+    kSending,  // As fast as the plant is read.
+    kWaiting,  // The link holds up a base copy, or repair that it is owed.
+  };
   struct Wants : Planner::Wants {
-    bool more = false;   // Its log's repair or its base copy is short of link.
+    bool late = false;  // Its blends have lately been.
+    CopyWork copy = CopyWork::kNone;
     bool storm = false;  // Its new frames have had no end for some time.
   };
   Wants wants(Instant now);
   struct Share {  // In bytes a second.
     double attainable = 0;
     double equal = 0;
-    double guaranteed = 0;  // Up to this much, its repair ranks as live frames beside a storm.
+    double load = 0;  // As for Planner::SetCrowding().
     bool beside_storm = false;
-    uint32_t early_waves = 0;  // That the link has room for.
+    Extras extras;
   };
   void SetShare(const Share& share);
 
@@ -107,7 +122,8 @@ class Dispatcher {
   struct Flow {
     std::atomic<uint64_t>& wire_bytes;
     double floor = 0;   // The part of the historian's share that it keeps while it has work.
-    double weight = 0;  // Its part of what live frames leave.
+    double weight = 0;  // Its part of what flows with the same claim get. Zero for live frames.
+    Claim claim = Claim::kLive;
     WaveQueue waves;
     double credit = 0;        // Bytes that it is owed under `floor`.
     double served = 0;        // Bytes over `weight`.
@@ -131,10 +147,14 @@ class Dispatcher {
   void Book(WaveBlock& block);
   void ShowRepair();
   void Return(WaveBlock& block);
-  std::array<Flow*, 4> Background() { return {&small_repair_, &log_repair_, &copy_, &copy_repair_}; }
+  void Rank();
+  Flow& FlowOf(Errand errand) { return *Background().at(static_cast<size_t>(errand)); }
+  std::array<Flow*, 5> Background() {
+    return {&log_repair_, &visits_, &copy_repair_, &small_repair_, &copy_};
+  }
   Instant NextWave(const Flow& flow) const;
   bool HasWork(const Flow& flow, Instant now) const;
-  Flow* LeastServed(Instant now);
+  Flow* LeastServed(Claim claim, Instant now);
   Choice Pick(Instant now);
   bool StartFrame(Flow& flow, Instant now);
   Packet Peek(const Booking& booking);
@@ -171,6 +191,7 @@ class Dispatcher {
   Flow third_waves_;
   Flow small_repair_;
   Flow log_repair_;
+  Flow visits_;
   Flow copy_;
   Flow copy_repair_;
   MoreParity more_parity_;
@@ -179,13 +200,15 @@ class Dispatcher {
   Instant spare_may_send_at_;
   Duration stalled_{};  // For how long the link has stood still in all,
   Duration held_{};     // and the part of that in which it held packets of this historian.
-  uint32_t early_count_ = 0;
+  Extras extras_;
+  bool affords_blend_ = true;
+  bool copy_repair_is_owed_ = false;
   double floor_base_;      // The bytes a second that floors are a part of.
-  double guaranteed_ = 0;  // As in Share. Zero if the link is not shared.
-  double unused_ = 0;      // Bytes of that, of late.
-  Instant starved_until_;  // Others leave the log's repair nothing, so it claims those as live frames do.
-  Instant drained_at_;     // When no new frame of the log waited.
-  double served_ = 0;      // That of the background flow served last.
+  Instant starved_until_;  // Others leave the log's repair nothing, so it claims the link as live frames do.
+  Instant drained_at_;     // When no new frame of the log waited,
+  Instant copy_drained_at_;  // and none of a copy.
+  Instant copy_waits_until_;
+  std::array<double, kClaims> served_{};  // That of the flow served last under each claim.
 };
 
 }  // namespace pgdiode

@@ -7,11 +7,10 @@ namespace {
 
 constexpr Duration kTurn = 200us;  // Of the link's time. One packet at least.
 constexpr Duration kShareInterval = 50ms;
-// Among more historians than this, the busiest needs many equal shares in normal times. If the repair of all
-// the others could claim theirs, a backlog would never drain.
-constexpr double kMostWithFullGuarantee = 16;
 constexpr double kOverUsual = 1.5;  // A share that only just holds the usual rate would never drain a queue.
-constexpr double kMissedSeconds = 0.5;  // Over which late waking is averaged.
+constexpr double kForFurtherRounds = 0.1;    // Of the link, that early waves leave to a base copy's repair.
+constexpr double kLeastRepairWeight = 1e-4;  // That of a log whose blend takes this part of the link.
+constexpr double kMissedSeconds = 0.5;       // Over which late waking is averaged.
 // A longer one is a pause of the process, and says nothing of what follows.
 constexpr Duration kLongestMiss = 20ms;
 constexpr double kMostMissed = 0.2;    // Of the link.
@@ -62,18 +61,30 @@ void Link::Detach(Transmitter& transmitter) {
   });
 }
 
-// They take only what no third wave, repair of a log or base copy would use.
-uint32_t Link::RoomForEarlyWaves() const {
-  double spare = Planner::kSustainableLoad * bytes_per_second_;
-  double wave = 0;
+// Early waves follow the latest rates, so that they return soon after a flood. Strands follow the lasting
+// ones while they are on time, since a few shared blends make a long outage much harder to take apart.
+Extras Link::ChooseExtras(double capacity) const {
+  Dispatcher::Wants all;
   for (const Member& member : members()) {
-    if (member.wants.more) return 0;
-    spare -= member.wants.ample;
-    wave += member.wants.early;
+    all.latest += member.wants.latest;
+    all.recent += member.wants.recent;
+    all.lasting += member.wants.lasting;
+    all.late |= member.wants.late;
+    all.copy = std::max(all.copy, member.wants.copy);
   }
-  uint32_t count = 0;
-  while (count < Planner::kMaxEarlyWaves && (count + 1) * wave <= spare) ++count;
-  return count;
+  const bool copy_waits = all.copy == Dispatcher::CopyWork::kWaiting;
+  Extras extras = AffordableExtras(all.recent, capacity, copy_waits);
+  if (!all.late) extras.strands = AffordableExtras(all.lasting, capacity, copy_waits).strands;
+  const double left = all.copy == Dispatcher::CopyWork::kNone ? 1 : 1 - kForFurtherRounds;
+  const bool yields = all.late || all.copy >= Dispatcher::CopyWork::kSending;
+  extras.early_waves = yields ? 0 : AffordableExtras(all.latest, left * bytes_per_second_).early_waves;
+  return extras;
+}
+
+double Link::WeightOf(const Member& member) const {
+  if (member.need.claim == Claim::kRepair)
+    return std::max(member.wants.recent.blend / bytes_per_second_, kLeastRepairWeight);
+  return member.need.claim == Claim::kLive ? member.weight : 1;
 }
 
 // Each member keeps an equal share, as far as it has a use for that. What this leaves goes to the usual rates
@@ -86,7 +97,7 @@ void Link::Weigh() {
   double left = bytes_per_second_;
   double all_excess = 0;
   for (const Member& member : members()) {
-    left -= std::min(equal, std::max(member.wants.quick, member.wants.ample));
+    left -= std::min(equal, std::max(member.needed(), member.wants.latest.needed()));
     all_excess += excess(member);
   }
   const double granted = all_excess > 0 ? std::clamp(left / all_excess, 0.0, 1.0) : 0;
@@ -99,8 +110,8 @@ double Link::Attainable(const Member& member, double capacity, double weights) c
   double unsated = weights;
   for (const Member* other : crew_->by_want) {
     if (other == &member) continue;
-    if (other->wants.quick / other->weight > capacity / unsated) break;
-    capacity -= other->wants.quick;
+    if (other->needed() / other->weight > capacity / unsated) break;
+    capacity -= other->needed();
     unsated -= other->weight;
   }
   return capacity * member.weight / unsated;
@@ -114,21 +125,25 @@ void Link::ShareOut(Instant now) {
   }
   Weigh();
   std::ranges::sort(crew_->by_want, {},
-                    [](const Member* member) { return member->wants.quick / member->weight; });
+                    [](const Member* member) { return member->needed() / member->weight; });
   double weights = 0;
-  for (const Member& member : members()) weights += member.weight;
+  double waves = 0;
+  for (const Member& member : members()) {
+    weights += member.weight;
+    waves += member.wants.recent.wave;
+  }
   const double capacity = bytes_per_second_ - std::min(missed_, bytes_per_second_ / 2);
   const auto everybody = static_cast<double>(members().size());
   const auto storms =
       std::ranges::count_if(members(), [](const Member& member) { return member.wants.storm; });
-  early_waves_ = RoomForEarlyWaves();
-  const double guaranteed = bytes_per_second_ / everybody * std::min(1.0, kMostWithFullGuarantee / everybody);
+  const Extras extras = ChooseExtras(capacity);
+  early_waves_ = extras.early_waves;
   for (const Member& member : members()) {
     member.dispatcher->SetShare({.attainable = Attainable(member, capacity, weights),
                                  .equal = bytes_per_second_ / everybody,
-                                 .guaranteed = everybody > 1 ? guaranteed : 0,
+                                 .load = waves / capacity,
                                  .beside_storm = storms > (member.wants.storm ? 1 : 0),
-                                 .early_waves = early_waves_});
+                                 .extras = extras});
   }
 }
 
@@ -212,7 +227,7 @@ Instant Link::Serve(Instant now, Datagrams& out) {
     }
     const auto claim = static_cast<size_t>(member->need.claim);
     served_[claim] = member->served[claim];
-    const double weight = member->need.claim == Claim::kLive ? member->weight : 1;
+    const double weight = WeightOf(*member);
     const size_t sent = member->dispatcher->Send(member->need.claim, turn, pacer, fresh_, now, out);
     member->served[claim] += static_cast<uint64_t>(static_cast<double>(sent) / weight);
     member->served_at = now;

@@ -10,7 +10,8 @@ namespace pgdiode {
 // Historians with the same claim get equal bytes, and what one does not use goes to the others. So nothing
 // that one historian does can delay the live frames of another that stays within its share. For live frames,
 // the share of a historian that usually needs more is larger, as far as the others' equal shares leave room.
-// So a flood delays those that have it, and not the busiest.
+// So a flood delays those that have it, and not the busiest. The repair that logs need is shared in
+// proportion to their rates, and the link grants Extras only from what that leaves.
 //
 // Poll() and NoteSent() are for the link's thread. They take no lock, and neither allocate nor free. The rest
 // is thread-safe.
@@ -51,6 +52,8 @@ class Link {
     Instant served_at;                       // The last Poll() in which it sent.
     double weight = 1;                       // Of its live frames, in equal shares.
     std::array<uint64_t, kClaims> served{};  // Bytes under each claim, over its weight there.
+
+    double needed() const { return wants.recent.needed(); }
   };
 
   // Each Attach() and Detach() makes a new one, with room for all that the link's thread lists.
@@ -63,7 +66,8 @@ class Link {
 
   void Change(const std::function<void(Crew&)>& change);
   auto members() const { return boost::adaptors::indirect(crew_->members); }
-  uint32_t RoomForEarlyWaves() const;
+  Extras ChooseExtras(double capacity) const;
+  double WeightOf(const Member& member) const;
   void Weigh();
   double Attainable(const Member& member, double capacity, double weights) const;
   void ShareOut(Instant now);

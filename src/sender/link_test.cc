@@ -47,6 +47,21 @@ struct Site {
     return slowest;
   }
 
+  // The age of the oldest frame that has been in no blend.
+  Duration Unblended(Instant now) const {
+    const auto oldest = std::ranges::find_if(written, [&](const auto& frame) {
+      const SymbolRange& place = frame.first;
+      return !blended.contains(place.segment) || !Holds(blended.at(place.segment), place.first);
+    });
+    return oldest == written.end() ? 0s : now - oldest->second;
+  }
+
+  void NoteRecipe(const Packet& packet) {
+    const Recipe recipe = Recipe::Parse(packet.payload, packet.range).value();
+    for (const Recipe::Part& part : recipe.parts)
+      blended[part.range.segment].add(Interval(part.range.first, part.range.end()));
+  }
+
   uint32_t symbols;
   MemoryDisk disk;
   MemoryDisk spill_disk;
@@ -58,6 +73,7 @@ struct Site {
   bool visited = false;
   std::map<SymbolRange, Instant> written;
   std::map<SymbolRange, std::vector<Instant>> left;
+  std::map<SegmentId, Intervals> blended;
   std::set<std::pair<uint32_t, Bytes>> repair;  // Each symbol's id and content.
 };
 
@@ -83,6 +99,7 @@ class LinkTest : public ::testing::Test {
           const auto packet = site.opener.Open(datagram);
           if (packet && packet->type == PacketType::kFragment) site.left[packet->range].push_back(now);
           if (packet && packet->type == PacketType::kFountain) site.visited = true;
+          if (packet && packet->type == PacketType::kRecipe) site.NoteRecipe(*packet);
           if (packet && ClaimsToBeFountain(datagram))
             site.repair.emplace(packet->id, Bytes(packet->payload.begin(), packet->payload.end()));
         }
@@ -152,11 +169,11 @@ TEST_F(LinkTest, AStormAtOneSiteDoesNotDelayAnothersFirstOrSecondWaves) {
   EXPECT_LE(quiet.Slowest(2), 345ms);
 }
 
-TEST_F(LinkTest, AStormAtOneSiteLeavesAnotherItsShareForRepair) {
+TEST_F(LinkTest, AStormAtOneSiteLeavesAnotherTheRepairThatItNeeds) {
   const Site& storm = Add(1.2);
   const Site& quiet = Add(0.05);
   Run(12s);
-  EXPECT_GT(ShareOfLink(quiet.transmitter.counters().repair_bytes), 0.12);
+  EXPECT_LT(quiet.Unblended(now), 4s);
   EXPECT_GT(ShareOfLink(storm.transmitter.counters().wire_bytes), 0.49);
   EXPECT_LE(quiet.Slowest(1), 10ms);
 }
@@ -255,11 +272,47 @@ TEST_F(LinkTest, TheRepairOfManyQuietSitesLeavesABacklogMostOfTheLink) {
 }
 
 TEST_F(LinkTest, ABusySiteBorrowsWhatTheOthersLeave) {
-  const Site& busy = Add(0.3);
+  const Site& busy = Add(0.19);  // Its two waves and its blend take four times that.
   for (int i = 0; i < 7; ++i) Add(0.004);
   Run(10s);
-  EXPECT_GT(ShareOfLink(busy.transmitter.counters().live_bytes), 0.6);
+  EXPECT_GT(ShareOfLink(busy.transmitter.counters().wire_bytes), 0.65);
   EXPECT_LE(busy.Slowest(1), 60ms);
+}
+
+TEST_F(LinkTest, TheBusiestLogGetsItsBlendBeforeAnyOtherGetsAThirdWave) {
+  const Site& busy = Add(0.12, 14);
+  for (int i = 0; i < 13; ++i) Add(0.005, 14);
+  Run(25s);
+  for (const Site& site : sites) EXPECT_LT(site.Unblended(now), 4s);
+  EXPECT_LE(busy.Slowest(1), 60ms);
+}
+
+TEST_F(LinkTest, ALogTakesSlowerWavesToMakeRoomForItsBlend) {
+  const Site& site = Add(0.3);
+  Run(45s);
+  EXPECT_LT(site.Unblended(now), 5s);
+  EXPECT_FALSE(site.transmitter.repair_falls_behind());
+}
+
+TEST_F(LinkTest, ALogWhoseBlendCannotFitKeepsItsQuickWavesAndSaysSo) {
+  Site& site = Add(0.39);
+  Run(20s);
+  EXPECT_FALSE(site.transmitter.repair_falls_behind());  // It may be a flood.
+  site.left.clear();
+  Run(30s);
+  EXPECT_TRUE(site.transmitter.repair_falls_behind());
+  EXPECT_LE(site.Slowest(1), 1s);
+  site.symbols = 1;
+  Run(40s);
+  EXPECT_FALSE(site.transmitter.repair_falls_behind());
+}
+
+// Among 200, a blend holds half a second of this log.
+TEST_F(LinkTest, NeitherSmallSegmentsNorFullMemoryHoldRepairBelowTheLog) {
+  const Site& site = Add(0.18, 200);
+  HoldMemory(MemoryBudget::kBytes / 4 * 3);
+  Run(15s);
+  EXPECT_LT(site.Unblended(now), 4s);
 }
 
 TEST_F(LinkTest, SitesThatWantTooMuchGetEqualSharesAndKeepSomeForRepair) {
@@ -267,7 +320,7 @@ TEST_F(LinkTest, SitesThatWantTooMuchGetEqualSharesAndKeepSomeForRepair) {
   Run(12s);
   for (const Site& site : sites) {
     EXPECT_NEAR(ShareOfLink(site.transmitter.counters().wire_bytes), 0.99 / 3, 0.02);
-    EXPECT_NEAR(ShareOfLink(site.transmitter.counters().repair_bytes), 0.024 / 3, 0.002);
+    EXPECT_NEAR(ShareOfLink(site.transmitter.counters().repair_bytes), 0.032 / 3, 0.002);
   }
 }
 

@@ -7,6 +7,7 @@
 #include "codec/coding/reed_solomon.h"
 #include "link/spool/run_writer.h"
 #include "link/wire/packet.h"
+#include "sender/link_extras.h"
 
 namespace pgdiode {
 
@@ -18,6 +19,9 @@ struct LinkBudget {
   uint32_t max_payload = 1472;
   size_t historians = 1;  // That the process sends for. They share its memory.
 };
+
+// With two symbols more than its size, a solve of the fountain code fails once in 10^6.
+inline constexpr uint32_t kFountainMargin = 2;
 
 // How a block's symbols are spread over time. A burst takes at most one wave, and the others still suffice.
 struct Waves {
@@ -44,13 +48,9 @@ struct EarlyWaves {
 };
 
 // Chooses the waves that would bring a frame soonest through a burst, counting the queue that they would
-// build.
+// build. They leave room for the log's blend, wherever the link can carry that at all.
 class Planner {
  public:
-  static constexpr double kSustainableLoad = 0.96;  // The rest is for repair, and the pacer's margin.
-  // The first takes 50 ms off the standard link's p99 and the second 15. A third would take 8.
-  static constexpr uint32_t kMaxEarlyWaves = 2;
-
   Planner(const LinkBudget& budget, uint64_t spool_quota);
 
   const FrameLimits& limits() const { return limits_; }
@@ -66,15 +66,24 @@ class Planner {
 
   // The bytes a second that this historian can have of a link that it shares.
   void SetShare(double bytes_per_second) { share_ = bytes_per_second; }
-  // In bytes a second, at the recent rate.
+  // The part of that link which one wave of all its logs takes, and whether it affords them a third.
+  void SetCrowding(double load, bool third_wave) {
+    std::tie(link_load_, third_wave_) = std::pair(load, third_wave);
+  }
   struct Wants {
-    double early = 0;  // One early wave of each frame.
-    double quick = 0;  // As many whole ones as a burst calls for.
-    double ample = 0;  // A third as well, and all of the log's repair.
-    double usual = 0;  // As `quick`, but over the last minutes.
+    LogCost latest;    // Over a second,
+    LogCost recent;    // over some,
+    LogCost lasting;   // and over long enough that a checkpoint's flood counts little.
+    double usual = 0;  // The waves that a burst calls for, over the last minutes.
   };
   Wants wants(Instant now);
+  // Whether the share can carry a blend beside the cheapest waves. If not, no waves would make repair keep
+  // up.
+  bool AffordsBlend() const { return RoomBeside(MostLiveWaves()) >= 1; }
+  // What blends that cost so many bytes a second hold on average, while their waves wait.
+  size_t BlendsInFlight(double cost) const;
 
+  void NoteLateBlends() { makes_room_ = true; }
   void NoteFrame(size_t wire_bytes, Instant now);
   // For a live frame, with `backlog` wire bytes waiting behind it, and second waves `overdue`.
   Waves Live(uint32_t source_symbols, uint64_t backlog, Duration overdue, Instant now);
@@ -82,6 +91,10 @@ class Planner {
   EarlyWaves Early(uint32_t source_symbols, const Waves& live, uint32_t count) const;
   // The fewest symbols that still meet the loss budget: for base copies and repair.
   Waves Cheapest(uint32_t symbols_needed) const { return CheapestOf(symbols_needed, kMaxWaves); }
+  // For a blend of that many symbols. The last wave is a spare.
+  Waves BlendWaves(uint32_t symbols_needed) const;
+  // The bytes a second on the wire of one strand, for a log that fills so many bytes of symbols a second.
+  double BlendCost(double symbol_bytes_per_second) const;
   Duration gap() const { return gap_; }  // Between waves.
   // Waves that span no more than this meet one burst at most.
   Duration one_burst_span() const { return (kMaxWaves - 1) * gap_ + gap_ / 3; }
@@ -103,6 +116,8 @@ class Planner {
   Waves CheapestOf(uint32_t needed, uint32_t max_waves) const;
   double Cost(uint32_t waves) const;
   uint32_t MostLiveWaves() const;
+  double RoomBeside(uint32_t waves) const;
+  uint32_t FewestLiveWaves();
   double Slack() const;
   double Harm(uint32_t waves, double queue, Duration stood, Duration overdue) const;
   void Choose(uint64_t backlog, Duration overdue, Instant now);
@@ -112,14 +127,18 @@ class Planner {
   LinkBudget budget_;
   uint64_t window_;
   double share_;
+  double link_load_ = 0;
+  bool third_wave_ = true;
+  bool makes_room_ = false;  // For blends, by slower waves.
   Duration gap_;
-  std::vector<uint32_t> enough_;  // Enough(), for all that a frame can need.
-  std::vector<uint32_t> early_;   // The same for an early wave.
+  std::vector<uint32_t> enough_;     // Enough(), for all that a frame can need.
+  std::vector<uint32_t> early_;      // The same for an early wave.
+  std::vector<double> blend_bytes_;  // On the wire, for blends of 1, 2, 4 and so on symbols.
   FrameLimits limits_;
   std::array<Rate, 3> rates_{{{1}, {4}, {16}}};
   Rate latest_{0.12};
-  Rate symbols_{1};  // The frames' own symbols, which is what repair repeats.
-  Rate early_rate_{1};
+  Rate symbols_{4};  // The frames' own symbols, which is what repair repeats.
+  Rate early_rate_{4};
   Rate usual_{300};
   std::optional<Instant> first_frame_at_;
   Instant rates_at_;

@@ -100,6 +100,15 @@ void RepairSchedule::Hasten(const SegmentId& id, Duration age) {
   }
 }
 
+void RepairSchedule::HastenAll(Instant since) {
+  for (auto unit = units_.begin(); unit != units_.end(); ++unit) {
+    if (unit->second.visiting >= since || unit->second.repaired >= since) continue;
+    Unlist(unit);
+    unit->second.expedited = true;
+    if (!unit->second.visiting) List(unit);
+  }
+}
+
 void RepairSchedule::Start(Instant now) {
   for (auto unit = units_.begin(); unit != units_.end(); ++unit) {
     if (unit->second.visiting) continue;

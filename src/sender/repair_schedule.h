@@ -27,6 +27,8 @@ class RepairSchedule {
   void Expedite(const SegmentId& id);
   // The same, but only those that are not being visited, and have had no visit at `age` or later.
   void Hasten(const SegmentId& id, Duration age);
+  // The same for all ranges that have had no visit since `since`.
+  void HastenAll(Instant since);
   // Visits begin only now. Ranges that have had none all fall due, as if on schedule, so the youngest go
   // first.
   void Start(Instant now);

@@ -5,7 +5,6 @@
 namespace pgdiode {
 namespace {
 
-constexpr uint32_t kFountainMargin = 2;  // With two symbols more than its size, a solve fails once in 10^6.
 // The log's visits may take this part of the link: 3 MB/s of 800 Mbit/s, or about 0.01 core. A quiet
 // historian needs less, and the credit pays for every visit to a flood of some tens of megabytes.
 constexpr double kVisitShare = 0.03;
@@ -17,6 +16,7 @@ constexpr double kSpareVisitShare = 0.25;  // It lasts only until the spare's ru
 // A small visit that is this late overtakes other repair, whose blocks can hold the link for seconds.
 constexpr Duration kSmallPatience = 250ms;
 constexpr Duration kSmallCredit = 2s;
+constexpr int kGapsOfThreeBursts = 11;  // A blend whose waves take that long gets its spare wave.
 constexpr double kCreditBytes = 400e6;
 constexpr double kMostCreditSeconds = 16;  // Of the link.
 // No outage that is shorter than this part of a segment's life takes both its live waves and its last repair.
@@ -25,17 +25,6 @@ constexpr int kLifePerOutage = 8;
 Duration LastRepairAge(Duration life) { return std::max(Repairer::kLeastRepairAge, life / kLifePerOutage); }
 
 }  // namespace
-
-// A visit that fails still counts towards the next, but a blend that fails is lost, and the next tap comes
-// much later. So a blend takes nine waves, of which any seven suffice. They span 2.6 s on the standard link,
-// where three bursts take 3.7 s at least. If a flood holds them up for that long, a tenth follows.
-constexpr uint32_t kWavesNeeded = 7;
-constexpr int kGapsOfThreeBursts = 11;
-Waves Repairer::BlendWaves(const Waves& cheapest) {
-  if (cheapest.count == 1) return cheapest;
-  return {kWavesNeeded + 3, (cheapest.size * (cheapest.count - 1) + kWavesNeeded - 1) / kWavesNeeded,
-          cheapest.gap};
-}
 
 Repairer::Visits::Visits(double share, const LinkBudget& budget, Instant now)
     : allowance(budget.bytes_per_second * share),
@@ -69,6 +58,7 @@ Repairer::Repairer(Lane lane, Spool& spool, uint64_t spool_quota, const LinkBudg
     for (const SegmentId& id : spool.Segments(run.run)) {
       const SegmentIndex index = spool.Index(id);
       const Instant sent = Resume(id, index, now);
+      if (lane == Lane::kCopy) round_due_ = std::max(sent + kLeastRepairAge, round_due_.value_or(sent));
       if (index.stretches.empty() || IsOnlyRepaired(id.run)) continue;
       const uint64_t bytes = uint64_t{index.stretches.back().end} * index.symbol_size;
       const Instant last = std::max(sent, before.value_or(sent));
@@ -133,11 +123,18 @@ void Repairer::Unmute() {
   started_ = false;
 }
 
-void Repairer::KeepUp(Instant now) {
-  if (!muted_ || !blender_) return;
-  blender_->Skip(now);
+void Repairer::OweRound(Instant now) {
   const std::lock_guard lock(mutex_);
-  muted_at_ = now;
+  round_due_ = now + kLeastRepairAge;
+}
+
+void Repairer::KeepUp(Instant now) {
+  const bool skips = muted_ && blender_;
+  if (skips) blender_->Skip(now);
+  const std::lock_guard lock(mutex_);
+  if (skips) muted_at_ = now;
+  if (!std::exchange(started_, true)) spare_visits_.schedule.Start(now);
+  if (round_due_ && now >= *round_due_) visits_.schedule.HastenAll(*std::exchange(round_due_, std::nullopt));
 }
 
 void Repairer::Expedite(const SegmentId& id) {
@@ -150,22 +147,25 @@ Instant Repairer::VisitDue() const {
   return std::min(visits_.due(), spare_visits_.due());
 }
 
-std::unique_ptr<WaveBlock> Repairer::Encode(Instant now, bool copy_waits, bool starved) {
-  std::unique_lock lock(mutex_);
-  if (!std::exchange(started_, true)) spare_visits_.schedule.Start(now);
-  const bool spare_due = spare_visits_.due() <= now;
-  lock.unlock();
-  if (muted_) return VisitDue() <= now ? Visit(now) : nullptr;
-  // When the link is short, only blends can keep up with the log, so they go first. But they can fill it, and
-  // what is in no blend has only its visits, so those take turns with them.
-  if (spare_due && blends_ahead_ > 0 && !Expedited()) {
-    auto visit = Visit(now, true);
-    blends_ahead_ = visit ? blends_ahead_ - static_cast<int64_t>(visit->symbols.bytes()) : 0;
-    return visit;
-  }
-  auto blend = !blender_ || Expedited() ? std::nullopt : blender_->Next(now, copy_waits);
-  const bool thrifty = starved || (copy_waits && Short(now));
-  if (!blend) return Expedited() || (VisitDue() <= now && !thrifty) ? Visit(now) : nullptr;
+Instant Repairer::Due(Errand errand) {
+  if (errand == Errand::kLog) return Expedited() ? RepairSchedule::kExpedited : BlendDue();
+  return errand == Errand::kVisit && Expedited() ? Instant::max() : VisitDue();
+}
+
+bool Repairer::Owes(Errand errand, Instant now) const {
+  if (errand != Errand::kVisit) return Expedited();
+  const std::lock_guard lock(mutex_);
+  return spare_visits_.due() <= now;
+}
+
+std::unique_ptr<WaveBlock> Repairer::Encode(Errand errand, Instant now, int strands) {
+  if (Due(errand) > now) return nullptr;
+  return errand == Errand::kLog && !Expedited() ? Blend(now, strands) : Visit(now);
+}
+
+std::unique_ptr<WaveBlock> Repairer::Blend(Instant now, int strands) {
+  auto blend = blender_->Next(now, strands);
+  if (!blend) return nullptr;
   for (const auto& [id, at] : blend->passed) NoteBlended(id, at);
   const uint32_t symbol_size = planner_.limits().symbol_size;
   const auto size = static_cast<uint32_t>(blend->symbols.size() / symbol_size);
@@ -173,7 +173,6 @@ std::unique_ptr<WaveBlock> Repairer::Encode(Instant now, bool copy_waits, bool s
   auto block = Fountain(PacketType::kBlend, name, std::move(blend->symbols));
   block->spare_before = now + kGapsOfThreeBursts * block->main.waves.gap;
   block->payload = blend->recipe.Encode();
-  if (spare_due) blends_ahead_ += static_cast<int64_t>(block->symbols.bytes());
   block->recipes_left = block->recipe_copies = planner_.Cheapest(1).size;
   return block;
 }
@@ -186,9 +185,11 @@ void Repairer::NoteBlended(const SegmentId& id, Instant at) {
     spool_.Stamp(id, {{}, repaired});
 }
 
-std::unique_ptr<WaveBlock> Repairer::Visit(Instant now, bool spare_first) {
+std::unique_ptr<WaveBlock> Repairer::Visit(Instant now) {
   std::unique_lock lock(mutex_);
-  Visits& visits = spare_first || spare_visits_.due() < visits_.due() ? spare_visits_ : visits_;
+  // What is in no blend has only its visits.
+  const bool spare_first = spare_visits_.due() <= now && visits_.due() != RepairSchedule::kExpedited;
+  Visits& visits = spare_first ? spare_visits_ : visits_;
   const bool expedited = visits.due() == RepairSchedule::kExpedited;
   const auto range = visits.schedule.Begin(now);
   lock.unlock();
@@ -203,7 +204,7 @@ std::unique_ptr<WaveBlock> Repairer::EncodeSmall(Instant now) {
   lock.unlock();
   auto block = range ? Visit(visits_, *range, false, now) : nullptr;
   if (!block) return nullptr;
-  block->overtakes = true;
+  block->errand = Errand::kSmallVisit;
   small_paid_at_ = std::max(small_paid_at_, now) +
                    FromSeconds(2 * static_cast<double>(block->symbols.bytes()) / visits_.allowance);
   return block;
@@ -232,8 +233,8 @@ std::unique_ptr<WaveBlock> Repairer::Visit(Visits& visits, const SymbolRange& ra
 
 // Enough fresh symbols to rebuild `symbols` from nothing.
 std::unique_ptr<WaveBlock> Repairer::Fountain(PacketType type, const SymbolRange& range, Bytes symbols) {
-  Waves waves = planner_.Cheapest(range.count + kFountainMargin);
-  if (type == PacketType::kBlend) waves = BlendWaves(waves);
+  const uint32_t needed = range.count + kFountainMargin;
+  const Waves waves = type == PacketType::kBlend ? planner_.BlendWaves(needed) : planner_.Cheapest(needed);
   // Random ids are fresh ones, with nothing to remember across a restart: of 16 million, few will meet.
   const uint32_t first_id = range.count + random_() % (kMaxRaptorQId - range.count - waves.symbols());
   const RaptorQEncoder encoder(symbols, range.symbol_size);

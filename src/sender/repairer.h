@@ -16,8 +16,8 @@ enum class Lane { kLog, kCopy };
 //
 // Both get plain visits, which any receiver can use. A log never ends, so no link could afford all of its
 // visits: they get an allowance, and blends do the rest. A spare's runs and a backfill are in no blend, and
-// have a larger one. due(), BlendDue(), Short(), KeepUp() and the two that encode are for one thread at a
-// time, and the others are thread-safe.
+// have a larger one. Due(), Owes(), BlendDue(), Short(), Behind(), KeepUp() and the two that encode are for
+// one thread at a time, and the others are thread-safe.
 class Repairer {
  public:
   // A segment stays until it has had repair this late, when its live waves are over.
@@ -28,7 +28,6 @@ class Repairer {
   // The bytes of log that are blended. A receiver with the sender's quota keeps this much, even beside a base
   // copy's share.
   static uint64_t BlendReach(uint64_t spool_quota) { return spool_quota / 8 * 5; }
-  static Waves BlendWaves(const Waves& cheapest);
 
   // The spool clock read zero at `clock_origin`. What the spool holds is repaired as it was before. `planner`
   // is asked only what never changes.
@@ -44,18 +43,27 @@ class Repairer {
   void Mute(Lsn repairs_to);
   void Unmute();
 
-  Instant due() { return std::min(VisitDue(), BlendDue()); }
+  // The last frame of a base copy is leaving. Nothing tells whether the copy has arrived, so it is owed one
+  // whole round of visits, once its waves are over.
+  void OweRound(Instant now);
+
+  // When the errand, which must be of its lane, next has a block to encode.
+  Instant Due(Errand errand);
+  // Whether that block is more than a further round: somebody waits for it, or no blend has its WAL.
+  bool Owes(Errand errand, Instant now) const;
   Instant BlendDue() { return blender_ && !muted_ ? blender_->due() : Instant::max(); }
-  // Call now and then. It keeps a muted repairer's taps where they would be.
+  // Call before encoding. It begins the visits whose time has come, and keeps a muted repairer's taps where
+  // they would be.
   void KeepUp(Instant now);
   // Whether an operator, or new frames, wait for a visit.
   bool Expedited() const { return VisitDue() == RepairSchedule::kExpedited; }
   // Whether the link has lately carried too little of the log's repair.
   bool Short(Instant now) { return blender_ && !muted_ && blender_->Short(now); }
-  // Begins a blend or a visit, if one is due. That takes up to 40 ms and may wait for the disk, with no lock
-  // held. If the link is short while a copy waits for it, the log makes do with the least. While it is
-  // `starved` by other historians, it makes do with blends.
-  std::unique_ptr<WaveBlock> Encode(Instant now, bool copy_waits, bool starved);
+  // As in Blender.
+  Duration Behind(Instant now) { return blender_ && !muted_ ? blender_->Behind(now) : 0s; }
+  // Begins the errand's next block, if one is due. That takes up to 40 ms and may wait for the disk, with no
+  // lock held.
+  std::unique_ptr<WaveBlock> Encode(Errand errand, Instant now, int strands);
   // Begins a small visit to the log that other repair is holding up, if there is one.
   std::unique_ptr<WaveBlock> EncodeSmall(Instant now);
   // All of its waves have left.
@@ -89,7 +97,8 @@ class Repairer {
   void NoteBlended(const SegmentId& id, Instant at);
   Instant Resume(const SegmentId& id, const SegmentIndex& index, Instant now);
   Instant VisitDue() const;
-  std::unique_ptr<WaveBlock> Visit(Instant now, bool spare_first = false);
+  std::unique_ptr<WaveBlock> Blend(Instant now, int strands);
+  std::unique_ptr<WaveBlock> Visit(Instant now);
   std::unique_ptr<WaveBlock> Visit(Visits& visits, const SymbolRange& range, bool is_free, Instant now);
   std::unique_ptr<WaveBlock> Fountain(PacketType type, const SymbolRange& range, Bytes symbols);
 
@@ -102,8 +111,6 @@ class Repairer {
   std::atomic<bool> muted_ = false;
   Instant small_paid_at_;   // As Visits::paid_at.
   SymbolRange unreadable_;  // That of the last visit, if it was.
-  // While a spare's runs or a backfill are due, by how many bytes blends are ahead of their visits.
-  int64_t blends_ahead_ = 0;
 
   mutable std::mutex mutex_;
   Visits visits_;
@@ -113,6 +120,7 @@ class Repairer {
   bool started_ = false;  // Whether visits have begun since the start, or since Unmute().
   Instant muted_at_;      // The last time that it was.
   SymbolRange last_added_;
+  std::optional<Instant> round_due_;  // A base copy's, until it has been ordered.
 };
 
 }  // namespace pgdiode

@@ -7,6 +7,7 @@
 #include "sender/dispatcher.h"
 #include "sender/express_queue.h"
 #include "sender/frame_queue.h"
+#include "sender/overload.h"
 #include "sender/repairer.h"
 #include "sender/wave_spill.h"
 
@@ -41,6 +42,8 @@ class Transmitter {
   // While some log of the process is `short_of_cpu`, it encodes little.
   Instant Prepare(Instant now, bool short_of_cpu = false);
   static constexpr Duration kLongestRest = 200ms;
+  // Whether the log's blends have been far behind for a while, so that an outage might not heal.
+  bool repair_falls_behind() const { return repair_falls_behind_; }
 
   using Progress = FrameQueue::Progress;
   Progress progress(Lane lane) const;
@@ -81,10 +84,17 @@ class Transmitter {
   struct LaneState {
     FrameQueue frames;
     Repairer repairer;
-    const Hatch::Repair& shown;
+    Instant booked_at;  // When Prepare() last lent a block of its repair.
+  };
+  // The repair of one Errand.
+  struct Bookings {
+    const Errand errand;
     WaveQueue spilled;        // Blocks whose next wave must first be loaded.
-    uint64_t new_blocks = 0;  // Of repair, that have been lent.
-    Instant booked_at;        // When Prepare() last lent one.
+    uint64_t new_blocks = 0;  // That have been lent.
+    size_t owed_blocks = 0;   // That have yet to finish.
+
+    size_t index() const { return static_cast<size_t>(errand); }
+    Lane lane() const { return errand == Errand::kCopy ? Lane::kCopy : Lane::kLog; }
   };
   using Lock = std::unique_lock<std::mutex>;
 
@@ -102,9 +112,11 @@ class Transmitter {
   void LendFrame(LaneState& lane, std::unique_ptr<WaveBlock> block);
   bool PassFrames(Instant now);
   void LoadFrames(LaneState& lane);
-  Instant LoadWaves(LaneState& lane, Instant now);
-  bool MayBookRepair(const LaneState& lane, Instant now) const;
-  bool BookRepair(LaneState& lane, bool copy_waits, Instant now);
+  void NoteEnded(const WaveBlock& repair) const;
+  Instant LoadWaves(Bookings& bookings, Instant now);
+  bool MayBookRepair(const Bookings& bookings, Instant now) const;
+  bool BookRepair(Bookings& bookings, Instant now);
+  Instant PrepareRepair(Bookings& bookings, Instant now, bool short_of_cpu);
   bool BookSmallRepair(Instant now);
   void BreakLocked(LaneState& lane, RunId run);
 
@@ -116,7 +128,8 @@ class Transmitter {
   const Duration repair_retry_;
   const Duration longest_repair_retry_;
   std::optional<WaveSpill> spill_;  // Only Prepare() uses it.
-  Instant booked_at_;               // The later of the lanes'.
+  Overload lateness_;               // Of blends.
+  std::atomic<bool> repair_falls_behind_ = false;
 
   mutable std::mutex mutex_;
   std::shared_ptr<Doorbell> bell_ = std::make_shared<Doorbell>();
@@ -126,6 +139,8 @@ class Transmitter {
   mutable size_t small_visits_ = 0;     // Likewise.
   mutable Hatch hatch_;
   mutable std::array<LaneState, 2> lanes_;
+  mutable std::array<Bookings, kBookedErrands> bookings_{{{Errand::kLog}, {Errand::kVisit}, {Errand::kCopy}}};
+  SymbolRange copy_end_;  // The last frame of the latest base copy.
   std::set<RunId> broken_;
   Lsn passed_to_ = 0;
 

@@ -11,6 +11,16 @@ namespace pgdiode {
 
 struct WaveBlock;
 
+// What a block of repair is for. The blocks of each errand wait for the link apart from the others'.
+enum class Errand : uint8_t {
+  kLog,         // What the log cannot do without: its blends, and the visits that somebody waits for.
+  kVisit,       // Its other visits.
+  kCopy,        // Visits to a base copy.
+  kSmallVisit,  // One to the log that must not wait for large blocks.
+};
+constexpr size_t kBookedErrands =
+    3;  // Those that are encoded only as the link has room. Small visits are few.
+
 // A block's place in a WaveQueue, and how far its waves have come.
 struct Booking : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
   explicit Booking(WaveBlock& of) : block(of) {}
@@ -53,8 +63,9 @@ struct WaveBlock {
   const PacketType type;
   const SymbolRange range;
   bool of_copy = false;
-  bool overtakes = false;  // A small visit, which does not wait for the rest of the log's repair.
-  uint32_t first_id = 0;   // That of symbol 0.
+  Errand errand = Errand::kLog;  // Of repair.
+  bool owed = false;             // As Repairer::Owes(), when it was made.
+  uint32_t first_id = 0;         // That of symbol 0.
   Symbols symbols;
   bool releases_waves = false;
   Booking main{*this};

@@ -3,7 +3,7 @@ if(BUILD_TESTING)
 
   add_executable(pgdiode-sim sim_main.cc)
   target_link_libraries(pgdiode-sim sim CLI11::CLI11)
-  foreach(bench outage_bench scale_bench)
+  foreach(bench fleet_bench outage_bench scale_bench)
     add_executable(${bench} ${bench}.cc)
     target_link_libraries(${bench} sim CLI11::CLI11)
   endforeach()

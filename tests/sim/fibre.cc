@@ -1,5 +1,7 @@
 #include "tests/sim/fibre.h"
 
+#include "tests/sim/shared_link.h"
+
 namespace pgdiode::sim {
 namespace {
 
@@ -18,7 +20,8 @@ Fibre::Fibre(World& world, const Receivers& receivers, size_t number)
       receivers_(receivers),
       number_(number),
       dice_(SeedOf(world.plan, number), 13),
-      link_(ShapeOf(world.plan, number), world.now()),
+      own_link_(ShapeOf(world.plan, number), world.now()),
+      link_(world.shared_link ? world.shared_link->model() : own_link_),
       mangler_(world.plan.mangling, SeedOf(world.plan, number)),
       checker_(world),
       forger_(world.link_key, SessionId{}) {}

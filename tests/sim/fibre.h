@@ -33,7 +33,8 @@ class Fibre {
   const Receivers& receivers_;
   const size_t number_;
   Dice dice_;
-  LinkModel link_;
+  LinkModel own_link_;
+  LinkModel& link_;
   Mangler mangler_;
   WireChecker checker_;
   PacketSealer forger_;

@@ -99,7 +99,7 @@ Plan Plan::WithTwins(uint64_t seed) {
 
 LinkBudget Plan::Budget() const {
   return {link.rate_mbit * 1e6 / 8 * (spare ? 1 - 2 * Link::kTrickle : 1), link.loss_percent / 100,
-          link.burst, static_cast<uint32_t>(link.max_payload)};
+          told_burst.value_or(link.burst), static_cast<uint32_t>(link.max_payload), historians};
 }
 
 std::string Plan::Describe() const {

@@ -55,6 +55,9 @@ struct Plan {  // NOLINT(clang-analyzer-optin.performance.Padding): its fields a
   uint64_t seed = 1;
   LinkShape link;
   Mangling mangling;
+  size_t historians = 1;               // That share the link,
+  uint8_t historian = 0;               // and which of them this is.
+  std::optional<Duration> told_burst;  // The sender's setting, if it is not the link's own.
 
   size_t receivers = 3;
   size_t receivers_without_fibre = 0;
@@ -67,6 +70,7 @@ struct Plan {  // NOLINT(clang-analyzer-optin.performance.Padding): its fields a
   Duration channel_delay = 1ms;  // The longest that an answer takes on the corporate network.
 
   WalLayout layout{.system_id = 7001, .segment_bytes = 1 << 20, .page_bytes = 8192};
+  uint64_t slot_limit = 0;  // As max_slot_wal_keep_size, if the sender is to know of one.
   uint64_t copy_bytes = 100'000;
   std::optional<Duration> copy_interval = 0s;
   bool machines = true;        // Otherwise beacons name none, as those of release 0.5.1.

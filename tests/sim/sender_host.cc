@@ -1,6 +1,7 @@
 #include "tests/sim/sender_host.h"
 
 #include "tests/sim/model_files.h"
+#include "tests/sim/shared_link.h"
 
 namespace pgdiode::sim {
 namespace {
@@ -15,13 +16,16 @@ constexpr size_t kCopyPiece = 32 << 10;
 Result<> SenderHost::Boot() {
   const Plan& plan = world().plan;
   const auto random = [this] { return world().dice.Below(UINT64_MAX); };
-  auto opened = TRY(Sender::Open(disk(), {kDataDir, plan.Budget(), plan.sender_quota, {plan.copy_interval}},
-                                 world().link_key, world().signer, random, now()));
+  SharedLink* const shared = world().shared_link;
+  SenderSettings settings{kDataDir, plan.Budget(), plan.sender_quota, {plan.copy_interval}};
+  if (shared) settings.pool = shared->pool();
+  auto opened = TRY(Sender::Open(disk(), settings, world().link_key, world().signer, random, now()));
   Sender& sender = *opened;
   running_ = Running{.sender = std::move(opened), .copy_retry = kRetry};
   // No memory is resumed here, and a key for each burst would slow every run.
   running_->link = std::make_unique<Link>(plan.Budget(), [this] { return now().time_since_epoch() / 100ms; });
-  running_->link->Attach(sender.transmitter());
+  shared ? shared->Attach(sender.transmitter(), world().link_key, fibre_)
+         : running_->link->Attach(sender.transmitter());
   if (servers) running_->finder = std::make_unique<PrimaryFinder>(servers, sender.ledger().contest);
   tasks_.emplace(world().scheduler, process());
   if (plan.spare) {
@@ -39,7 +43,7 @@ Result<> SenderHost::Boot() {
   tasks_->Start([this] { return ShipLog(); }, &plant_);
   tasks_->Start([this] { return ShipCopies(); });
   tasks_->Start([this, &sender] { return sender.transmitter().Prepare(now()); });
-  tasks_->Every(1s, [&sender] { sender.NotePlant("{}", 0, 0); });
+  tasks_->Every(1s, [&] { sender.NotePlant("{}", 0, plan.slot_limit); });
   tasks_->Every(Sender::kTick, [this] { Announce(); });
   tasks_->Every(Sender::kTick, [this] { Maintain(); });
   return {};
@@ -77,6 +81,7 @@ void SenderHost::Halt() {
   // A machine that dies closes no connection.
   if (running_->duty && world().dice.Percent(50)) world().roster.Close(running_->roster_session);
   world().rare[Rare::kSenderDamage] += sender()->yard().spool.damage();
+  if (world().shared_link) world().shared_link->Detach(sender()->transmitter());
   tasks_.reset();
   running_.reset();
 }
@@ -84,6 +89,7 @@ void SenderHost::Halt() {
 void SenderHost::AfterStep() {
   // The checkers must know whose a run is before its first packet can arrive.
   if (&plant_ != &world().plant) world().truth.clones_runs.insert(sender()->yard().board.Get().log_run);
+  if (world().shared_link) return world().shared_link->WakeForWork();
   const uint32_t work = running_->link->work().count();
   if (std::exchange(running_->link_work, work) != work) world().scheduler.Wake(&fibre_);
 }

@@ -7,7 +7,7 @@
 #include <CLI/CLI.hpp>
 #include <atomic>
 
-#include "tests/sim/simulation.h"
+#include "tests/sim/fleet.h"
 
 namespace pgdiode::sim {
 namespace {
@@ -18,6 +18,7 @@ constexpr size_t kMaxJobs = 256;
 struct Family {
   double clones_percent = Plan::kClonesPercent;
   bool twins = false;
+  bool fleets = false;
 
   Plan Of(uint64_t seed) const {
     return twins ? Plan::WithTwins(seed) : Plan::FromSeed(seed, clones_percent);
@@ -58,10 +59,25 @@ class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mu
   const Scheduler& scheduler_;
 };
 
+void LogInVirtualTime(const Scheduler& scheduler) {
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<TraceSink>(scheduler)));
+}
+
+int TraceFleet(uint64_t seed) {
+  const FleetPlan plan = FleetPlan::FromSeed(seed);
+  Fleet fleet(plan);
+  LogInVirtualTime(fleet.scheduler());
+  spdlog::info("seed {}: {}", seed, plan.Describe());
+  const std::string violation = fleet.Run();
+  spdlog::info("seed {}: {}", seed, violation.empty() ? "passed" : violation);
+  spdlog::set_level(spdlog::level::off);
+  return violation.empty() ? 0 : 1;
+}
+
 int Trace(uint64_t seed, const Family& family) {
+  if (family.fleets) return TraceFleet(seed);
   Simulation simulation(family.Of(seed));
-  spdlog::set_default_logger(
-      std::make_shared<spdlog::logger>("", std::make_shared<TraceSink>(simulation.world.scheduler)));
+  LogInVirtualTime(simulation.world.scheduler);
   spdlog::info("seed {}: {}", seed, simulation.world.plan.Describe());
   simulation.RunPlan();
   simulation.LogHoldings();
@@ -72,9 +88,25 @@ int Trace(uint64_t seed, const Family& family) {
   return violation.empty() || excused ? 0 : 1;
 }
 
+void NoteFailure(Batch& batch, uint64_t seed, const std::string& violation) {
+  ++batch.failures;
+  fmt::print("seed {} FAILED: {}\n", seed, violation);
+  std::fflush(stdout);
+}
+
+void RunFleet(Batch& batch, uint64_t seed) {
+  Fleet fleet(FleetPlan::FromSeed(seed));
+  if (const std::string violation = fleet.Run(); !violation.empty()) NoteFailure(batch, seed, violation);
+  batch.virtual_seconds += (fleet.scheduler().now() - Scheduler::kStart) / 1s;
+}
+
 void Work(Batch& batch, size_t job, uint64_t last) {
   for (uint64_t seed = 0; (seed = batch.next_seed++) <= last;) {
     batch.running[job] = seed;
+    if (batch.family.fleets) {
+      RunFleet(batch, seed);
+      continue;
+    }
     Simulation simulation(batch.family.Of(seed));
     simulation.RunPlan();
     const RareCounts rare = simulation.Finish();
@@ -93,10 +125,8 @@ void Work(Batch& batch, size_t job, uint64_t last) {
                  simulation.world.excused ? simulation.world.violation : "a halt on the clone's word");
       std::fflush(stdout);
     }
-    if (simulation.world.violation.empty() || simulation.world.excused) continue;
-    ++batch.failures;
-    fmt::print("seed {} FAILED: {}\n", seed, simulation.world.violation);
-    std::fflush(stdout);
+    if (!simulation.world.violation.empty() && !simulation.world.excused)
+      NoteFailure(batch, seed, simulation.world.violation);
   }
 }
 
@@ -117,20 +147,13 @@ void RunWorkers(Batch& batch, size_t jobs, uint64_t last) {
     int status = 0;
     const size_t job = workers.extract(TEMP_FAILURE_RETRY(wait(&status))).mapped();
     if (status == 0) continue;
-    ++batch.failures;
-    fmt::print("seed {} FAILED: the process crashed\n", batch.running[job].load());
+    NoteFailure(batch, batch.running[job], "the process crashed");
     if (batch.next_seed <= last) start(job);
   }
 }
 
-int RunBatch(uint64_t first, uint64_t last, size_t jobs, const Family& family, bool require_rare_paths) {
-  spdlog::set_level(spdlog::level::off);
-  void* shared = mmap(nullptr, sizeof(Batch), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  CHECK(shared != MAP_FAILED);
-  Batch& batch = *new (shared) Batch{first, family};
-  const Instant began = Now();
-  RunWorkers(batch, jobs, last);
-
+// Returns whether every rare path ran.
+bool ReportCoverage(const Batch& batch) {
   bool covered = true;
   fmt::print("Seeds in which each rare path ran:\n");
   for (size_t i = 0; i < kRareNames.size(); ++i) {
@@ -147,6 +170,18 @@ int RunBatch(uint64_t first, uint64_t last, size_t jobs, const Family& family, b
              batch.clones.load(), batch.excused.load(), batch.excused_halts.load());
   fmt::print("In {} of those, the clone looked like a takeover. In {}, word of it was lost or cut off.\n",
              batch.excused_takeovers.load(), batch.excused_forgotten.load());
+  return covered;
+}
+
+int RunBatch(uint64_t first, uint64_t last, size_t jobs, const Family& family, bool require_rare_paths) {
+  spdlog::set_level(spdlog::level::off);
+  void* shared = mmap(nullptr, sizeof(Batch), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  CHECK(shared != MAP_FAILED);
+  Batch& batch = *new (shared) Batch{first, family};
+  const Instant began = Now();
+  RunWorkers(batch, jobs, last);
+
+  const bool covered = family.fleets || ReportCoverage(batch);
   fmt::print("{} of {} seeds failed. {:.1f} simulated hours took {:.0f} s.\n", batch.failures.load(),
              last - first + 1, static_cast<double>(batch.virtual_seconds) / 3600, Seconds(Now() - began));
   if (batch.failures > 0) fmt::print("To trace one: pgdiode-sim --seeds SEED\n");
@@ -174,6 +209,7 @@ int main(int argc, char** argv) {
                  "The percentage of seeds with a clone, of those that can have one")
       ->check(CLI::Range(0, 100));
   app.add_flag("--twins", family.twins, "Other plans, with a spare sender and often a second fibre");
+  app.add_flag("--fleets", family.fleets, "Uneven historians on one fibre, within what it was sized for");
   app.add_flag("--any-coverage", any_coverage,
                "Pass even if a rare path never ran, as it may in a small range");
   try {

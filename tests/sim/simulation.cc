@@ -22,7 +22,7 @@ void LogSpool(const std::string& name, const Spool& spool) {
 
 }  // namespace
 
-Simulation::Simulation(Plan plan) : world(std::move(plan)) {
+Simulation::Simulation(Plan plan, Scheduler* clock, SharedLink* link) : world(std::move(plan), clock, link) {
   for (const auto& mirror : site.mirrors) checkers_.emplace_back(world, site, *mirror);
   if (!world.plan.clone) return;
   earshot_.emplace(world, site);

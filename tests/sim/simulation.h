@@ -9,7 +9,7 @@ namespace pgdiode::sim {
 // A whole installation under a workload and under the checkers. The same plan gives the same run.
 class Simulation {
  public:
-  explicit Simulation(Plan plan);
+  explicit Simulation(Plan plan, Scheduler* clock = nullptr, SharedLink* link = nullptr);  // As for a World.
   ~Simulation();
 
   // Each stops early at a violation.

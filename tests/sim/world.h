@@ -9,11 +9,17 @@
 
 namespace pgdiode::sim {
 
-// What all parts of one run share.
+class SharedLink;
+
+// What all parts of one historian's run share.
 struct World {
   static constexpr Duration kMaxSkew = 2s;
 
-  explicit World(Plan chosen) : plan(std::move(chosen)) { PlantChanged(); }
+  // The worlds of a fleet have one `clock` and one `link`, which outlive them.
+  explicit World(Plan chosen, Scheduler* clock = nullptr, SharedLink* link = nullptr)
+      : plan(std::move(chosen)), scheduler(clock ? *clock : own_scheduler), shared_link(link) {
+    PlantChanged();
+  }
 
   Instant now() const { return scheduler.now(); }
   void PlantChanged() {
@@ -38,13 +44,15 @@ struct World {
   }
 
   const Plan plan;
-  Scheduler scheduler{plan.seed};
+  Scheduler own_scheduler{plan.seed};
+  Scheduler& scheduler;
+  SharedLink* const shared_link;
   Process outside{"world"};  // For tasks that belong to no node.
   Dice dice{plan.seed, 12};
   FakePlant plant{plan.layout, plan.seed};
   ModelRoster roster{plant};
   Truth truth{plant};
-  const Secret link_key{Bytes(Secret::kSize, 1)};
+  const Secret link_key{Bytes(Secret::kSize, 1 + plan.historian)};
   const Signer signer{"plant", Secret(Bytes(Secret::kSize, 2))};
   const Verifier verifier = signer.verifier();
   RareCounts rare;

@@ -30,6 +30,7 @@ constexpr double kSharedHealing = 2;
 // Taps of one strand can be in a long hole at once. The simulator has taken up to 24% longer than the taps
 // say.
 constexpr double kClashMargin = 1.25;
+constexpr double kRoomyLink = 5;  // Times the log. Checkpoints then find room, even if a third wave does not.
 constexpr double kLeastGain = 0.01;
 constexpr double kAmpleLink = 40;  // Times the log, or 1 Mbit/s: more than anything needs.
 
@@ -83,7 +84,7 @@ class Rehearsal {
         now_ = seconds_.empty() ? next_cut_ : std::min(next_cut_, seconds_.front().due);
       }
     }
-    if (steady_frames_ == 0 || least_load_ > Planner::kSustainableLoad) return std::nullopt;
+    if (steady_frames_ == 0 || least_load_ > kSustainableLoad) return std::nullopt;
     lag_.usual /= steady_frames_;
     return lag_;
   }
@@ -107,6 +108,12 @@ class Rehearsal {
     const size_t wire_bytes = planner_.WireBytes(size.symbols, size.symbol_bytes);
     backlog_ += wire_bytes;
     planner_.NoteFrame(wire_bytes, next_cut_);
+    // As a Link would tell it. A load that leaves no room for blends makes them late sooner or later.
+    const LogCost cost = planner_.wants(next_cut_).recent;
+    planner_.SetCrowding(cost.wave / link_.bytes_per_second,
+                         AffordableExtras(cost, link_.bytes_per_second).third_wave);
+    if (next_cut_ < Instant(kSettled)) planner_.NoteLateBlends();
+    if (Steady(next_cut_)) std::tie(lag_.cost, lag_.affords_blend) = std::pair(cost, planner_.AffordsBlend());
     if (Steady(next_cut_)) least_load_ += Load(size, planner_.Cheapest(size.symbols));
     next_cut_ += FromSeconds(size.seconds);
   }
@@ -135,7 +142,7 @@ class Rehearsal {
   }
 
   void Send(double wire_bytes) {
-    now_ += FromSeconds(wire_bytes / (link_.bytes_per_second * Planner::kSustainableLoad));
+    now_ += FromSeconds(wire_bytes / (link_.bytes_per_second * kSustainableLoad));
   }
 
   void NoteBurstLag(Instant written, Instant rebuilt) {
@@ -160,25 +167,18 @@ std::optional<LagForecast> Rehearse(Demand demand, LinkBudget link, Duration len
   const double slowed = std::max(1.0, LogRate(demand) / kFastestLog);
   demand.wal_bytes_per_second /= slowed;
   link.bytes_per_second /= slowed;
-  return Rehearsal(demand, link).Run(length);
+  auto lag = Rehearsal(demand, link).Run(length);
+  if (lag) lag->cost = lag->cost * slowed;
+  return lag;
 }
 
 // How long a hole waits for its blends, over the outage's length. It holds log of every age up to that, and
 // each waits for its next tap.
 double RepairRatio(Repair repair, Duration outage) {
-  if (repair == Repair::kShared) return kSharedHealing;
+  if (repair == Repair::kTight || repair == Repair::kShared) return kSharedHealing;
   const std::vector<Duration> taps = Blender::TapAges();
   const auto next = std::lower_bound(taps.begin() + 1, taps.end() - 1, outage);
   return (Seconds(*next) / Seconds(*std::prev(next)) - 1) * kClashMargin;
-}
-
-// A blend is of a second or two of log, or of a whole segment.
-std::pair<uint32_t, Waves> UsualBlend(const Demand& demand, const LinkBudget& link) {
-  const Planner planner(link, kAmpleQuota);
-  const double symbols =
-      SpooledRate(demand, link) * Seconds(Blender::kLongestRest) / planner.limits().symbol_size;
-  const auto size = static_cast<uint32_t>(std::min<double>(symbols, planner.limits().segment_symbols));
-  return {size, Repairer::BlendWaves(planner.Cheapest(size))};
 }
 
 constexpr double kLeastCopyShare = 0.05;  // Of the link, that a sender keeps for copies.
@@ -205,12 +205,12 @@ double SpooledRate(const Demand& demand, const LinkBudget& link) {
 Repair ForecastRepair(const Demand& demand, const LinkBudget& link) {
   const auto lag = Rehearse(demand, link, kCheckpoint);
   if (!lag) return Repair::kOverrun;
-  const Planner planner(link, kAmpleQuota);
-  const auto [size, waves] = UsualBlend(demand, link);
-  const double packets = SpooledRate(demand, link) / planner.limits().symbol_size * waves.symbols() / size;
-  const double blends = (Planner::kSustainableLoad - lag->load) * link.bytes_per_second /
-                        (packets * PacketBytes(planner.limits().symbol_size));
-  return blends >= Blender::kStrands ? Repair::kAmple : blends >= 1 ? Repair::kShared : Repair::kStarved;
+  if (!lag->affords_blend) return Repair::kStarved;
+  const Extras extras = AffordableExtras(lag->cost, link.bytes_per_second);
+  if (extras.strands >= Extras::kUsualStrands) return Repair::kAmple;
+  const bool has_room = lag->cost.needed() <= kSustainableLoad * link.bytes_per_second &&
+                        link.bytes_per_second >= kRoomyLink * LogRate(demand);
+  return extras.third_wave || has_room ? Repair::kShared : Repair::kTight;
 }
 
 // From the top down, since a faster link can leave less to spare: the planner then spends it on lag.
@@ -237,9 +237,13 @@ std::optional<CopyForecast> ForecastCopies(const Demand& demand, const LinkBudge
   const double wire_bytes =
       demand.database_bytes / demand.copy_packing * planner.Cheapest(symbols).symbols() / symbols;
   const double link_seconds = wire_bytes / link.bytes_per_second;
+  // The copy gets what the log needs neither for its waves nor for its blend.
+  const double needed = (lag->cost.wave + lag->cost.burst_wave) / link.bytes_per_second;
+  const double left =
+      1 - std::min(lag->load, needed) - (lag->affords_blend ? lag->cost.blend / link.bytes_per_second : 0);
   const Duration interval = CopyInterval(demand);
   return CopyForecast{interval, interval > 0s ? link_seconds / Seconds(interval) : 0,
-                      FromSeconds(link_seconds / std::max(1 - lag->load, kLeastCopyShare))};
+                      FromSeconds(link_seconds / std::max(left, kLeastCopyShare))};
 }
 
 VaultForecast ForecastVault(const Demand& demand) {
@@ -276,9 +280,10 @@ DiskForecast ForecastDisks(const Demand& demand, const LinkBudget& link) {
 
 std::optional<Healing> ForecastHealing(const Demand& demand, const LinkBudget& link, Duration outage) {
   const Repair repair = ForecastRepair(demand, link);
-  if (repair < Repair::kShared) return std::nullopt;
+  if (repair < Repair::kTight) return std::nullopt;
   const Duration wait = FromSeconds(Seconds(outage) * RepairRatio(repair, outage));
-  const Waves waves = UsualBlend(demand, link).second;
+  const Planner planner(link, kAmpleQuota);
+  const Waves waves = planner.BlendWaves(planner.limits().segment_symbols);
   Healing healing{wait + Blender::kLongestRest + (waves.count - 1) * waves.gap};
   if (const double gain = demand.replay_bytes_per_second / demand.wal_bytes_per_second - 1; gain > kLeastGain)
     healing.live = healing.hole_closed + FromSeconds(Seconds(outage + healing.hole_closed) / gain);

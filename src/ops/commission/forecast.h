@@ -31,6 +31,8 @@ struct Demand {
 struct LagForecast {
   Waves waves;      // Of a usual frame.
   double load = 0;  // The part of the link that live frames take.
+  LogCost cost;
+  bool affords_blend = false;  // As in Planner.
   Duration usual{};
   Duration in_burst{};
   Duration worst{};  // In a burst, just after a checkpoint.
@@ -46,8 +48,9 @@ double SpooledRate(const Demand& demand, const LinkBudget& link);
 enum class Repair {
   kOverrun,  // It cannot even keep up with the log.
   kStarved,  // Less than one blend of the log, so old holes wait for a lull.
-  kShared,
-  kAmple,  // A blend for each strand.
+  kTight,    // One blend, perhaps beside slow waves, and little for floods or base copies.
+  kShared,   // One or two.
+  kAmple,    // A blend for each strand.
 };
 Repair ForecastRepair(const Demand& demand, const LinkBudget& link);
 

@@ -43,7 +43,7 @@ std::string LagSection(const Demand& demand, const LinkBudget& link) {
 
 std::string OutageSection(const Demand& demand, const LinkBudget& link, Duration longest) {
   std::string text = "Outages\n";
-  if (ForecastRepair(demand, link) < Repair::kShared) {
+  if (ForecastRepair(demand, link) < Repair::kTight) {
     return text + Line("While this load lasts", "an outage may not heal: the link has too little to spare") +
            Line("Once it falls", fmt::format("up to {} heals by itself", Time(longest)));
   }
