@@ -4,14 +4,17 @@ namespace pgdiode {
 
 Result<> Quarantine::Load() {
   saved_ = withheld_ = TRY(LoadWithheld(pgdata_));
+  std::ignore = SaveWithheld(pgdata_, saved_);  // That sets room aside, and mends a damaged copy.
   return {};
 }
 
 Result<> Quarantine::Save() {
-  if (saved_ == withheld_) return {};
-  TRY(SaveWithheld(pgdata_, withheld_));
-  saved_ = withheld_;
-  return {};
+  if (saved_ == withheld_ && !save_failed_) return {};
+  Result<> written = SaveWithheld(pgdata_, withheld_);
+  save_failed_ = !written;
+  if (written) saved_ = withheld_;
+  if (!Without(withheld_, saved_).empty()) SpoilWithheld(pgdata_);
+  return written;
 }
 
 std::optional<std::string> Quarantine::Withhold(const WithheldPages& pages, PageMapPublisher& publisher) {

@@ -39,6 +39,7 @@ class Quarantine {
   const Path pgdata_;
   WithheldPages withheld_;
   WithheldPages saved_;
+  bool save_failed_ = false;
   std::set<std::string> hidden_maps_;
   std::set<std::string> wrong_maps_;
 };

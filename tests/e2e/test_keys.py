@@ -32,7 +32,8 @@ def start_thief(keeper, keys):
     keeper.site.hand_over(file)
     sender = keeper.h.sender
     sender.stop()
-    (sender.data_dir / "keys").unlink()  # Or it would refuse to go back.
+    for name in "keys", "keys.twin":  # Or it would refuse to go back.
+        (sender.data_dir / name).unlink()
     sender.configure({"key_file": str(file)})
     sender.start()
 

@@ -3,9 +3,11 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <bit>
 #include <ranges>
 
 #include "base/text/quote.h"
+#include "link/spool/state_file.h"
 
 namespace pgdiode {
 namespace {
@@ -13,8 +15,9 @@ namespace {
 // For this long, a change of a table gives way to the queries that are running on it.
 constexpr Duration kRunningQueryGrace = 5min;
 
-constexpr const char* kSurveyFile = "last-survey.json";
-constexpr const char* kOlderSurveyFile = "known-tables.json";  // Of 0.5.1. It is read once, and removed.
+constexpr const char* kSurveyFile = "last-survey";
+// Of 0.5.1 and of 0.6.0. Each is read once, and removed.
+constexpr std::array kOlderSurveyFiles = {"known-tables.json", "last-survey.json"};
 
 constexpr const char* kNames = "ARRAY(SELECT jsonb_array_elements_text($1))";
 
@@ -42,16 +45,15 @@ Result<HistorianLooks> HubCatalog::Look(const std::vector<std::string>& historia
 
 Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlFile>& files,
                             const HistorianLooks& looks, OnFailingFile on_failing_file) {
+  if (survey_unsaved_) survey_unsaved_ = !KeepSurvey();
   const std::set<std::string> unread = WithChangedTables(looks);
   const bool retry = (blocked_since_ || applied_.files_due || applied_.has_set_aside) && !looks.empty();
   if (unread.empty() && !retry && !applied_.settings_changed && declared == applied_.declared &&
       files == applied_.files)
     return {};
 
-  const auto warn_of = [&](const Result<>& outcome) {
-    if (!outcome) spdlog::warn("cannot use {}", outcome.error().message);
-  };
-  if (!std::exchange(recalled_, true)) warn_of(RecallSurvey());
+  if (!recalled_) TRY(RecallSurvey());
+  recalled_ = true;
   const bool surveys = !unread.empty() || declared.servers != applied_.declared.servers ||
                        declared.families != applied_.declared.families;
 
@@ -74,7 +76,10 @@ Result<> HubCatalog::Update(const Declarations& declared, const std::vector<SqlF
   }
   TRY(Query("COMMIT"));
   applied_ = std::move(next);
-  if (surveys) warn_of(KeepSurvey());
+  if (const Result<> kept = surveys ? KeepSurvey() : Result<>(); !kept) {
+    spdlog::warn("cannot keep the list of the plants' tables: {}", kept.error().message);
+    survey_unsaved_ = true;
+  }
   const bool blocked = applied_.files_due || !applied_.busy_tables.empty() || (blocked_since_ && !retry);
   blocked_since_ = blocked ? std::optional(blocked_since_.value_or(Now())) : std::nullopt;
   return {};
@@ -278,19 +283,35 @@ Result<> HubCatalog::RemakeViews(Applied& next) {
 }
 
 Result<> HubCatalog::RecallSurvey() {
-  // An older file beside ours is from a return to 0.5.1, and so is the later one.
-  for (const Path& file : {data_dir_ / kOlderSurveyFile, data_dir_ / kSurveyFile}) {
-    if (!RealDisk().Exists(file)) continue;
-    const Result<Rows> recalled = Query("CALL pgdiode.recall_survey($1)", {TRY(RealDisk().ReadFile(file))});
-    if (!recalled) return Fail(fmt::format("{}: {}", file.string(), recalled.error().message));
-    break;
+  const auto refuse = [](const Path& file, const std::string& cause) {
+    return Fail(
+        fmt::format("{} is damaged{}, so it is not known which columns the plants have lost", file.string(),
+                    cause),
+        fmt::format("remove {}* to start as a new hub, which gives null for such a column", file.string()));
+  };
+  const auto recall = [&](const Path& file, std::string_view text) -> Result<> {
+    const Result<Rows> recalled = Query("CALL pgdiode.recall_survey($1)", {std::string(text)});
+    if (recalled) return {};
+    const std::string& code = recalled.error().code;  // These classes are of bad data.
+    if (!code.starts_with("22") && !code.starts_with("23")) return Fail(recalled.error());
+    return refuse(file, " (" + recalled.error().message + ")");
+  };
+  // An older file beside ours is from a return to its release, and so is the later one.
+  for (const char* name : kOlderSurveyFiles) {
+    if (const auto older = TRY(LoadFile(RealDisk(), data_dir_ / name)).content)
+      return recall(data_dir_ / name, *older);
   }
-  return {};
+  const Stored<Bytes> kept = TRY(LoadBan(RealDisk(), data_dir_ / kSurveyFile));
+  if (kept.damaged) return refuse(data_dir_ / kSurveyFile, "");
+  return kept.content ? recall(data_dir_ / kSurveyFile, AsText(*kept.content)) : Result<>();
 }
 
 Result<> HubCatalog::KeepSurvey() {
-  TRY(RealDisk().ReplaceFile(data_dir_ / kSurveyFile, TRY(Query("TABLE pgdiode.last_survey"))[0][0]));
-  if (RealDisk().Exists(data_dir_ / kOlderSurveyFile)) TRY(RealDisk().Remove(data_dir_ / kOlderSurveyFile));
+  const std::string text = TRY(Query("TABLE pgdiode.last_survey"))[0][0];
+  TRY(SaveBan(RealDisk(), data_dir_ / kSurveyFile, AsBytes(text), /*room=*/std::bit_ceil(2 * text.size())));
+  for (const char* name : kOlderSurveyFiles) {
+    if (RealDisk().Exists(data_dir_ / name)) TRY(RealDisk().Remove(data_dir_ / name));
+  }
   return {};
 }
 

@@ -104,6 +104,7 @@ class HubCatalog {
   std::function<Result<Connection>()> connect_;
   const Path data_dir_;
   bool recalled_ = false;
+  bool survey_unsaved_ = false;
   std::optional<Connection> session_;
   std::optional<Connection> second_session_;
   Applied applied_;

@@ -13,8 +13,9 @@ constexpr uint64_t kMaxStateBytes = 1 << 30;  // A mirror notes 50 bytes for eac
 Result<> Overwrite(Disk& disk, const Path& path, Bytes record, size_t room) {
   if (disk.Exists(path)) {
     const auto file = TRY(disk.Open(path, Disk::Mode::kWrite));
-    if (TRY(file->Size()) >= std::max(record.size(), room)) {
+    if (const uint64_t size = TRY(file->Size()); size >= record.size()) {
       TRY(file->Write(0, record));
+      if (size < room) std::ignore = file->Write(size, Bytes(room - size));  // The next save tries again.
       TRY(file->Sync());
       // The replacement that made the file may have failed at this step.
       return disk.SyncDirectory(path.has_parent_path() ? path.parent_path() : ".");

@@ -61,6 +61,17 @@ void Disputes::Inherit(const std::string& path, const Intervals& pages) {
   for (auto& [piece, dispute] : copies) disputes_[piece] = std::move(dispute);
 }
 
+void Disputes::Adopt(const std::string& path, const Intervals& pages) {
+  for (const Interval& range : pages& Interval(0, kPagesPerSegment)) {
+    for (uint32_t page = range.lower(); page < range.upper(); ++page) {
+      const uint32_t index = page % kPagesPerPiece;
+      Dispute& dispute = disputes_[Piece{path, page - index}];
+      dispute.verdict.in_doubt.add(Interval(index, index + 1));
+      if (!dispute.witnesses.plant) dispute.witnesses.plant.emplace();  // It has yet to speak of any page.
+    }
+  }
+}
+
 std::optional<Disputes::Hearing> Disputes::Due(Instant now) const {
   const auto first =
       std::ranges::min_element(disputes_, {}, [](const auto& entry) { return entry.second.due; });
@@ -88,6 +99,7 @@ Verdict Disputes::Hear(const Piece& piece, Evidence ours, Witnesses heard, const
                        Instant now) {
   const bool has_room = Has(piece) || disputes_.size() < kMaxPieces;
   Dispute& dispute = disputes_[piece];
+  if (dispute.ours.reading.pages.empty()) dispute.ours = ours;  // One that was adopted has no reading yet.
   // A vacuum moves a page's LSN past what its witnesses spoke of, and mends nothing.
   for (size_t index = 0; index < std::min(ours.reading.pages.size(), dispute.ours.reading.pages.size());
        ++index) {

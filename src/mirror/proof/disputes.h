@@ -15,6 +15,10 @@ class Disputes {
   void Open(const Piece& piece);
   // Replay has copied a file with pages in doubt to `path`. What was said of the original holds for the copy.
   void Inherit(const std::string& path, const Intervals& pages);
+  // These pages are in doubt, but what was said of them is lost. Any witness may have been against us, and
+  // only the plant outweighs each of them. So they stay in doubt until it has spoken or the WAL replaces
+  // them.
+  void Adopt(const std::string& path, const Intervals& pages);
   bool empty() const { return disputes_.empty(); }
   bool Has(const Piece& piece) const { return disputes_.contains(piece); }
   bool Doubts(const Piece& piece) const { return Has(piece) && !disputes_.at(piece).doubted().empty(); }

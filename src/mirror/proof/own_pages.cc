@@ -21,11 +21,11 @@ struct Keeper {
   Lsn since = 0;  // Where it took the database over from another, if it did.
 };
 
-Result<std::optional<Keeper>> LoadKeeper(const Path& directory) {
-  const auto saved = TRY(LoadState(RealDisk(), directory / kKeeperName));
-  if (!saved) return std::nullopt;
-  ByteReader in(*saved);
-  return Keeper{in.Text(), in.U64()};
+Result<Stored<Keeper>> LoadKeeper(const Path& directory) {
+  const Stored<Bytes> saved = TRY(LoadBan(RealDisk(), directory / kKeeperName));
+  if (!saved.content) return Stored<Keeper>{.damaged = saved.damaged};
+  ByteReader in(*saved.content);
+  return Stored<Keeper>{Keeper{in.Text(), in.U64()}};
 }
 
 // The first page of a file that did not come from the sibling. Nothing if that is not known.
@@ -46,6 +46,8 @@ Result<std::optional<uint64_t>> FirstNotInherited(const Path& directory, std::st
 
 bool IsProvable(std::string_view path) { return IsMainFork(path) && IsBackupFile(path); }
 
+uint8_t TurnOf(const Path& directory) { return static_cast<uint8_t>(1 + DatabaseNumber(directory) % 127); }
+
 Result<> MarkInherited(const Path& directory) {
   Bytes bytes;
   ByteWriter out(bytes);
@@ -59,9 +61,9 @@ Result<> MarkInherited(const Path& directory) {
 }
 
 Result<> NoteKeeper(const Path& directory, const std::string& mirror, Lsn tip) {
-  const std::optional<Keeper> last = TRY(LoadKeeper(directory));
-  if (last && last->mirror == mirror) return {};
-  return NoteInheritedPages(directory, mirror, last ? tip : 0);
+  const Stored<Keeper> last = TRY(LoadKeeper(directory));
+  if (last.content && last.content->mirror == mirror) return {};
+  return NoteInheritedPages(directory, mirror, last.absent() ? 0 : tip);
 }
 
 Result<> NoteInheritedPages(const Path& directory, const std::string& mirror, Lsn tip) {
@@ -71,25 +73,27 @@ Result<> NoteInheritedPages(const Path& directory, const std::string& mirror, Ls
   ByteWriter out(bytes);
   out.Text(mirror);
   out.U64(tip);
-  return SaveState(RealDisk(), directory / kKeeperName, bytes);
+  return SaveBan(RealDisk(), directory / kKeeperName, bytes);
 }
 
 Result<OwnPages::Database> OwnPages::Describe(Replica& replica) {
   const Path pgdata = PgdataOf(replica.directory());
   const Branch branch = replica.follower().branch();
   const ControlFile control = TRY(ReadControlFile(pgdata));
-  const Lsn taken_over = TRY(LoadKeeper(replica.directory())).value_or(Keeper{}).since;
+  const Stored<Keeper> keeper = TRY(LoadKeeper(replica.directory()));
+  if (keeper.damaged) return Fail("the record of where its pages came from is damaged");
+  const Lsn taken_over = keeper.content.value_or(Keeper{}).since;
   const bool inherited = taken_over != 0 || RealDisk().Exists(InheritedMarkOf(replica.directory()));
-  const auto turn = static_cast<uint8_t>(1 + DatabaseNumber(replica.directory()) % 127);
 
-  return Database{pgdata,
-                  branch.layout.system_id,
-                  {branch.copy, std::max(branch.pinned_until, taken_over), inherited, turn},
-                  EndsOfRuns(branch),
-                  control.redo,
-                  branch.tip.point.lsn,
-                  branch.legs.back().run,
-                  branch.legs.front().from};
+  return Database{
+      pgdata,
+      branch.layout.system_id,
+      {branch.copy, std::max(branch.pinned_until, taken_over), inherited, TurnOf(replica.directory())},
+      EndsOfRuns(branch),
+      control.redo,
+      branch.tip.point.lsn,
+      branch.legs.back().run,
+      branch.legs.front().from};
 }
 
 Result<OwnPages::Database> OwnPages::Describe() const {

@@ -9,6 +9,9 @@ namespace pgdiode {
 // Whether it is a main fork's file, and nothing else that only looks like one.
 bool IsProvable(std::string_view path);
 
+// The Lineage::turn of the database in that directory.
+uint8_t TurnOf(const Path& directory);
+
 // Records in a new database's directory that it is built from a sibling, and which pages came so.
 Result<> MarkInherited(const Path& directory);
 

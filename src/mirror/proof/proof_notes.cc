@@ -6,6 +6,7 @@ namespace pgdiode {
 namespace {
 
 constexpr const char* kName = "proof";
+constexpr size_t kRoomBytes = 128 << 10;  // For six pieces in dispute, with two witnesses each.
 
 std::optional<WallTime> ReadTime(ByteReader& in) {
   const WallTime time = in.Time();
@@ -15,7 +16,7 @@ std::optional<WallTime> ReadTime(ByteReader& in) {
 }  // namespace
 
 Result<ProofNotes> ProofNotes::Load(Disk& disk, const Path& data_dir) {
-  const auto saved = TRY(LoadState(disk, data_dir / kName));
+  const auto saved = TRY(LoadBan(disk, data_dir / kName)).content;
   if (!saved) return ProofNotes{};
   ByteReader in(*saved);
   ProofNotes notes{in.U64(), in.U64(), {in.U64(), in.U64()}};
@@ -50,7 +51,7 @@ Result<> ProofNotes::Save(Disk& disk, const Path& data_dir) const {
   out.Time(pass.scrub_ended.value_or(WallTime()));
   out.U64(pass_pages);
   out.Raw(disputes);
-  return SaveState(disk, data_dir / kName, bytes);
+  return SaveBan(disk, data_dir / kName, bytes, kRoomBytes);
 }
 
 }  // namespace pgdiode

@@ -25,7 +25,7 @@ struct ProofNotes {
   uint64_t pass_pages = 0;
   Bytes disputes;  // As Disputes encodes them.
 
-  // Blank ones if the file is missing or damaged.
+  // Blank ones if the file is missing or damaged. The standby's own list then has the pages in doubt.
   static Result<ProofNotes> Load(Disk& disk, const Path& data_dir);
   Result<> Save(Disk& disk, const Path& data_dir) const;
 };

@@ -1,6 +1,7 @@
 #include "mirror/proof/prover.h"
 
 #include "mirror/proof/copy_comparison.h"
+#include "mirror/succession.h"
 #include "pagestore/control_file.h"
 #include "pagestore/scrub_plan.h"
 
@@ -103,21 +104,52 @@ Prover::Prover(const MirrorConfig& config, Lifecycle& lifecycle, EarlyDigestsSlo
       lull_(lull),
       own_(lifecycle),
       state_({ProofNotes::Load(RealDisk(), config.data_dir).value_or(ProofNotes{})}) {
-  state_.With([](State& state) {
+  const auto [database, doubted] = state_.With([](State& state) {
     state.disputes = Disputes::Parse(state.notes.disputes);
     state.saved = state.disputes.Doubted();
+    return std::pair(state.notes.database, state.saved);
   });
+  if (const Result<> completed = CompleteStandbysList(database, doubted); !completed)
+    spdlog::warn("cannot list the pages in doubt for the standby: {}", completed.error().message);
 }
 
-// What was found of another database is forgotten.
+// The last process may have ended before its standby had saved a doubt.
+Result<> Prover::CompleteStandbysList(const Lineage& database, const WithheldPages& doubted) const {
+  if (doubted.empty()) return {};
+  for (const auto& [number, directory] : TRY(ListDatabases(RealDisk(), config_.data_dir))) {
+    if (TurnOf(directory) != database.turn) continue;
+    WithheldPages listed = TRY(LoadWithheld(PgdataOf(directory)));
+    const WithheldPages unlisted = Without(doubted, listed);
+    for (const auto& [path, pages] : unlisted) listed[path] += pages;
+    if (!unlisted.empty()) TRY(SaveWithheld(PgdataOf(directory), listed));
+  }
+  return {};
+}
+
+// What was found of another database is forgotten. But only a verdict releases a page, so the disputes begin
+// with all that this one's standby has saved as withheld.
 Result<OwnPages::Database> Prover::FollowDatabase() {
   const OwnPages::Database database = TRY(own_.Describe());
+  const Lineage& lineage = database.lineage;
+  const auto follows = [&](const State& state) { return state.has_list && state.notes.database == lineage; };
+  if (state_.With(follows)) return database;
+  const WithheldPages listed = TRY(LoadWithheld(database.pgdata));
   state_.With([&](State& state) {
+    if (follows(state)) return;
     ProofNotes& notes = state.notes;
-    if (notes.database.turn == 0) notes.database.turn = database.lineage.turn;  // Format 3 has none.
-    if (notes.database == database.lineage) return;
-    state = {
-        {database.system_id, notes.system_id == database.system_id ? notes.yielded_at : 0, database.lineage}};
+    if (notes.database.turn == 0) notes.database.turn = lineage.turn;  // Format 3 has none.
+    // A new name for the mirror changes the rest of a lineage, and no page.
+    const bool same_files = notes.database.copy == lineage.copy && notes.database.turn == lineage.turn;
+    Disputes disputes = same_files ? std::move(state.disputes) : Disputes();
+    if (notes.database != lineage)
+      state = {{database.system_id, notes.system_id == database.system_id ? notes.yielded_at : 0, lineage}};
+    for (const auto& [path, pages] : Without(listed, disputes.Doubted())) disputes.Inherit(path, pages);
+    for (const auto& [path, pages] : Without(listed, disputes.Doubted())) disputes.Adopt(path, pages);
+    notes.disputes = disputes.Encode();
+    state.saved = disputes.Doubted();
+    state.disputes = std::move(disputes);
+    state.has_list = true;
+    save_again_at_ = Now();  // That also sets room aside, and mends a damaged copy.
   });
   return database;
 }
@@ -139,8 +171,7 @@ Result<> Prover::WithholdDoubted() {
     return state_.With([&](State& state) {
       if (state.notes.database != database) return withheld;
       // The standby adds the copies that replay makes.
-      for (const auto& [path, pages] : withheld)
-        state.disputes.Inherit(path, state.saved.contains(path) ? pages - state.saved.at(path) : pages);
+      for (const auto& [path, pages] : Without(withheld, state.saved)) state.disputes.Inherit(path, pages);
       return state.disputes.Doubted();
     });
   });

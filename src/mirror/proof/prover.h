@@ -12,7 +12,7 @@ namespace pgdiode {
 // database up if it is outvoted. docs/internals/page-checks.md has the rules. Thread-safe.
 class Prover {
  public:
-  // All must outlive this.
+  // All must outlive this. No standby may have been started yet.
   Prover(const MirrorConfig& config, Lifecycle& lifecycle, EarlyDigestsSlot& early, Lull& lull);
 
   // Each needs a thread of its own, and returns on a stop request.
@@ -46,6 +46,7 @@ class Prover {
     Disputes disputes;
     WithheldPages saved;                 // What the notes' disputes put in doubt.
     std::optional<WallTime> kept_since;  // As in OwnPages.
+    bool has_list = false;               // The disputes include all that the standby had saved as withheld.
   };
   struct Examined {
     size_t pages = 0;
@@ -55,6 +56,7 @@ class Prover {
   };
   class Pass;
 
+  Result<> CompleteStandbysList(const Lineage& database, const WithheldPages& doubted) const;
   Result<OwnPages::Database> FollowDatabase();
   void EditNotes(const Lineage& database, const std::function<void(ProofNotes&)>& edit);
   Result<> WithholdDoubted();

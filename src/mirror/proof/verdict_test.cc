@@ -183,6 +183,21 @@ TEST(DisputesTest, APageThatReplayHasBuiltUponIsInDoubtUntilItIsComparedAgain) {
     EXPECT_TRUE(Disputes(disputes).Hear(piece, ours, clears, {}, {}).empty());
 }
 
+TEST(DisputesTest, APageWhoseWitnessesAreForgottenNeedsThePlantOrAnImage) {
+  const Piece piece{"base/5/16384", 128};
+  const WithheldPages listed{{piece.path, Intervals(Interval(128, 129))}};
+  Disputes disputes;
+  disputes.Adopt(piece.path, listed.at(piece.path));
+  for (const Witnesses& too_few : {Witnesses{}, {.siblings = {{0, Holding(1)}}}, {}}) {
+    disputes = Disputes::Parse(disputes.Encode());
+    disputes.Hear(piece, Holding(1), too_few, {}, {});
+    EXPECT_EQ(disputes.Doubted(), listed);
+  }
+  EXPECT_TRUE(Disputes(disputes).Hear(piece, Holding(1), {Holding(1)}, {}, {}).empty());
+  EXPECT_TRUE(Disputes(disputes).Hear(piece, Changed(8500, 0), {}, {}, {}).empty());
+  EXPECT_FALSE(disputes.Hear(piece, Holding(1), {Holding(2), {{0, Holding(2)}}}, {}, {}).ours_wrong.empty());
+}
+
 TEST(DisputesTest, ACopyInheritsWhatWasSaidOfItsOriginalAndOutlivesIt) {
   const Piece original{"base/5/16384", 128};
   const Piece copy{"base/6/16384", 128};

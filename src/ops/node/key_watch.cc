@@ -1,5 +1,6 @@
 #include "ops/node/key_watch.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include "link/spool/state_file.h"
@@ -12,19 +13,40 @@ constexpr Duration kInterval = 500ms;
 constexpr Duration kStrangerMemory = 5s;
 // A file system's clock may be so coarse that a second change leaves a file's time as it was.
 constexpr int kLoadsOfOneStamp = 6;
+constexpr size_t kRoomBytes = 4 << 10;  // For about 70 keys.
 
 const KeyState* Find(const std::vector<KeyState>& keys, const KeyState& wanted) {
   const auto found = std::ranges::find(keys, wanted.Name(), &KeyState::Name);
   return found == keys.end() ? nullptr : &*found;
 }
 
+// Whether the key file is still as it was when the record of keys was created. If so, that record can have
+// known no other.
+bool IsUnchangedSince(const Path& key_file, const Path& record) {
+  struct statx keys {};
+  struct statx made {};
+  return statx(AT_FDCWD, key_file.c_str(), 0, STATX_CTIME, &keys) == 0 &&
+         statx(AT_FDCWD, record.c_str(), 0, STATX_BTIME, &made) == 0 && (made.stx_mask & STATX_BTIME) != 0 &&
+         std::pair(keys.stx_ctime.tv_sec, keys.stx_ctime.tv_nsec) <
+             std::pair(made.stx_btime.tv_sec, made.stx_btime.tv_nsec);
+}
+
 }  // namespace
 
 Result<> KeyWatch::Recall() {
-  const Bytes saved = TRY(LoadState(RealDisk(), config_.data_dir / kFileName)).value_or(Bytes());
+  const Path path = config_.data_dir / kFileName;
+  const Stored<Bytes> record = TRY(LoadBan(RealDisk(), path));
+  if (record.damaged && !IsUnchangedSince(config_.keys.file, path)) {
+    return Fail(fmt::format("{} is damaged, so it is not known which keys have been revoked", path.string()),
+                fmt::format("make sure that {} is the latest key file, and then remove {} and {}",
+                            config_.keys.file.string(), path.string(), TwinOf(path).string()));
+  }
+  const Bytes saved = record.content.value_or(Bytes());
   for (ByteReader in(saved); !in.rest().empty();)
     saved_.push_back({in.Text(), in.Text(), in.Text(), in.Text()});
   known_ = saved_;
+  // That sets room aside, and mends a damaged copy.
+  if (record.content) std::ignore = SaveBan(RealDisk(), path, saved, kRoomBytes);
   return Check(config_.keys.states, false);
 }
 
@@ -121,7 +143,7 @@ Result<> KeyWatch::Save() {
   for (const KeyState& key : known_) {
     for (const std::string& field : {key.kind, key.id, key.state, key.until}) ByteWriter(bytes).Text(field);
   }
-  TRY(SaveState(RealDisk(), config_.data_dir / kFileName, bytes));
+  TRY(SaveBan(RealDisk(), config_.data_dir / kFileName, bytes, kRoomBytes));
   saved_ = known_;
   return {};
 }

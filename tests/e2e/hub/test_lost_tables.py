@@ -2,6 +2,7 @@
 
 import json
 
+import psycopg
 import pytest
 from hub_tools import HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows, warnings_of
 
@@ -148,14 +149,40 @@ def test_a_column_that_a_historian_never_had_is_null_only_where_that_shows(hub, 
             assert rows(alice, query)
 
 
-@pytest.mark.parametrize("name", ["last-survey.json", "known-tables.json"])
-def test_a_hub_starts_although_its_list_of_tables_is_damaged(hub, name):
+def last_survey(hub):
+    """The JSON within that record."""
+    return json.JSONDecoder().raw_decode(
+        (hub.data_dir / "last-survey").read_bytes()[12:].decode(errors="replace")
+    )[0]
+
+
+def test_a_lost_column_is_remembered_although_the_list_of_tables_is_damaged(hub, labs):
+    assert hub.value(_TOTAL) == 2000
+    change(labs["north"], "ALTER TABLE daily DROP mwh")
+    hub.reload()
+    for name in "last-survey", "last-survey.twin", "last-survey":
+        hub.stop()
+        (hub.data_dir / name).write_bytes((hub.data_dir / name).read_bytes()[:100])
+        start(hub)
+        hub.reload()
+        with pytest.raises(psycopg.Error, match="north.*mwh"):
+            hub.sql(_TOTAL)
+
+
+@pytest.mark.parametrize("names", [["last-survey", "last-survey.twin"], ["last-survey.json"]])
+def test_a_hub_with_no_sound_list_of_tables_says_so_and_does_not_start(hub, names):
     hub.stop()
-    file = hub.data_dir / name
-    file.write_text((hub.data_dir / "last-survey.json").read_text()[:-9])
+    for name in names:
+        (hub.data_dir / name).write_text('{"databases" : [')
+    hub.start()
+    wait_for(lambda: f"{names[0]} is damaged" in hub.log(), "the hub to say why")
+    with pytest.raises(psycopg.Error):
+        hub.sql(_TOTAL)
+    hub.stop()
+    for name in names:
+        (hub.data_dir / name).unlink()
     start(hub)
     assert hub.value(_TOTAL) == 2000
-    assert f"{file.name}: invalid input syntax" in hub.log()
 
 
 def test_a_hub_that_starts_with_an_empty_disk_gives_no_short_total(hub, labs):
@@ -173,7 +200,7 @@ def test_a_table_that_a_hub_of_0_5_1_read_as_empty_must_be_listed_too(hub, labs)
     change(labs["north"], "DROP TABLE daily")
     hub.reload()
     hub.stop()
-    survey = json.loads((hub.data_dir / "last-survey.json").read_text())
+    survey = last_survey(hub)
     older = hub.data_dir / "known-tables.json"
     older.write_text(json.dumps({"databases": survey["databases"], "tables": survey["tables"], "lost": []}))
     for _ in range(2):
@@ -196,15 +223,13 @@ def test_a_table_that_one_plant_has_as_a_partition_is_not_lacked(hub, labs, upgr
     hub.reload({"may_lack": ["years"] if upgraded else ["*"]})
     if upgraded:
         hub.stop()
-        survey = json.loads((hub.data_dir / "last-survey.json").read_text())
+        survey = last_survey(hub)
         for plant in survey["databases"]:
             plant.update(
                 digest="", database={k: v for k, v in plant["database"].items() if k != "partitions"}
             )
         older = {"databases": survey["databases"], "tables": survey["tables"], "lost": []}
-        (hub.data_dir / "last-survey.json").rename(hub.data_dir / "known-tables.json").write_text(
-            json.dumps(older)
-        )
+        (hub.data_dir / "known-tables.json").write_text(json.dumps(older))
         start(hub)
     hub.reload()
     try:

@@ -94,7 +94,8 @@ def test_a_page_in_doubt_is_withheld_until_a_third_witness_decides(plant):
 
     # Neither a crash nor the loss of the witness clears it.
     wait_for(
-        lambda: all((pgdata(m) / "pgdiode.withheld").exists() for m in h.mirrors), "the doubt to be saved"
+        lambda: all(b"base/" in (pgdata(m) / "pgdiode.withheld").read_bytes() for m in h.mirrors),
+        "the doubt to be saved",
     )
     sound.stop()
     kill(harmed)
