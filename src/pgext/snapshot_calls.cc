@@ -41,6 +41,7 @@ bool PassOnSnapshotsAge(const char* path, const char* mode) {
     importer = own;
     imported = began.time;
     began_after = began.replayed;
+    ResetPlanCache();  // A stored plan may trust a unique index that is too new for this snapshot.
     pgstat_report_xact_timestamp(began.time);
   }
   return true;

@@ -49,6 +49,11 @@ Oid TableOf(Oid relation) {
   return table != 0 ? table : relation;
 }
 
+// 0 if the entry is of a file that no relation has now.
+Oid RelationOf(const Entry& entry) {
+  return entry.tablespace != 0 ? RelationOfFile(entry.tablespace, entry.relation) : entry.relation;
+}
+
 // Whether `test` holds for one of this database's entries that count from `after` or later.
 bool AnyEntrySince(uint64_t after, auto test) {
   const RebuildList& list = BoardOfMirror()->rebuilds;
@@ -88,11 +93,13 @@ bool IsOpenInQuery(Oid index) {
 
 // No lock is kept on a TOAST table or its index.
 bool NeedsOlderFile(const Entry& entry) {
-  if (entry.tablespace != 0 || entry.peril == Entry::kNothing) return false;
-  const Oid owner = OwnerOfToast(entry.relation);
-  if (!HasOpened(entry.relation) && (owner == 0 || !HasOpened(owner))) return false;
-  if (entry.peril == Entry::kScanning && owner == 0 && !IsOpenInQuery(entry.relation)) return false;
-  return !BeganAfterWritersWereLockedOut(entry, owner != 0 ? owner : TableOf(entry.relation));
+  if (entry.peril == Entry::kEndingAScan || entry.peril == Entry::kNothing) return false;
+  const Oid relation = RelationOf(entry);
+  if (relation == InvalidOid) return false;
+  const Oid owner = OwnerOfToast(relation);
+  if (!HasOpened(relation) && (owner == 0 || !HasOpened(owner))) return false;
+  if (entry.peril == Entry::kScanning && owner == 0 && !IsOpenInQuery(relation)) return false;
+  return !BeganAfterWritersWereLockedOut(entry, owner != 0 ? owner : TableOf(relation));
 }
 
 // No lock is kept on a catalog or on TOAST, so any transaction may have read those.
@@ -108,8 +115,9 @@ bool ReadsBySnapshot() {
          ActiveSnapshotSet();
 }
 
-// `uses` says whether the transaction has a use for an entry's relation.
-bool MissesRebuild(auto uses) {
+// Whether `test` holds for an entry that replay has reached since the transaction began or the active
+// snapshot was taken. One that has been overwritten counts.
+bool AnyLaterEntry(auto test) {
   const StandbyBoard* board = BoardOfMirror();
   if (!ReadsBySnapshot() || board->rebuilds.posted == 0) return false;
   const uint64_t replayed = GetXLogReplayRecPtr(nullptr);
@@ -118,11 +126,25 @@ bool MissesRebuild(auto uses) {
     if (!board->rebuilds.Read(number - 1, entry)) return true;
     if (entry.after > replayed) continue;
     if (entry.after <= began_after && SnapshotSees(entry.latest)) return false;
-    if ((entry.database == 0 || entry.database == MyDatabaseId) && IsTooOld(entry) &&
-        (entry.relation == 0 || uses(entry)))
-      return true;
+    if ((entry.database == 0 || entry.database == MyDatabaseId) && test(entry)) return true;
   }
   return false;
+}
+
+// `uses` says whether the transaction has a use for an entry's relation.
+bool MissesRebuild(auto uses) {
+  return AnyLaterEntry(
+      [&](const Entry& entry) { return IsTooOld(entry) && (entry.relation == 0 || uses(entry)); });
+}
+
+// Whether all snapshots that the session still has were taken after the index became valid. This is
+// PostgreSQL's own test for an index with `indcheckxmin`.
+bool PrecedesAllSnapshots(Oid index) {
+  HeapTuple tuple = SearchSysCache1(INDEXRELID, ObjectIdGetDatum(index));
+  if (tuple == nullptr) return false;
+  const bool precedes = TransactionIdPrecedes(HeapTupleHeaderGetXmin(tuple->t_data), TransactionXmin);
+  ReleaseSysCache(tuple);
+  return precedes;
 }
 
 // A tool like pg_repack gives a table the file of another, by an update of pg_class that the WAL does not
@@ -181,17 +203,19 @@ void CheckStartedQuery() { Check(NeedsOlderFile); }
 // An extension's node may open a new index only as it runs.
 void CheckRunQuery() {
   Check([](const Entry& entry) {
-    if (entry.tablespace != 0) return HasScanned(RelationOfFile(entry.tablespace, entry.relation));
-    return entry.peril == Entry::kScanning && HasScanned(entry.relation) &&
-           !BeganAfterWritersWereLockedOut(entry, TableOf(entry.relation));
+    if (entry.peril == Entry::kEndingAScan) return HasScanned(RelationOf(entry));
+    return entry.peril == Entry::kScanning && HasScanned(RelationOf(entry)) &&
+           !BeganAfterWritersWereLockedOut(entry, TableOf(RelationOf(entry)));
   });
 }
 
+// A stored plan may be run with any snapshot that the session has. The index need not be the one that was
+// built: it may have taken over that one's file, or be a partitioned one that rests on it.
 void DistrustNewUniqueIndexes(PlannerInfo& planner, const RelOptInfo& table) {
   for (int number = 0; number < list_length(table.indexlist); ++number) {
     IndexOptInfo* const index = list_nth_node(IndexOptInfo, table.indexlist, number);
-    if (index->unique &&
-        MissesRebuild([&](const Entry& entry) { return entry.relation == index->indexoid; })) {
+    if (index->unique && !index->hypothetical && !PrecedesAllSnapshots(index->indexoid) &&
+        AnyLaterEntry([](const Entry& entry) { return entry.peril != Entry::kEndingAScan; })) {
       index->unique = false;
       planner.glob->transientPlan = true;  // A later transaction may have the better plan.
     }
@@ -216,7 +240,7 @@ int DescribeRebuildConflict() {
 }
 
 bool AnyWasRebuilt() {
-  return MissesRebuild([](const Entry& entry) { return entry.tablespace == 0; });
+  return MissesRebuild([](const Entry& entry) { return entry.peril != Entry::kEndingAScan; });
 }
 
 void EndIfCachedWithheld() {

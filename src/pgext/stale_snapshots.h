@@ -25,7 +25,7 @@ void CheckFunctionCall(Oid function);  // A client can call one with no query.
 void CheckWithheld();
 
 // The planner drops a join, or takes only its first match, on the word of a unique index that it never scans.
-// This withdraws that word for an index that is too new, since the snapshot may still show duplicates.
+// This withdraws that word for an index that is too new, since a snapshot may still show duplicates.
 void DistrustNewUniqueIndexes(PlannerInfo& planner, const RelOptInfo& table);
 
 // Ends the session if its caches may hold rows of a catalog's withheld page. CheckWithheld() does so too.

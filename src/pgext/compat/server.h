@@ -75,6 +75,7 @@ extern "C" {
 #include <utils/inval.h>
 #include <utils/lsyscache.h>
 #include <utils/memutils.h>
+#include <utils/plancache.h>
 #include <utils/relmapper.h>
 #include <utils/snapmgr.h>
 #include <utils/syscache.h>

@@ -20,7 +20,8 @@ struct RebuildList {
     uint32_t author;
     uint32_t database;  // 0 for any.
     uint32_t relation;  // By OID, or 0 for any.
-    // If this is set, `relation` is the number of an index's file, which changes even under a scan.
+    // If this is set, `relation` is the number of a file, and the entry is of whichever relation has that
+    // now.
     uint32_t tablespace;
     // If set, `author` made the file `locked_file` at `locked_from`, and had this relation locked from then
     // on. The last transaction to commit before that was `locked_after`.
@@ -29,7 +30,12 @@ struct RebuildList {
     uint32_t locked_file;
     bool only_copies;  // Each file that `author` made holds the same rows as the one that it replaces.
     // What a transaction that is too old must not do with the relation.
-    enum Peril : uint8_t { kOpening, kScanning, kNothing } peril;
+    enum Peril : uint8_t {
+      kOpening,
+      kScanning,
+      kEndingAScan,  // The file is the same as before, and changes even under a scan.
+      kNothing,
+    } peril;
   };
 
   void Post(const Entry& entry) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 #include <vector>
 
 #include "pgformat/native.h"
@@ -191,10 +192,10 @@ std::optional<Rebuild> RebuildFinder::Judge(const Deeds& deeds, const Transactio
                                             Moment at) {
   const Invalidations invalid(end.invalidations, format_);
   Moment safe_from;
-  std::set<uint32_t> rebuilt;
+  std::map<uint32_t, uint32_t> rebuilt;
   for (const auto& [number, created] : RebuiltFiles(deeds, end, invalid)) {
     safe_from = std::max(safe_from, created);
-    rebuilt.insert(number);
+    rebuilt[number] = deeds.files.at(number).tablespace;
   }
   for (const auto& [number, file] : deeds.files) {
     if (!file.dropped && file.database == end.database && invalid.CreatesOrDropsTable(number))
@@ -215,9 +216,11 @@ std::optional<Rebuild> RebuildFinder::Judge(const Deeds& deeds, const Transactio
       if (!invalid.ChangesRowOf(relation)) marked_[table] = at;
     } else if (deeds.files.empty() && marked_.contains(table)) {
       stale_before(marked_.extract(table).mapped());
+    } else if (deeds.files.empty() && forgotten_mark_.position != 0) {
+      stale_before(forgotten_mark_);
     }
   }
-  while (marked_.size() > kMostRemembered) marked_.erase(marked_.begin());
+  if (marked_.size() > kMostRemembered) ForgetOlderMarks();
   const bool only_copies = !end.dropped_files.empty() && !deeds.partial && HasOnlyCopies(deeds, invalid);
   const bool rows_go =
       !end.dropped_files.empty() && !only_copies && (deeds.partial || safe_from.position != 0);
@@ -226,10 +229,10 @@ std::optional<Rebuild> RebuildFinder::Judge(const Deeds& deeds, const Transactio
   if (!plans && LocksOnlyCatalogs(deeds)) safe_from.position = 0;
   const bool shared =
       std::ranges::any_of(deeds.files, [](const auto& file) { return file.second.database == 0; });
-  const bool only_new_indexes =
-      !plans && !rows_go && !deeds.partial && std::ranges::all_of(rebuilt, [&](uint32_t number) {
-        return invalid.ChangesIndex(number) && deeds.locks.contains(number);
-      });
+  const bool only_new_indexes = !plans && !rows_go && !deeds.partial &&
+                                std::ranges::all_of(rebuilt | std::views::keys, [&](uint32_t number) {
+                                  return invalid.ChangesIndex(number) && deeds.locks.contains(number);
+                                });
   return Rebuild{
       .after = after.position,
       .end = at.position,
@@ -242,7 +245,18 @@ std::optional<Rebuild> RebuildFinder::Judge(const Deeds& deeds, const Transactio
       .relations = invalid.Affected(),
       .locked_out = plans || rows_go ? std::map<uint32_t, FileUnderLock>() : WhenLockedOut(deeds, end),
       .only_copies = only_copies,
-      .new_indexes = only_new_indexes ? rebuilt : std::set<uint32_t>()};
+      .files = rebuilt,
+      .only_new_indexes = only_new_indexes && !rebuilt.empty()};
+}
+
+// At least half of them go, so that this is seldom needed.
+void RebuildFinder::ForgetOlderMarks() {
+  std::vector<Moment> moments;
+  for (const auto& [table, moment] : marked_) moments.push_back(moment);
+  const auto latest_to_go = moments.end() - 1 - kMostRemembered / 2;
+  std::nth_element(moments.begin(), latest_to_go, moments.end());
+  forgotten_mark_ = *latest_to_go;
+  std::erase_if(marked_, [&](const auto& mark) { return mark.second.position <= forgotten_mark_.position; });
 }
 
 // A lock on a table keeps its writers out. So does the ShareLock, which is not logged, that index_create()

@@ -34,8 +34,10 @@ struct Rebuild {
   // of an index's table, if the file is that index's.
   std::map<uint32_t, FileUnderLock> locked_out;
   bool only_copies = false;  // It replaces files, and each new one holds the same rows as the old.
-  // If it has only built indexes that are new, those. A query that scans none of them has nothing to fear.
-  std::set<uint32_t> new_indexes;
+  // The tablespace of each file that may lack rows, by its number. A later command can give such a file to an
+  // index with another OID.
+  std::map<uint32_t, uint32_t> files;
+  bool only_new_indexes = false;  // Those are all it has built. Only who scans one has anything to fear.
 };
 
 // Finds those records. Most are commits. When the plant builds a table or an index anew, it leaves out the
@@ -88,6 +90,7 @@ class RebuildFinder {
   static std::map<uint32_t, FileUnderLock> WhenLockedOut(const Deeds& deeds, const TransactionEnd& end);
   static bool HasOnlyCopies(const Deeds& deeds, const Invalidations& invalid);
   static bool LocksOnlyCatalogs(const Deeds& deeds);
+  void ForgetOlderMarks();
   void NoteRunning(ByteView bytes);
   void NotePages(const WalRecord& record, ByteView bytes);
 
@@ -101,6 +104,8 @@ class RebuildFinder {
   std::map<uint32_t, Deeds> open_;  // By transaction or subtransaction. 0 has files that came before an ID.
   // Tables that may have a detach pending, and since when. By database and OID, since clones share OIDs.
   std::map<std::pair<uint32_t, uint32_t>, Moment> marked_;
+  Moment forgotten_mark_;  // The latest that `marked_` had no room for. It counts for any table that is not
+                           // there.
   std::map<Lsn, Rebuild> found_;  // The last ones, by their end.
 };
 

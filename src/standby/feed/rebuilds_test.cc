@@ -224,5 +224,20 @@ TEST_F(RebuildsTest, SoAreTheStepsThatWaitForThePlantsOwnReaders) {
   }
 }
 
+TEST_F(RebuildsTest, AConcurrentDetachIsFoundAmongAnyNumberOfMarkedTables) {
+  // Partitioned tables are cheap, since they have no files.
+  std::vector<std::string> many;
+  for (int first = 0; first < 10'500; first += 500) {
+    const std::string each =
+        fmt::format("DO $$BEGIN FOR n IN {}..{} LOOP EXECUTE format", first, first + 499);
+    many.push_back(each + "('CREATE TABLE t%s (n int) PARTITION BY LIST (n)', n); END LOOP; END$$");
+    many.push_back(each + "('ALTER TABLE t%s ALTER n SET STATISTICS 5', n); END LOOP; END$$");
+  }
+  EXPECT_EQ(Find(many).size(), 0);
+  const std::vector<Rebuild> found = Find({"ALTER TABLE r DETACH PARTITION r2 CONCURRENTLY"});
+  ASSERT_EQ(std::ranges::count_if(found, &Rebuild::plans), 1);
+  EXPECT_GT(found.back().safe_from, found.back().after - 100'000) << "it goes by its own first step";
+}
+
 }  // namespace
 }  // namespace pgdiode

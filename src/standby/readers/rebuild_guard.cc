@@ -45,23 +45,33 @@ bool RebuildGuard::Post(const Rebuild& rebuild, const Shared& shared) {
   if (list_.posted >= kMostAhead && list_.Read(list_.posted - kMostAhead, entry) &&
       entry.after > shared.replayed)
     return false;
-  const bool any = rebuild.relations.empty() || rebuild.relations.size() > kMostRelations;
+  const bool any =
+      rebuild.relations.empty() || rebuild.relations.size() + rebuild.files.size() > kMostRelations;
   // A large object that is open has a snapshot of its own.
   const bool plans = rebuild.plans || any;
-  entry = {.after = rebuild.after,
-           .latest = rebuild.latest,
-           .must_see = rebuild.must_see,
-           .safe_from = shared.older_remain && rebuild.tablespace == 0 ? rebuild.safe_from : 0,
-           .author = plans ? 0 : rebuild.author,
-           .database = rebuild.database,
-           .relation = 0,
-           .tablespace = rebuild.tablespace,
-           .locked_from = 0,
-           .locked_after = 0,
-           .locked_file = 0,
-           .only_copies = rebuild.only_copies,
-           .peril = RebuildList::Entry::kOpening};
+  entry = {
+      .after = rebuild.after,
+      .latest = rebuild.latest,
+      .must_see = rebuild.must_see,
+      .safe_from = shared.older_remain && rebuild.tablespace == 0 ? rebuild.safe_from : 0,
+      .author = plans ? 0 : rebuild.author,
+      .database = rebuild.database,
+      .relation = 0,
+      .tablespace = rebuild.tablespace,
+      .locked_from = 0,
+      .locked_after = 0,
+      .locked_file = 0,
+      .only_copies = rebuild.only_copies,
+      .peril = rebuild.tablespace != 0 ? RebuildList::Entry::kEndingAScan : RebuildList::Entry::kOpening};
   if (any) return list_.Post(entry), true;
+  for (const auto& [number, tablespace] : rebuild.files) {
+    RebuildList::Entry of_file = entry;
+    of_file.relation = number;
+    of_file.tablespace = tablespace;
+    if (rebuild.only_new_indexes) of_file.peril = RebuildList::Entry::kScanning;
+    list_.Post(of_file);
+  }
+  if (rebuild.only_new_indexes) entry.peril = RebuildList::Entry::kNothing;
   for (const uint32_t relation : rebuild.relations) {
     const FileUnderLock file =
         rebuild.locked_out.contains(relation) ? rebuild.locked_out.at(relation) : FileUnderLock();
@@ -69,9 +79,6 @@ bool RebuildGuard::Post(const Rebuild& rebuild, const Shared& shared) {
     entry.locked_from = file.created.position;
     entry.locked_after = file.created.commit;
     entry.locked_file = file.number;
-    if (!rebuild.new_indexes.empty())
-      entry.peril = rebuild.new_indexes.contains(relation) ? RebuildList::Entry::kScanning
-                                                           : RebuildList::Entry::kNothing;
     list_.Post(entry);
   }
   return true;

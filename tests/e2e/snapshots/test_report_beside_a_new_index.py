@@ -1,5 +1,6 @@
 """A command that builds an index on its way fails no older transaction that does not scan that index."""
 
+import psycopg
 import pytest
 from small_labs import FOR_READERS, bring_up
 from story import commit
@@ -36,3 +37,67 @@ def test_a_report_outlasts_a_command_that_builds_an_index_on_the_way(new_lab, ch
         h.primary.sql(f"ALTER TABLE {change}")
         h.sync(PATIENCE)
         assert report.execute(f"SELECT count(*) FROM {source}").fetchone() == (100,)
+
+
+def test_what_a_new_index_lacks_stays_with_its_file(new_lab):
+    lab = new_lab(FOR_READERS, primary_settings={"autovacuum": "off", "allow_in_place_tablespaces": "on"})
+    h = lab.historian
+    h.primary.sql("CREATE TABLESPACE cold LOCATION ''")
+    widen = "ALTER TABLE {0} ALTER tag TYPE varchar(40)"
+    cases = {
+        "widened": ["CREATE INDEX {0}_tag ON {0} (tag)", widen],
+        "at_once": ["CREATE INDEX {0}_tag ON {0} (tag); " + widen],
+        "moved": ["CREATE INDEX {0}_tag ON {0} (tag)", "ALTER INDEX {0}_tag SET TABLESPACE cold", widen],
+    }
+    for table in cases:
+        h.primary.sql(
+            f"CREATE TABLE {table} AS SELECT n, 'a'::varchar(20) tag FROM generate_series(1, 100) n"
+        )
+    bring_up(lab)
+    for table, commands in cases.items():
+        with h.mirrors[0].connect() as report:
+            report.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SET enable_seqscan = off")
+            h.primary.sql(f"DELETE FROM {table} WHERE n <= 60")
+            h.primary.wait_for_snapshots()
+            for command in commands:
+                h.primary.sql(command.format(table))
+            h.sync(PATIENCE)
+            with pytest.raises(psycopg.errors.SerializationFailure):
+                report.execute(f"SELECT count(n) FROM {table} WHERE tag = 'a'")
+        assert h.mirrors[0].value(f"SELECT count(n) FROM {table} WHERE tag = 'a'") == 40
+
+
+def test_a_stored_plan_trusts_no_unique_index_that_is_too_new_for_an_older_snapshot(new_lab):
+    lab = new_lab(FOR_READERS, primary_settings={"autovacuum": "off"})
+    h = lab.historian
+    tables = "by_cursor", "widened", "imported"
+    join = "SELECT count(*) FROM alarms LEFT JOIN {} USING (tag)"
+    h.primary.sql("CREATE TABLE alarms AS SELECT 'a'::varchar(20) tag")
+    for table in tables:
+        h.primary.sql(
+            f"""CREATE TABLE {table} (tag varchar(20), n int); INSERT INTO {table} VALUES ('a', 1), ('a', 2);
+            CREATE FUNCTION {table}() RETURNS bigint STABLE LANGUAGE plpgsql
+                AS 'BEGIN RETURN ({join.format(table)}); END'"""
+        )
+    bring_up(lab)
+    for table in tables:
+        with h.mirrors[0].connect() as older, h.mirrors[0].connect() as other:
+            if table == "imported":
+                older.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+                (snapshot,) = older.execute("SELECT pg_export_snapshot()").fetchone()
+            else:
+                older.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT {table}() FROM generate_series(1, 2)")
+            h.primary.sql(f"DELETE FROM {table} WHERE n = 2")
+            h.primary.wait_for_snapshots()
+            h.primary.sql(f"CREATE UNIQUE INDEX ON {table} (tag)")
+            if table == "widened":
+                h.primary.sql(f"ALTER TABLE {table} ALTER tag TYPE varchar(40)")
+            h.sync(PATIENCE)
+            if table == "imported":
+                assert other.execute(f"SELECT {table}()").fetchone() == (1,)
+                other.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{snapshot}'")
+                assert other.execute(f"SELECT {table}()").fetchone() == (2,)
+            else:
+                assert older.execute(f"SELECT {table}()").fetchone() == (1,)
+                assert older.execute("FETCH c").fetchone() == (2,)
+        assert "Join" not in str(h.mirrors[0].sql("EXPLAIN " + join.format(table)))
