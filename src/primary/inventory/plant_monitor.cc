@@ -60,18 +60,21 @@ Result<> SendFeedback(Connection& replication, const std::string& slot, const st
 }  // namespace
 
 PlantMonitor::PlantMonitor(PrimaryConfig config, std::stop_token stop, Connection sql,
-                           std::shared_ptr<SlotGuard> guard)
+                           std::shared_ptr<SlotGuard> guard, std::shared_ptr<Subscriptions> subscriptions)
     : config_(std::move(config)),
       stop_(std::move(stop)),
       sql_(std::move(sql)),
       guard_(std::move(guard)),
+      subscriptions_(std::move(subscriptions)),
       survey_(config_.conninfo, stop_, config_.setting_names),
       catalogs_quiet_from_(Now()),
       reopen_due_(Now() + kSurveyInterval) {}
 
 Result<PlantMonitor> PlantMonitor::Connect(const PrimaryConfig& config, const std::stop_token& stop,
-                                           std::shared_ptr<SlotGuard> guard) {
-  return PlantMonitor(config, stop, TRY(OpenSession(config.conninfo, config.server, stop)), std::move(guard));
+                                           std::shared_ptr<SlotGuard> guard,
+                                           std::shared_ptr<Subscriptions> subscriptions) {
+  return PlantMonitor(config, stop, TRY(OpenSession(config.conninfo, config.server, stop)), std::move(guard),
+                      std::move(subscriptions));
 }
 
 Result<const PlantHealth*> PlantMonitor::Poll(const WalSigns& signs,
@@ -98,9 +101,10 @@ Result<const PlantHealth*> PlantMonitor::Poll(const WalSigns& signs,
   };
   if (outdated_ || Now() < std::max(catalogs_quiet_from_, slot_quiet_from_) || Now() >= slot_due_)
     TRY(unless_locked(CheckSlot()));
-  if (!config_.ignore_subscriptions && (outdated_ || Now() < catalogs_quiet_from_ || !subscriptions_.empty()))
-    TRY(unless_locked(subscriptions_.Look(sql_)));
-  health_.stopped_subscription = subscriptions_.stopped();
+  const bool catalogs_changed = outdated_ || Now() < catalogs_quiet_from_;
+  if (!config_.ignore_subscriptions && (catalogs_changed || !subscriptions_->empty()))
+    TRY(unless_locked(subscriptions_->Look(sql_, catalogs_changed, config_.conninfo, stop_)));
+  health_.stopped_subscription = subscriptions_->stopped();
   // The cause may be a shutdown that lets in no more sessions.
   if (const Result<> done = unless_locked(Survey(unchanged)); !done) return sql_.Abandon(done.error());
 

@@ -34,9 +34,11 @@ struct WalSigns {
 // Watches one life of the plant's writable server, over a connection of its own. For one thread at a time.
 class PlantMonitor {
  public:
-  // `guard` is to be handed on to the next monitor of the same server.
-  static Result<PlantMonitor> Connect(const PrimaryConfig& config, const std::stop_token& stop,
-                                      std::shared_ptr<SlotGuard> guard = std::make_shared<SlotGuard>());
+  // `guard` and `subscriptions` are to be handed on to the next monitor of the same server.
+  static Result<PlantMonitor> Connect(
+      const PrimaryConfig& config, const std::stop_token& stop,
+      std::shared_ptr<SlotGuard> guard = std::make_shared<SlotGuard>(),
+      std::shared_ptr<Subscriptions> subscriptions = std::make_shared<Subscriptions>());
 
   // Call about once a second. Commits an empty transaction, so that an idle plant's mirrors can show how old
   // they are. Fails with kUnsafe if a setting has become unsafe. After any error, connect anew.
@@ -46,7 +48,8 @@ class PlantMonitor {
       const WalSigns& signs = {}, const std::function<void(Instant)>& unchanged = [](Instant) {});
 
  private:
-  PlantMonitor(PrimaryConfig config, std::stop_token stop, Connection sql, std::shared_ptr<SlotGuard> guard);
+  PlantMonitor(PrimaryConfig config, std::stop_token stop, Connection sql, std::shared_ptr<SlotGuard> guard,
+               std::shared_ptr<Subscriptions> subscriptions);
 
   struct Keeper {
     Connection replication;
@@ -66,8 +69,8 @@ class PlantMonitor {
   std::stop_token stop_;
   Connection sql_;
   std::shared_ptr<SlotGuard> guard_;
+  std::shared_ptr<Subscriptions> subscriptions_;
   PlantSurvey survey_;
-  Subscriptions subscriptions_;
   PlantHealth health_;
   std::string slot_warning_;
   std::string load_time_;     // When the server had last read its configuration files, at the last heartbeat.

@@ -20,9 +20,8 @@ void NoteSubscription(Sender& sender, const std::optional<StoppedSubscription>& 
   sender.yard().board.With([&](Board& board) {
     board.subscription_stopped_since = stopped ? std::optional(stopped->since) : std::nullopt;
   });
-  sender.troubles().Set(
-      "subscription",
-      stopped ? fmt::format("\"{}\" has stopped. The server's log says why", stopped->name) : "");
+  sender.troubles().Set("subscription",
+                        stopped ? fmt::format("\"{}\" {}", stopped->name, stopped->trouble) : "");
 }
 
 }  // namespace
@@ -123,13 +122,14 @@ Inventory Escort::Dated(Inventory inventory) {
 Result<Instant> Escort::Poll(const std::stop_token& stop) {
   if (shutting_down_.exchange(false)) return Fail("the primary is shutting down");
   if (!monitor_) {
-    monitor_.emplace(TRY(PlantMonitor::Connect(config_, stop, guard_)));
+    monitor_.emplace(TRY(PlantMonitor::Connect(config_, stop, guard_, subscriptions_)));
     noted_ = 0;
   }
   const Instant began = Now();
   const PlantHealth& health = *TRY(monitor_->Poll(ReadSigns(), [&](Instant checked) {
     if (renewed_) ChangeLease(sender_, [&](InventoryLease& lease) { lease.Extend(checked); });
   }));
+  NoteSubscription(sender_, health.stopped_subscription);  // Before the lease lets any mirror be live.
   renewed_ = std::exchange(noted_, health.inventories) == health.inventories;
   if (renewed_) {
     ChangeLease(sender_, [&](InventoryLease& lease) { lease.Renew(began, Now()); });
@@ -142,7 +142,6 @@ Result<Instant> Escort::Poll(const std::stop_token& stop) {
   sender_.NotePlant(inventory_, health.slot_held_bytes, health.slot_limit_bytes);
   sender_.troubles().Set("monitor", "");
   sender_.troubles().Set("slot", health.warning);
-  NoteSubscription(sender_, health.stopped_subscription);
   // Only WAL carries an inventory across, so a new one is followed by a heartbeat at once.
   if (!renewed_) return Now();
   return std::min(Task::NextPeriod(InventoryLease::kInterval), began + InventoryLease::kInterval);

@@ -52,6 +52,7 @@ class Escort {
   bool renewed_ = false;  // The lease is for that one.
   RunId run_ = 0;
   const std::shared_ptr<SlotGuard> guard_ = std::make_shared<SlotGuard>();
+  const std::shared_ptr<Subscriptions> subscriptions_ = std::make_shared<Subscriptions>();
   StandbySlots standby_slots_;  // For its own task.
   std::jthread in_line_;
   std::optional<Task> monitoring_;
