@@ -15,7 +15,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     preloaded_libraries, settings, restricted_settings, changed_settings, possible_extensions, zones,
     zone_digests, dictionary_digests, settings_trouble, settings_cure, settings_changed_after,
     settings_changed_by, tablespaces, unseen, zone_grids, rule_zones, abbreviations, collators,
-    sender_version, collation_digests, unusual_zones, extension_packages, all_packages, format_digests)
+    sender_version, collation_digests, unusual_zones, extension_packages, all_packages, format_digests,
+    unnamed_unseen, survey_unfinished)
 
 namespace {
 

@@ -92,9 +92,14 @@ struct Inventory {
   std::set<std::string> unusual_zones;  // Those that are not among UsualZones(). None from 0.5.0.
   // By the name of each set of abbreviations, how it differs from "Default", which is in full.
   std::map<std::string, std::string> abbreviations;
-  std::map<std::string, int64_t> tablespaces;  // OIDs by name, without pg_default and pg_global.
-  // What the plant's role could not look into: "shared_preload_libraries", or "database NAME".
+  // OIDs by name, of the first few besides pg_default and pg_global.
+  std::map<std::string, int64_t> tablespaces;
+  // What the plant's role could not look into: "shared_preload_libraries", or "database NAME" for the first
+  // few.
   std::set<std::string> unseen;
+  size_t unnamed_unseen = 0;  // How many more databases there are like those.
+  // Some of them only await their turn, as after the sender's start. So more digests of collations may come.
+  bool survey_unfinished = false;
 
   bool Preloads(const std::string& library) const;
   // The preloaded libraries that belong to an extension, whose data or WAL may need them, in the plant's

@@ -108,6 +108,11 @@ Result<> Advise(Connection& sql, const PrimaryConfig& config, Checkup& checkup) 
                      unseen),
          "admit the role in pg_hba.conf, and grant it CONNECT"});
   }
+  if (inventory.unnamed_unseen > 0) {
+    found.Add(Finding::kWarning, "primary",
+              {fmt::format("the role has not looked into {} more databases", inventory.unnamed_unseen),
+               "admit the role in pg_hba.conf, and grant it CONNECT"});
+  }
   return {};
 }
 

@@ -77,18 +77,22 @@ Result<CollationDigests::ByDefinition> CollationDigests::Take(Connection& plant)
   return digests;
 }
 
-Result<std::optional<std::string>> CollationDigests::FindUnlike(Connection& standby,
-                                                                const ByDefinition& plants) {
-  if (plants.empty()) return std::nullopt;
+Result<CollationDigests::Comparison> CollationDigests::Compare(Connection& standby,
+                                                               const ByDefinition& plants) {
+  for (const auto& [definition, digest] : plants) plants_[definition] = digest;
+  Comparison found;
   for (const Row& collation : TRY(List(standby))) {
-    const auto there = plants.find(collation.at(kDefinition));
-    if (there == plants.end()) continue;
+    const auto there = plants_.find(collation.at(kDefinition));
+    if (there == plants_.end()) {
+      found.uncompared = collation.at(kLocale);
+      continue;
+    }
     // A collation that cannot be used here fails readers' queries too.
     const std::string here = TRY(DigestOf(collation, standby));
     if (here.empty()) known_.erase(there->first);
-    if (!here.empty() && here != there->second) return std::optional(collation.at(kLocale));
+    if (!here.empty() && here != there->second) return Comparison{.unlike = collation.at(kLocale)};
   }
-  return std::nullopt;
+  return found;
 }
 
 }  // namespace pgdiode

@@ -19,8 +19,14 @@ class CollationDigests {
 
   // Of the collations that the session's database uses.
   Result<ByDefinition> Take(Connection& plant);
-  // The locale of one of those that the plant has another digest for.
-  Result<std::optional<std::string>> FindUnlike(Connection& standby, const ByDefinition& plants);
+
+  // Each is the locale of one of those.
+  struct Comparison {
+    std::optional<std::string> unlike;      // The plant has another digest for it.
+    std::optional<std::string> uncompared;  // The plant has never given one.
+  };
+  // Where `plants` lacks a digest, the last one that it had counts.
+  Result<Comparison> Compare(Connection& standby, const ByDefinition& plants);
 
  private:
   struct Known {
@@ -33,6 +39,7 @@ class CollationDigests {
   Result<std::string> DigestOf(const Row& collation, Connection& sql);
 
   std::map<std::string, Known> known_;
+  ByDefinition plants_;
 };
 
 }  // namespace pgdiode

@@ -147,6 +147,19 @@ TEST(PlantMonitor, InventoryHasTheServersSettingsButNotTheSendersOwn) {
               AllOf(Contains(Pair("TimeZone", "Asia/Tokyo")), Contains(Pair("IntervalStyle", "postgres"))));
 }
 
+TEST(PlantMonitor, InventoryNamesOnlyAFewOfTheDatabasesThatItHasNotSeen) {
+  const PostgresServer server;
+  for (int number = 0; number < 12; ++number) {
+    server.Sql(fmt::format("CREATE DATABASE closed_{}", number));
+    server.Sql(fmt::format("REVOKE CONNECT ON DATABASE closed_{} FROM PUBLIC", number));
+  }
+  PlantMonitor monitor = Watch(server);
+  Inventory inventory;
+  ASSERT_TRUE(Eventually([&] { return !(inventory = Poll(monitor).inventory).survey_unfinished; }));
+  EXPECT_EQ(inventory.unseen.size(), 10);
+  EXPECT_EQ(inventory.unnamed_unseen, 2);
+}
+
 TEST(PlantMonitor, InventoryCoversEveryDatabaseThatTheRoleMayEnter) {
   const PostgresServer server(
       {.settings = {{"max_connections", "77"}, {"shared_preload_libraries", "auto_explain"}}});

@@ -13,6 +13,7 @@ namespace {
 constexpr auto kRetryRefusedDatabase = 10min;
 // New databases beyond these wait for the next pass, so that the heartbeat is not held up for long.
 constexpr auto kTimeForNewDatabases = 1s;
+constexpr size_t kMostUnseenNamed = 10;  // An inventory must fit in a frame.
 // Together with a caller's second, these find an overwritten zone file within a minute. One that is
 // replaced, as by a package manager, changes its directory and is found at once.
 constexpr Duration kZoneFilesInterval = 20s;
@@ -90,8 +91,9 @@ Result<Inventory> ReadServerFacts(Connection& sql) {
       SELECT key, CASE value WHEN 'true' THEN '1' WHEN 'false' THEN '0' ELSE value END
       FROM pg_control_init() facts, jsonb_each_text(to_jsonb(facts))
       WHERE key <> 'bytes_per_wal_segment')"));
-  inventory.tablespaces = TRY(
-      ReadNumbers(sql, "SELECT spcname, oid FROM pg_tablespace WHERE spcname !~ '^pg_(default|global)$'"));
+  inventory.tablespaces = TRY(ReadNumbers(sql,
+                                          "SELECT spcname, oid FROM pg_tablespace WHERE spcname !~ "
+                                          "'^pg_(default|global)$' ORDER BY oid LIMIT 10"));
   return inventory;
 }
 
@@ -196,6 +198,11 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
 
   std::map<int64_t, Database> current;
   std::set<int64_t> unseen;
+  const auto note_unseen = [&](int64_t oid, const std::string& name) {
+    unseen.insert(oid);
+    if (unseen.size() <= kMostUnseenNamed) inventory.unseen.insert("database " + name);
+    inventory.unnamed_unseen += unseen.size() > kMostUnseenNamed;
+  };
   std::map<int64_t, Instant> enter_from;
   // A limit of -2 marks what is left of an interrupted DROP DATABASE.
   for (const Row& row : TRY(QueryInPieces(sql,
@@ -210,8 +217,7 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
       current[oid] = databases_[oid];
       current[oid].name = row[1];
     } else {
-      inventory.unseen.insert("database " + row[1]);
-      unseen.insert(oid);
+      note_unseen(oid, row[1]);
     }
   }
   databases_ = std::move(current);
@@ -234,7 +240,10 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
     if (!looked) {
       if (looked.error().code == kStopped) return Fail(looked.error());
       database.due = Now();
-      if (looked.error().code != kGaveWay) database.due += database.seen ? 1min : kRetryRefusedDatabase;
+      if (looked.error().code != kGaveWay) {
+        database.due += database.seen ? 1min : kRetryRefusedDatabase;
+        database.refused = true;
+      }
     }
     if (!is_new || Now() - began > kTimeForNewDatabases) break;
   }
@@ -253,8 +262,8 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
     }
     inventory.extensions.insert(database.extensions.begin(), database.extensions.end());
     if (database.seen) continue;
-    inventory.unseen.insert("database " + database.name);
-    unseen.insert(oid);
+    note_unseen(oid, database.name);
+    inventory.survey_unfinished |= !database.refused;
   }
   inventory.collators = TRY(ReadCollators(sql));
   // A database that we cannot look into may use any collation.

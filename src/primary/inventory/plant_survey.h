@@ -44,7 +44,8 @@ class PlantSurvey {
   struct Database {
     std::string name;
     bool seen = false;
-    Instant due;  // The epoch for a new one.
+    bool refused = false;  // A visit has failed since then.
+    Instant due;           // The epoch for a new one.
     Instant read_at;
     std::set<Inventory::Collation> collations;
     CollationDigests::ByDefinition collation_digests;

@@ -313,20 +313,30 @@ Result<> LoginProbe::InspectOne(Connection& session, const Orders& orders, Datab
   // Without the collators, nothing is known of a version that is not in use yet.
   if (orders.plant->collators.empty()) return {};
   const auto unmatched = FindUnmatchedCollation(session, *orders.plant, orders.libc_version);
-  const auto unlike = collation_digests_.FindUnlike(session, orders.plant->collation_digests);
-  if (unlike && *unlike && !(unmatched && *unmatched)) {
+  const auto compared = collation_digests_.Compare(session, orders.plant->collation_digests);
+  if (compared && compared->unlike && !(unmatched && *unmatched)) {
     return Fail(
         fmt::format(
             "its locale \"{}\" has another order or other cases on this machine than on the plant, so text "
             "indexes could give wrong rows",
-            **unlike),
+            *compared->unlike),
         fmt::format("copy the plant's files of that locale and restart the mirror, or {}",
                     kCureOfOtherOrder));
   }
   // The last verdict stands. A collation that this build cannot open fails readers' queries too.
   if (!unmatched)
     return database.inspection.failure ? Fail(Error{unmatched.error().message, "", kNoVerdict}) : Result<>();
-  if (!*unmatched) return unlike ? Result<>() : Fail(Error{unlike.error().message, "", kNoVerdict});
+  if (!*unmatched) {
+    if (!compared) return Fail(Error{compared.error().message, "", kNoVerdict});
+    // A missing digest is no verdict. One that never comes is of a database that the sender may not enter.
+    if (compared->uncompared && orders.plant->survey_unfinished && !database.locales_passed) {
+      return Fail(
+          fmt::format("its locale \"{}\" has yet to be compared with the plant's", *compared->uncompared),
+          "wait until the sender has looked into each of the plant's databases");
+    }
+    database.locales_passed = true;
+    return {};
+  }
   return Fail(
       fmt::format("this machine sorts its {} locale \"{}\" by version {}, and the plant does not, so text "
                   "indexes could give wrong rows",

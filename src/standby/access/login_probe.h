@@ -68,6 +68,7 @@ class LoginProbe {
     Check inspection;
     bool has_tables = true;  // Unless it was seen to have none.
     bool unreadable_columns = false;
+    bool locales_passed = false;          // An inspection has found nothing against them.
     std::optional<std::string> awaited;   // One of its extensions that is among Orders::awaited.
     std::map<std::string, Trial> trials;  // By role.
   };

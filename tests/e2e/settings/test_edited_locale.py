@@ -8,6 +8,7 @@ from kits.rights import postgres_from
 from kits.zone_files import LOCALES, own_directory
 from small_labs import bring_up
 from steps import ask
+from story import during
 
 from lab import wait_for
 from lab.plant import PATIENCE
@@ -62,6 +63,37 @@ def test_only_the_databases_that_use_it_are_refused(create_lab, monkeypatch, maj
     mirror.start()
     for name in DATABASES:
         wait_for(lambda: outcome(name) == "ch d", f"{name} to answer", PATIENCE)
+
+
+def test_a_database_stays_refused_while_the_sender_has_yet_to_look_into_it(create_lab, monkeypatch):
+    lab = create_lab(receivers=1)
+    h, mirror = lab.historian, lab.historian.mirrors[0]
+    h.primary.sql("CREATE DATABASE german TEMPLATE template0 LOCALE 'de_DE.UTF-8'")
+    h.primary.sql("GRANT CONNECT ON DATABASE german TO reader")
+    own = own_directory(mirror, LOCALES, monkeypatch)
+    for name in "C.utf8", "en_US.utf8", "de_DE.utf8":
+        shutil.copytree(LOCALES / name, own / name)
+    shutil.copy(LOCALES / "cs_CZ.utf8/LC_COLLATE", own / "de_DE.utf8")
+    lab.start()
+    lab.wait_until_ready()
+
+    def refused_for(words):
+        return mirror.answers() and words in mirror.value("SHOW pgdiode.refused")
+
+    wait_for(lambda: refused_for("has another order"), "the verdict", PATIENCE)
+    # The sender leaves a database alone while a command has it locked.
+    with h.primary.connect() as command:
+        command.execute("BEGIN; ALTER DATABASE german RENAME TO renamed")
+        h.sender.stop()
+        h.sender.start()
+        h.sync(PATIENCE)
+        for _ in during(6):
+            assert "rejects connection" in str(ask(mirror, "SELECT 1", dbname="german"))
+        mirror.stop()
+        mirror.start()
+        wait_for(lambda: refused_for("has yet to be compared"), "a refusal with no verdict", PATIENCE)
+        command.execute("ROLLBACK")
+    wait_for(lambda: refused_for("has another order"), "the verdict", PATIENCE)
 
 
 FORMATS = {
