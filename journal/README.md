@@ -74,6 +74,7 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [A quiet receiver and mirror](a-quiet-receiver-and-mirror.md)
 - [A link without locks, and a sender that sleeps](a-link-without-locks.md)
 - [A receiver borrows room](a-receiver-borrows-room.md)
+- [When a subscription is current](current-subscriptions.md)
 
 ## Lag
 
@@ -118,6 +119,7 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [Proving the content of pages](proving-content.md)
 - [Check before first use, or stay closed](checks-before-first-use.md)
 - [Whatever took bytes from a page in doubt](what-took-bytes-from-a-page-in-doubt.md)
+- [Files that forbid](bans.md)
 - [Comparing the pages of BRIN and SP-GiST indexes](comparing-brin-and-spgist.md)
 - [A record's blocks are found by id](blocks-by-id.md)
 - [One page map in a file](one-page-map.md)

@@ -41,14 +41,14 @@ constexpr const char* kSubscriptions = R"(
     SELECT s.oid, subname, subenabled, subdbid, datname, has_database_privilege(subdbid, 'CONNECT'),
         (extract(epoch FROM clock_timestamp() - pg_postmaster_start_time()) * 1e6)::int8,
         errors.apply_error_count + errors.sync_error_count, errors.sync_error_count,
-        EXISTS (SELECT FROM workers WHERE subid = s.oid AND relid IS NOT NULL), w.pid,
+        EXISTS (SELECT FROM workers c WHERE c.subid = s.oid AND c.relid IS NOT NULL), w.pid,
         EXISTS (SELECT FROM pg_lock_status() l WHERE l.pid = w.pid AND (locktype = 'virtualxid' OR NOT granted)),
         received_lsn, coalesce(latest_end_lsn, '0/0'), latest_end_time = last_msg_send_time,
         (extract(epoch FROM now - last_msg_receipt_time) * 1e6)::int8,
         (extract(epoch FROM last_msg_receipt_time - last_msg_send_time) * 1e6)::int8,
         (extract(epoch FROM now - coalesce(latest_end_time, 'epoch')) * 1e6)::int8
     FROM pg_subscription s JOIN pg_database d ON d.oid = subdbid CROSS JOIN {} errors
-    LEFT JOIN workers w ON subid = s.oid AND relid IS NULL AND received_lsn IS NOT NULL
+    LEFT JOIN workers w ON w.subid = s.oid AND relid IS NULL AND received_lsn IS NOT NULL
         AND (now - last_msg_receipt_time > nullif(current_setting('wal_receiver_timeout')::interval, '0')) IS NOT TRUE
     WHERE subenabled OR {})";
 
@@ -85,6 +85,7 @@ Result<std::optional<ApplyWorker>> WorkerIn(const Row& row) {
 
 Result<> Subscriptions::Look(Connection& sql, bool catalogs_changed, const std::string& conninfo,
                              const std::stop_token& stop) {
+  if (known_.empty() && TRY(sql.QueryValue("SELECT count(subname) FROM pg_subscription")) == "0") return {};
   const Rows rows = TRY(ListSubscriptions(sql));
   const Instant now = Now();
   std::erase_if(known_, [&](const auto& known) {

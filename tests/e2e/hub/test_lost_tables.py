@@ -165,7 +165,7 @@ def test_a_lost_column_is_remembered_although_the_list_of_tables_is_damaged(hub,
         (hub.data_dir / name).write_bytes((hub.data_dir / name).read_bytes()[:100])
         start(hub)
         hub.reload()
-        with pytest.raises(psycopg.Error, match="north.*mwh"):
+        with fails("HV021", 'historian "north" lacks.*public.daily'):
             hub.sql(_TOTAL)
 
 

@@ -91,7 +91,8 @@ def test_a_subscription_that_runs_and_brings_nothing_is_never_live(start_lab, cl
     historian = subscribe(lab, cleanup, "secret", "CREATE TABLE alarms AS SELECT 1 AS n")
     h.primary.sql(
         """CREATE TABLE alarms (n int);
-        CREATE FUNCTION fail() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(4); RAISE division_by_zero; END';
+        CREATE FUNCTION fail() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN PERFORM pg_sleep(4); RAISE division_by_zero; END';
         CREATE TRIGGER late BEFORE INSERT ON tags FOR EACH ROW EXECUTE FUNCTION fail();
         ALTER TABLE tags ENABLE ALWAYS TRIGGER late"""
     )

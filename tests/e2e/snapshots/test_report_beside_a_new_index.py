@@ -39,8 +39,16 @@ def test_a_report_outlasts_a_command_that_builds_an_index_on_the_way(new_lab, ch
         assert report.execute(f"SELECT count(*) FROM {source}").fetchone() == (100,)
 
 
+def keeping_catalog_rows(new_lab):
+    """Pruning those would end the report. A logical slot keeps them, and no rows of tables."""
+    settings = {"autovacuum": "off", "wal_level": "logical", "allow_in_place_tablespaces": "on"}
+    lab = new_lab(FOR_READERS, primary_settings=settings)
+    lab.historian.primary.sql("SELECT pg_create_logical_replication_slot('catalogs', 'pgoutput')")
+    return lab
+
+
 def test_what_a_new_index_lacks_stays_with_its_file(new_lab):
-    lab = new_lab(FOR_READERS, primary_settings={"autovacuum": "off", "allow_in_place_tablespaces": "on"})
+    lab = keeping_catalog_rows(new_lab)
     h = lab.historian
     h.primary.sql("CREATE TABLESPACE cold LOCATION ''")
     widen = "ALTER TABLE {0} ALTER tag TYPE varchar(40)"
@@ -68,7 +76,7 @@ def test_what_a_new_index_lacks_stays_with_its_file(new_lab):
 
 
 def test_a_stored_plan_trusts_no_unique_index_that_is_too_new_for_an_older_snapshot(new_lab):
-    lab = new_lab(FOR_READERS, primary_settings={"autovacuum": "off"})
+    lab = keeping_catalog_rows(new_lab)
     h = lab.historian
     tables = "by_cursor", "widened", "imported"
     join = "SELECT count(*) FROM alarms LEFT JOIN {} USING (tag)"
