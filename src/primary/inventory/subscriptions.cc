@@ -137,7 +137,7 @@ Result<> Subscriptions::NoteTables(Known& known, const Row& row, Connection& sql
   };
   const Result<> asked = Visit(conninfo, sql, TRY(ParseInteger(row.at(kDatabase))),
                                VisitBeside(sql, row.at(kDatabaseName)), ask, stop);
-  if (!asked && asked.error().code == kStopped) return asked;
+  if (!asked && asked.error().code == kStopped) return Fail(asked.error());
   // That a table is missing stands until it is seen to be there.
   if (!asked && known.has_all_tables == true) known.has_all_tables.reset();
   known.tables_due = !known.has_all_tables   ? Now() + kAfterRefusedVisit

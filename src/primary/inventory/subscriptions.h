@@ -44,8 +44,8 @@ class Subscriptions {
     Instant copy_failing_until;
   };
 
-  Result<> NoteTables(Known& known, const Row& row, Connection& sql, const std::string& conninfo,
-                      const std::stop_token& stop);
+  static Result<> NoteTables(Known& known, const Row& row, Connection& sql, const std::string& conninfo,
+                             const std::stop_token& stop);
 
   std::map<std::string, Known> known_;  // By OID.
   Instant server_started_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <ranges>
 #include <vector>
 
 #include "pgformat/native.h"
@@ -229,10 +228,10 @@ std::optional<Rebuild> RebuildFinder::Judge(const Deeds& deeds, const Transactio
   if (!plans && LocksOnlyCatalogs(deeds)) safe_from.position = 0;
   const bool shared =
       std::ranges::any_of(deeds.files, [](const auto& file) { return file.second.database == 0; });
-  const bool only_new_indexes = !plans && !rows_go && !deeds.partial &&
-                                std::ranges::all_of(rebuilt | std::views::keys, [&](uint32_t number) {
-                                  return invalid.ChangesIndex(number) && deeds.locks.contains(number);
-                                });
+  const bool only_new_indexes =
+      !plans && !rows_go && !deeds.partial && std::ranges::all_of(rebuilt, [&](const auto& file) {
+        return invalid.ChangesIndex(file.first) && deeds.locks.contains(file.first);
+      });
   return Rebuild{
       .after = after.position,
       .end = at.position,
