@@ -96,9 +96,10 @@ void CheckRoleForHub(Port& port) {
 void ReportStateAtLogin(XactEvent event, void* /*argument*/) {
   static bool reported = false;
   if (event != XACT_EVENT_PRE_COMMIT || std::exchange(reported, true)) return;
-  for (const char* name : {"pgdiode.state", "pgdiode.reason"})
+  for (const char* name : {"pgdiode.state", "pgdiode.reason", "pgdiode.runs"})
     ReportParameter(name, GetConfigOptionByName(name, nullptr, false));
   ReportParameter(kReplayedParameter, psprintf(UINT64_FORMAT, GetXLogReplayRecPtr(nullptr)));
+  ReportParameter(kLastCommitParameter, psprintf(INT64_FORMAT, GetLatestXTime()));
   ReportParameter(kTicketParameter, TicketOfServer());
   if (kept::IsHistoryOn() && kept::Tables::Find().empty()) ReportParameter(kLacksHistoryParameter, "on");
 }

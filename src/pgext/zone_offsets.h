@@ -15,15 +15,15 @@ constexpr pg_time_t kYear1800 = -5'364'662'400;
 constexpr pg_time_t kYear2100 = 4'102'444'800;
 
 // The stretch from some instant in which a zone's offset stays the same.
-struct ZonePeriod {
+struct OffsetPeriod {
   int64 offset_s = 0;
   std::optional<pg_time_t> end;
 };
 
-inline ZonePeriod ZonePeriodFrom(pg_time_t start, const pg_tz* zone) {
+inline OffsetPeriod OffsetPeriodFrom(pg_time_t start, const pg_tz* zone) {
   // At the very instant of the last change that it has stored, PostgreSQL overlooks that the rules go on.
   const pg_time_t within = start + 1;
-  ZonePeriod period;
+  OffsetPeriod period;
   int64 next_offset_s = 0;
   int is_summer = 0;
   pg_time_t end = 0;
@@ -40,7 +40,7 @@ inline const char* ZoneOffsets(const pg_tz* zone) {
   StringInfo text = makeStringInfo();
   std::optional<int64> last_s;
   for (std::optional<pg_time_t> start = kYear1800; start && *start < kYear2100;) {
-    const ZonePeriod period = ZonePeriodFrom(*start, zone);
+    const OffsetPeriod period = OffsetPeriodFrom(*start, zone);
     if (period.offset_s != last_s)
       appendStringInfo(text, "%s" INT64_FORMAT "," INT64_FORMAT, last_s ? "," : "", *start, period.offset_s);
     last_s = period.offset_s;

@@ -74,7 +74,7 @@ bool SendDescribe(PGconn* connection, const char* sql) {
 
 }  // namespace
 
-void Attempt::Start(const Question& question, const MirrorAddress& mirror, uint64 stale_from,
+void Attempt::Start(const Question& question, const MirrorAddress& mirror, const Freshness* stale_from,
                     RowStore& store) {
   question_ = &question;
   mirror_ = &mirror;
@@ -416,14 +416,18 @@ void Attempt::TakeState(const PGresult* result) {
 
   const bool live = strcmp(answer_.state, "live") == 0;
   answer_.outcome = live ? Outcome::kAnswered : Outcome::kAnsweredStale;
-  if (!live && answer_.position < stale_from_) return Fail(Outcome::kNotLive, answer_.reason);
+  if (const Freshness own{answer_.position, DatumGetInt64(answer_.data_from.value), history};
+      !live && (stale_from_ == kOnlyLive || own.IsBefore(*stale_from_))) {
+    answer_.freshness = New<Freshness>(own);
+    return Fail(Outcome::kNotLive, answer_.reason);
+  }
 
   const Seen& seen = question_->historian->seen;
   // A later commit at an earlier position shows that the plant has been restored. The hub's tables follow it
   // there.
   const bool is_later = !answer_.data_from.isnull &&
                         DatumGetInt64(answer_.data_from.value) > seen.data_from + kCommitDisorderUs;
-  if (question_->IsSurvey() && is_later) return;
+  if (question_->is_survey && is_later) return;
   const bool same_mirror = strcmp(seen.mirror.data(), answer_.mirror) == 0;
   const bool must_pass = seen.replaying && !same_mirror;
   // A server replays one history for as long as it runs, through more runs of the sender than it can show.
@@ -431,7 +435,7 @@ void Attempt::TakeState(const PGresult* result) {
   if (answer_.position < seen.position + (must_pass ? 1 : 0)) {
     Fail(Outcome::kBehind, psprintf("it is at %s, and this session has seen %s%s", LsnText(answer_.position),
                                     must_pass ? "the record after " : "", LsnText(seen.position)));
-  } else if (!question_->IsSurvey() && !same_server && seen.history.known() &&
+  } else if (!question_->is_survey && !same_server && seen.history.known() &&
              !history.Continues(seen.history, seen.position)) {
     answer_.other_history = true;
     Fail(Outcome::kBehind, "its history is not known to continue the one that this session has seen");
@@ -554,7 +558,9 @@ void Attempt::TakeError(const PGresult* result) {
 
 void Attempt::Complete() {
   Historian* const historian = question_->historian;
-  if (Includes(Step::kPosition)) {
+  // A reader who has only learnt that a mirror is not live has seen none of its rows.
+  const bool is_only_state = question_->reads_catalog && !question_->is_survey;
+  if (Includes(Step::kPosition) && !(is_only_state && answer_.outcome == Outcome::kAnsweredStale)) {
     // A mirror that is not live may never get another record, so its siblings need not be beyond it.
     historian->seen = {answer_.position, replaying_ && answer_.outcome == Outcome::kAnswered, last_commit_};
     historian->seen.history = history_;

@@ -17,10 +17,12 @@ using Sockets = std::span<pollfd, 2>;
 
 class Attempt {
  public:
-  static constexpr uint64 kOnlyLive = PG_UINT64_MAX;
+  static constexpr const Freshness* kOnlyLive = nullptr;
+  static constexpr Freshness kAnyStale{};
 
-  // A mirror that is not live is accepted if its position is at least `stale_from`.
-  void Start(const Question& question, const MirrorAddress& mirror, uint64 stale_from, RowStore& store);
+  // A mirror that is not live is accepted unless it is before `stale_from`.
+  void Start(const Question& question, const MirrorAddress& mirror, const Freshness* stale_from,
+             RowStore& store);
   void Want(Sockets sockets) const;
   void Advance(Sockets sockets, int64 polled_at_ms);
   // Closes the connection if the attempt is running.
@@ -107,7 +109,7 @@ class Attempt {
   uint64 members_ = 0;
   RecentDigests failed_members_;
   const char* changes_ = "";  // The mirror's pgdiode.changes, before the question's snapshot.
-  uint64 stale_from_ = kOnlyLive;
+  const Freshness* stale_from_ = kOnlyLive;
   Step step_ = Step::kEnded;
   int16 events_ = 0;
   int batch_ = 0;

@@ -31,6 +31,11 @@ class Inquiry {
     allow_stale_ = allow_stale;
     store_ = &store;
     const Historian& historian = *question.historian;
+    if (!historian.is_listed) {
+      return End({.historian = &historian,
+                  .outcome = Outcome::kInterrupted,
+                  .reason = "it has been taken off the hub during this statement"});
+    }
     if (historian.login.role == nullptr) {
       return End({.historian = &historian,
                   .outcome = Outcome::kRefused,
@@ -127,7 +132,7 @@ class Inquiry {
     }
   }
 
-  void Ask(const Question& question, uint64 stale_from) {
+  void Ask(const Question& question, const Freshness* stale_from) {
     attempt_.Start(question, *asked_->mirror, stale_from, *store_);
     batch_ = store_->newest_batch();
   }
@@ -179,7 +184,7 @@ class Inquiry {
   void StartLaterScan() {
     const Question* const repeated = question_->reading->scans.Unconfirmed();
     if (repeated != nullptr && repeated->begins_anew) question_->reading->EndTransaction();
-    Ask(repeated != nullptr ? *repeated : *question_, /*stale_from=*/0);
+    Ask(repeated != nullptr ? *repeated : *question_, &Attempt::kAnyStale);
   }
 
   // Whether the same mirror should be asked again.
@@ -202,7 +207,7 @@ class Inquiry {
         ++worth_asking;
         if (next == nullptr || each.Rank() < next->Rank()) next = &each;
       } else if (each.failure.outcome == Outcome::kNotLive) {
-        if (freshest_stale == nullptr || each.failure.position > freshest_stale->failure.position)
+        if (freshest_stale == nullptr || freshest_stale->failure.freshness->IsBefore(*each.failure.freshness))
           freshest_stale = &each;
       }
       if (each.failure.outcome < most_telling->failure.outcome) most_telling = &each;
@@ -215,12 +220,12 @@ class Inquiry {
       return StartLaterScan();
     }
 
-    uint64 stale_from = Attempt::kOnlyLive;
+    const Freshness* stale_from = Attempt::kOnlyLive;
     if (allow_stale_ && worth_asking == 1)
-      stale_from = freshest_stale == nullptr ? 0 : freshest_stale->failure.position;
+      stale_from = freshest_stale == nullptr ? &Attempt::kAnyStale : freshest_stale->failure.freshness;
     if (allow_stale_ && worth_asking == 0) {
       next = freshest_stale;
-      stale_from = 0;
+      stale_from = &Attempt::kAnyStale;
     }
     if (next == nullptr) return End(most_telling->failure);
     asked_ = next;

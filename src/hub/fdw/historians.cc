@@ -75,6 +75,7 @@ void ReadConfiguration(Oid person) {
   for (Historian* historian : Each<Historian>(every_historian)) {
     historian->mirrors = historian->audit_mirrors = NIL;
     historian->login = {};
+    historian->is_listed = false;
   }
   configured_historians = NIL;
   MemoryContextReset(configuration_memory);
@@ -90,6 +91,7 @@ void ReadConfiguration(Oid person) {
     const ForeignServer* const server = GetForeignServer(row->oid);
     Historian* const historian = HistorianNamed(server->servername);
     configured_historians = lappend(configured_historians, historian);
+    historian->is_listed = true;
     historian->mirrors = MirrorsOption(server->options, "mirrors");
     historian->audit_mirrors = MirrorsOption(server->options, "audit_mirrors");
     const Mapping* const best = BestMapping(mappings, server->serverid, person, default_mapping);

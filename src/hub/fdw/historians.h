@@ -30,7 +30,8 @@ struct Historian {
   const char* name = nullptr;
   Datum name_as_text = 0;
 
-  // These three are valid until the next call of Historians().
+  // These four are valid until the next call of Historians().
+  bool is_listed = false;
   List* mirrors = NIL;  // Of MirrorAddress.
   List* audit_mirrors = NIL;
   Login login;

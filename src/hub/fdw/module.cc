@@ -78,8 +78,11 @@ List* AskByName(const char* sql, NullableDatum names, RowStore& rows, const Mirr
   size_t count = 0;
   for (Historian* historian : historians) {
     if (names.isnull || IsOneOf(historian->name, wanted))
-      questions[count++] = {
-          .historian = historian, .settings = settings, .reads_catalog = true, .rows_sql = sql};
+      questions[count++] = {.historian = historian,
+                            .settings = settings,
+                            .reads_catalog = true,
+                            .is_survey = sql != nullptr && superuser(),
+                            .rows_sql = sql};
   }
   return AskAll(questions.first(count), kAnyAnswer, rows);
 }

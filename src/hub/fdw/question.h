@@ -2,6 +2,7 @@
 #pragma once
 
 #include "hub/fdw/enums.h"
+#include "hub/fdw/freshness.h"
 #include "hub/fdw/historians.h"
 #include "hub/fdw/scan_log.h"
 #include "hub/fdw/session_settings.h"
@@ -41,8 +42,6 @@ struct Reading {
 struct Question {
   // The historian's answer to an earlier scan of the same statement, or null.
   const Answer* EarlierAnswer() const { return reading == nullptr || begins_anew ? nullptr : reading->first; }
-  // Whether it is the hub's own, by which it follows the plants' tables.
-  bool IsSurvey() const { return reads_catalog && rows_sql != nullptr; }
 
   Historian* historian = nullptr;
   const char* table = "";  // For messages.
@@ -64,6 +63,7 @@ struct Question {
   List* columns = NIL;
   const List* encodings = NIL;  // With `columns_sql`, the plant's must be one of these.
   bool reads_catalog = false;   // The search path is then pg_catalog, and not the plant's.
+  bool is_survey = false;       // It is the hub's own, by which it follows the plants' tables.
   const char* rows_sql = nullptr;
   // Finds the members of the statement's families. Until FleetTable::WithMembers() has been given those,
   // `rows_sql` has empty slots for `uses`, a list of TableUse, and the question has no checks of its tables.
@@ -130,6 +130,7 @@ struct Answer {
   const char* state = nullptr;  // The mirror's pgdiode.state, if it got as far as saying that.
   NullableDatum data_from{0, true};
   uint64 position = 0;
+  const Freshness* freshness = nullptr;  // With kNotLive. It lasts as long as the inquiry.
   int64 rows = 0;
   uint64 digest = 0;  // Of the rows, if the question keeps its snapshot.
   int attempts = 0;

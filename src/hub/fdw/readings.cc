@@ -1,5 +1,6 @@
 #include "hub/fdw/readings.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "hub/fdw/fleet_table.h"
@@ -30,6 +31,7 @@ struct OpenQuery {
   Snapshot snapshot;
   ResourceOwner owner;  // It holds the snapshot, and is released if the query fails.
   int commands;         // How many were running when it began.
+  uint64 number;
   bool finished = false;
   bool running = false;          // Within ExecutorRun().
   uint64 wanted = 0;             // By that run. 0 stands for all.
@@ -85,11 +87,13 @@ void ForgetQueriesIf(const Test& test) {
 }
 
 void NoteOpen(const QueryDesc* query, Snapshot snapshot) {
+  static uint64 opened = 0;
   MemoryContext caller = MemoryContextSwitchTo(TopMemoryContext);
   open_queries = New<OpenQuery>(OpenQuery{.query = query,
                                           .snapshot = snapshot,
                                           .owner = query == nullptr ? nullptr : CurrentResourceOwner,
                                           .commands = commands,
+                                          .number = ++opened,
                                           .readings = ReadingsWith(snapshot),
                                           .next = open_queries});
   MemoryContextSwitchTo(caller);
@@ -221,6 +225,14 @@ bool AnyOpenQueryScans() {
   return false;
 }
 
+uint64 NumberOfClientsQuery() {
+  const OpenQuery* oldest = open_queries;
+  for (const OpenQuery* each = open_queries; each != nullptr; each = each->next) {
+    if (each->running) oldest = each;
+  }
+  return oldest == nullptr ? 0 : oldest->number;
+}
+
 const QueryDesc* QueryThatTakesAllOf(const ScanState& scan) {
   for (const OpenQuery* each = open_queries; each != nullptr; each = each->next) {
     if (each->running && each->wanted == 0 && each->query->planstate == &scan.ps) return each->query;
@@ -253,6 +265,13 @@ Readings& Readings::Of(const EState& executor) {
     if (each->snapshot == executor.es_snapshot) each->readings = readings;
   }
   return *readings;
+}
+
+std::span<Historian*> Readings::Fleet() const {
+  Historians();  // A changed mapping counts at once.
+  const auto copy = NewArray<Historian*>(fleet_.size());
+  std::ranges::copy(fleet_, copy.begin());
+  return copy;
 }
 
 // Whether the statement is one plain query, whose only scan runs once. A plan's invalItems list the functions

@@ -29,6 +29,9 @@ bool WasSimpleExpression(const Query& query);
 // Whether a query that has begun and has yet to finish reads a plant's table.
 bool AnyOpenQueryScans();
 
+// A number for the client's query that is starting or running, which stays the same from batch to batch.
+uint64 NumberOfClientsQuery();
+
 // The query whose whole plan is that scan, if it is running to its end. Otherwise null.
 const QueryDesc* QueryThatTakesAllOf(const ScanState& scan);
 
@@ -38,7 +41,10 @@ class Readings {
   // Those of the statement that `executor` is part of.
   static Readings& Of(const EState& executor);
 
-  explicit Readings(MemoryContext memory) : memory_(memory) {}
+  explicit Readings(MemoryContext memory) : memory_(memory), fleet_(Historians()) {}
+
+  // As Historians(), but those that the hub had when the statement began.
+  std::span<Historian*> Fleet() const;
 
   // `tables` has the OIDs of those that it reads.
   void CountScan(const List* tables, const Plan& scan);
@@ -63,6 +69,7 @@ class Readings {
   bool IsLastFetch(const ScanState& scan) const;
 
   MemoryContext memory_;
+  std::span<Historian*> fleet_;
   List* tables_ = NIL;  // The OIDs of those that its scans read.
   List* readings_ = NIL;
   int64 scans_ = 0;

@@ -69,10 +69,13 @@ constexpr const char* kChangesOfAllSql = R"(
 
 // The snapshot shows these rows, so whatever has deleted one and committed is later than the snapshot.
 constexpr const char* kCommittedSql = R"(
-  PREPARE redefined AS SELECT array_to_string(name, '.')
+  PREPARE redefined AS SELECT array_to_string(name, '.') COLLATE "C"
   FROM pg_snapshot_xmin(pg_current_snapshot()) oldest, (%s) changes (name, deleter),
        int8mi(age(oldest::xid), age(deleter)) later
-  WHERE CASE WHEN later >= 0 THEN txid_status(oldest::text::int8 + later) = 'committed' ELSE deleter IS NULL END)";
+  WHERE CASE WHEN later >= 0 THEN txid_status(oldest::text::int8 + later) = 'committed' ELSE deleter IS NULL END
+  UNION ALL
+  -- A session takes new settings between two messages, even within a transaction.
+  SELECT 'its settings' WHERE pg_conf_load_time() BETWEEN now() AND clock_timestamp())";
 
 }  // namespace
 

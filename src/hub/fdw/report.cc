@@ -123,9 +123,12 @@ void Record(const Answer& answer) {
 
 }  // namespace
 
-void BeginReport() {
+void BeginReport(uint64 query) {
+  static uint64 reported_query = 0;
   if (report_memory == nullptr) report_memory = NewMemoryContext(TopMemoryContext, "pgdiode last query");
-  if (reported_statement == GetCurrentStatementStartTimestamp()) return;
+  if (std::exchange(reported_query, query) == query ||
+      reported_statement == GetCurrentStatementStartTimestamp())
+    return;
   reported_statement = GetCurrentStatementStartTimestamp();
   last_answers = NIL;
   has_lost_moment = false;

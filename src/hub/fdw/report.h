@@ -5,8 +5,9 @@
 
 namespace pgdiode::hub {
 
-// Forgets the answers to earlier statements. Call it when a scan is set up.
-void BeginReport();
+// Forgets the answers to earlier statements. Call it when a scan is set up, with the number of
+// the client's query, since a function may set one up in a later batch.
+void BeginReport(uint64 query);
 
 // Adds a list of Answer to the statement's report. Raises an error for one that `tolerance` does not allow,
 // and warns once in a statement of each historian that is stale, is left out or lacks something.

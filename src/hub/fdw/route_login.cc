@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "hub/fdw/freshness.h"
 #include "hub/fdw/liveness.h"
 #include "hub/fdw/mirror_replies.h"
 #include "pgext/reader_log.h"
@@ -29,7 +30,11 @@ struct Entry {
     const char* const value = PQparameterStatus(session, name);
     return value != nullptr ? value : "";
   }
-  uint64 Replayed() const { return strtou64(Parameter(kReplayedParameter), nullptr, 10); }
+  Freshness Reached() const {
+    return {strtou64(Parameter(kReplayedParameter), nullptr, 10),
+            strtoll(Parameter(kLastCommitParameter), nullptr, 10),
+            ServedHistory::Parse(Parameter("pgdiode.runs"))};
+  }
 
   void Close() {
     if (session == nullptr) return;
@@ -218,7 +223,7 @@ PGconn* LogInForRoute(const Route& route) {
       continue;
     }
     const bool will_do = route.audit || route.strict || IsOneOf(entry.Parameter("pgdiode.state"), {"live"});
-    if (will_do || freshest.session == nullptr || entry.Replayed() > freshest.Replayed())
+    if (will_do || freshest.session == nullptr || freshest.Reached().IsBefore(entry.Reached()))
       std::swap(entry, freshest);
     entry.Close();
     if (will_do) return freshest.session;

@@ -93,7 +93,7 @@ class FleetScan {
     if ((flags & EXEC_FLAG_EXPLAIN_ONLY) != 0) return;
     RequireOneMoment();
     Readings::Of(*node_->ps.state).CountScan(table_oids_, *node_->ps.plan);
-    BeginReport();
+    BeginReport(NumberOfClientsQuery());
   }
 
   TupleTableSlot* Next() {
@@ -239,7 +239,7 @@ class FleetScan {
 
   // Conditions, parameters and keys may run other scans, so all are evaluated before any mirror is asked.
   std::span<Question> WriteQuestions() {
-    std::span<Historian*> historians = Historians();
+    std::span<Historian*> historians = Readings::Of(*node_->ps.state).Fleet();
     size_t chosen = 0;
     for (Historian* historian : historians) {
       if (IsChosen(*historian)) historians[chosen++] = historian;

@@ -58,7 +58,7 @@ void ZoneRules::SetParameters(const char* zone_name, ZoneYears years, const Para
   const pg_time_t first = all ? kEarliest : kYear1800;
   const pg_time_t limit = all ? kYear10001 : kYear2100;
   // Most zones had only one offset until after 1800. One that is given as a POSIX rule has no beginning.
-  const ZonePeriod oldest = ZonePeriodFrom(kEarliest - 366 * pg_time_t{SECS_PER_DAY}, zone);
+  const OffsetPeriod oldest = OffsetPeriodFrom(kEarliest - 366 * pg_time_t{SECS_PER_DAY}, zone);
   append(DT_NOBEGIN, oldest.offset_s);
   auto disputes = strcmp(zone_name, kSessionZone) == 0 ? DisputedSpans() : std::span<const DisputedSpan>();
   if ((oldest.end && *oldest.end < first) || (!disputes.empty() && disputes[0].from < first))
@@ -72,7 +72,7 @@ void ZoneRules::SetParameters(const char* zone_name, ZoneYears years, const Para
       if (*start >= limit) start.reset();
       continue;
     }
-    const ZonePeriod period = ZonePeriodFrom(*start, zone);
+    const OffsetPeriod period = OffsetPeriodFrom(*start, zone);
     append(time_t_to_timestamptz(*start), period.offset_s);
     start = disputes.empty() ? period.end : std::min(period.end.value_or(limit), disputes[0].from);
   }

@@ -29,8 +29,10 @@ inline constexpr const char* kRoutedSession = "route";
 inline constexpr const char* kStrictRoute = ",strict";
 inline constexpr const char* kPastRoute = ",past";
 inline constexpr const char* kLoggedRoute = ",logged";
-// At a route's login, the mirror reports this as a parameter, with pgdiode.state and pgdiode.reason.
-inline constexpr const char* kReplayedParameter = "pgdiode.replayed";  // The WAL position, in decimal.
+// At a route's login, the mirror reports these as parameters, with pgdiode.state, pgdiode.reason and
+// pgdiode.runs.
+inline constexpr const char* kReplayedParameter = "pgdiode.replayed";       // The WAL position, in decimal.
+inline constexpr const char* kLastCommitParameter = "pgdiode.last_commit";  // Its TimestampTz, or 0.
 // It reports this one only if the login has pgdiode.history on, and it keeps none.
 inline constexpr const char* kLacksHistoryParameter = "pgdiode.lacks_history";
 

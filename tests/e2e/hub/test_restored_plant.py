@@ -1,5 +1,7 @@
 """A plant is restored to an earlier time, and its mirror is reseeded."""
 
+import time
+
 import psycopg
 import pytest
 from hub_tools import HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows, wait_until_live
@@ -106,3 +108,44 @@ def test_a_mirror_that_shows_no_history_is_not_trusted(site):
     )
     with fails("HV00N", "0.5.0 or older, upgrade it"):
         hub.sql(_COUNT)
+
+
+def test_a_look_at_the_coverage_does_not_hide_a_restore(site):
+    lab, hub, restore = site
+    with hub.session() as session:
+        assert rows(session, _COUNT) == [(200,)]
+        restore()
+        wait_for(lambda: hub.value("SELECT state FROM pgdiode.historians") == "live", "the hub to see it")
+        time.sleep(1.5)  # For a commit that is surely later than the session's last.
+        change(lab, "UPDATE readings SET id = id WHERE id = 1")
+        with pytest.raises(psycopg.OperationalError):
+            session.execute("TABLE pgdiode.history_coverage")
+            session.execute(_COUNT)
+
+
+def test_a_mirror_at_the_fork_is_not_taken_for_the_freshest(create_plant):
+    """It has got further in the abandoned history than its sibling has in the new one."""
+    lab = create_plant(mirrors=2)
+    primary, (reseeded, halted) = lab.historian.primary, lab.historian.mirrors
+    primary.sql("CREATE TABLE breaker AS SELECT 'in the backup' AS state")
+    with hub_over({"north": lab}, HUB_SERVERS[-1], allow_stale=True) as hub:
+        primary.stop()
+        backup = Snapshot(primary)
+        plant.start(primary)
+        write_segments(lab, 8)
+        change(lab, "UPDATE breaker SET state = 'abandoned'")
+        primary.stop()
+        backup.restore()
+        plant.start(primary)
+        for mirror in reseeded, halted:
+            wait_for(lambda: mirror.status().get("cause") == "fork", "the mirror to halt at the fork", 120)
+        reseeded.run("reseed")
+        wait_for(lambda: reseeded.status().get("state") == "live", "the reseed", 180)
+        primary.sql("UPDATE breaker SET state = 'restored'")
+        wait_for(lambda: reseeded.value("TABLE breaker") == "restored", "the new row")
+        lab.historian.proxy.cut()
+        wait_for(lambda: reseeded.value("SHOW pgdiode.state") != "live", "a stale mirror")
+
+        assert hub.value("SELECT state FROM breaker") == "restored"
+        with hub.connect(dbname="north") as route:
+            assert rows(route, "TABLE breaker") == [("restored",)]
