@@ -119,14 +119,19 @@ def create_lab(request, tmp_path, templates, memory):
 
 @pytest.fixture
 def start_lab(create_lab):
-    """As `create_lab`, but returns once every mirror answers. `prepare(historian)` runs before the sender."""
+    """As `create_lab`, but returns once every mirror answers and, with `settle`, no node owes any work.
 
-    def start(prepare=lambda historian: None, **options):
+    `prepare(historian)` runs before the sender.
+    """
+
+    def start(prepare=lambda historian: None, settle=True, **options):
         lab = create_lab(**options)
         for historian in lab.historians:
             prepare(historian)
         lab.start()
         lab.wait_until_ready()
+        if settle:
+            lab.settle()
         return lab
 
     return start

@@ -33,8 +33,8 @@ FOR_SHORTAGES = Kind(link_mbit=100)
 FOR_REPLAY = Kind(spool_mb=512, max_wal_size="1GB")
 
 
-def bring_up(lab):
-    """Returns once every mirror is live, and any spare is ready."""
+def bring_up(lab, settle=True):
+    """Returns once every mirror is live, any spare is ready and, with `settle`, no node owes any work."""
     lab.start()
     lab.wait_until_ready()
     for historian in lab.historians:
@@ -43,3 +43,5 @@ def bring_up(lab):
         wait_for(lambda: all(map(serving, historian.mirrors)), "the mirrors to be live", 120)
         if lab.options.senders == 2:
             historian.wait_for_spare()
+    if settle:
+        lab.settle()
