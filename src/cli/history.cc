@@ -1,6 +1,7 @@
 #include "cli/history.h"
 
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
@@ -34,6 +35,7 @@ struct Options {
   bool all = false;
   bool keep = false;
   bool now = false;
+  bool start = false;
 };
 
 // A date, or a time, is in UTC unless it names a zone. The names of files will do too.
@@ -77,12 +79,16 @@ std::string Describe(const Slice& slice) {
                                  slice.closed ? "closed" : "draft", slice.VisibleRows());
   if (!slice.dispute.empty()) text += ". DISPUTED: " + slice.dispute;
   if (const uint64_t late = slice.Rows(Role::kLate))
-    text += fmt::format(". LATE: {} more came after its closing", late);
+    text += fmt::format(". LATE: {} more came after the plant had dropped it", late);
   return text;
 }
 
 std::string SeenAt(const history::Rewrite& rewrite) {
   return NameOfTime(rewrite.seen - rewrite.seen % 1'000'000);
+}
+
+Micros RefusedUntil(const history::Start& start) {
+  return std::max(start.lacks_until, start.unvouched_until);
 }
 
 Result<> ListHistory(const Options& options) {
@@ -99,6 +105,11 @@ Result<> ListHistory(const Options& options) {
                  NameOfTime(step->drafted_until));
     if (list.expired_until() > 0) fmt::print(", expired until {}", NameOfTime(list.expired_until()));
     fmt::print("\n");
+    if (const auto& start = list.start(); start && RefusedUntil(*start) > list.expired_until()) {
+      fmt::print("  It refuses the times before {}, of which a sibling {} more\n",
+                 NameOfTime(RefusedUntil(*start)),
+                 start->lacks_until < start->unvouched_until ? "may have" : "has or had");
+    }
     for (const auto& [from, slice] : list.slices()) {
       awaited |= slice.AwaitsOperator();
       if (options.all || slice.AwaitsOperator()) fmt::print("{}\n", Describe(slice));
@@ -265,7 +276,15 @@ Result<std::string> SettleColumn(const Options& options, history::Shelf& shelf) 
       options.keep ? "kept its older values" : "converted its older values by " + options.expression);
 }
 
+Result<std::string> SettleStart(history::Shelf& shelf) {
+  constexpr history::Start kDeclared{.settled = true};
+  if (!shelf.list().step() || shelf.list().start().value_or(kDeclared) == kDeclared) return "";
+  TRY(shelf.Put(kDeclared));
+  return "had its start settled by an operator, so it answers with the days that it has";
+}
+
 Result<> SettleHistory(const Options& options) {
+  if (options.start) return Change(options, SettleStart);
   if (!options.column.empty()) {
     constexpr size_t kLongest = sizeof HistoryIndex::Rewrite().expression - 1;
     if (!options.keep && (options.expression.empty() || options.expression.size() > kLongest))
@@ -320,6 +339,7 @@ Result<history::Config> LoadHistory(const Path& config_file) {
 }
 
 Result<std::shared_ptr<File>> AwaitHistoryLock(const history::Config& config, const std::stop_token& stop) {
+  umask(0077);
   for (const Instant began = Now(); !stop.stop_requested(); Sleep(20ms, stop)) {
     if (auto lock = TRY(history::LockToWrite(config.directory))) return lock;
     if (static bool told = false; Now() - began > 2s && !std::exchange(told, true))
@@ -359,13 +379,14 @@ Action DeclareHistory(CLI::App& app) {
   compare->add_option("other", options->other, "The other history. Only its lists are needed")
       ->type_name("DIR")
       ->required();
-  CLI::App* settle =
-      add("settle", "Decide on the vanished or late rows of some days, or on a rewritten column", true);
+  CLI::App* settle = add(
+      "settle", "Decide on days with vanished or late rows, on a rewritten column, or on the start", true);
   CLI::Option_group* subject = settle->add_option_group("Subject");
   CLI::Option* day = subject->add_option("--day", options->from, "The day, in UTC")->type_name("DATE");
   CLI::Option* column = subject->add_option("--column", options->column, "The column, as `list` names it")
                             ->type_name("NAME")
                             ->needs(settle->get_option("--table"));
+  subject->add_flag("--start", options->start, "The times before its first day, whatever its siblings have");
   subject->require_option(1);
   settle->add_option("--to", options->until, "The last day, if there are several")
       ->type_name("DATE")
@@ -374,8 +395,9 @@ Action DeclareHistory(CLI::App& app) {
       ->type_name("NUMBER")
       ->needs(column);
   CLI::Option_group* decision = settle->add_option_group("Decision");
-  decision->add_flag("--keep", options->keep,
-                     "Those rows belong to history, or that column's older values are right");
+  decision->add_flag(
+      "--keep", options->keep,
+      "Those rows belong to history, that column's older values are right, or the start stands");
   decision->add_flag("--leave-out")
       ->description("Those rows do not. Their files stay among the records")
       ->needs(day);
@@ -390,8 +412,7 @@ Action DeclareHistory(CLI::App& app) {
       ->type_name("DATE")
       ->required();
   add("pack", "Pack the days that are due, as the mirror does by itself", true)
-      ->add_flag("--now", options->now,
-                 "Also look for vanished and late rows in all days, without waiting for their turn");
+      ->add_flag("--now", options->now, "Also take in the changes since the last midnight");
   return [=] {
     if (*list) return ListHistory(*options);
     if (*verify) return VerifyHistory(*options);

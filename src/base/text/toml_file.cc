@@ -116,7 +116,15 @@ TomlFile::TomlFile(std::unique_ptr<State> state) : state_(std::move(state)) {}
 TomlFile::TomlFile(TomlFile&&) noexcept = default;
 TomlFile::~TomlFile() = default;
 
+static std::map<Path, std::string>& Substitutes() {
+  static std::map<Path, std::string> texts;
+  return texts;
+}
+
+void TomlFile::Substitute(const Path& path, std::string text) { Substitutes()[path] = std::move(text); }
+
 Result<TomlFile> TomlFile::Load(const Path& path, bool secret) {
+  if (Substitutes().contains(path)) return Parse(Substitutes().at(path), path, secret);
   return Parse(TRY(RealDisk().ReadFile(path, kMaxBytes)), path, secret);
 }
 

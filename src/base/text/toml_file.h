@@ -19,6 +19,8 @@ class TomlFile {
 
   // Messages about a `secret` file never quote it.
   static Result<TomlFile> Load(const Path& path, bool secret = false);
+  // From now on, this process loads `text` for that path. Call it before any other thread loads a file.
+  static void Substitute(const Path& path, std::string text);
   // Reads `text` as if it were the file at `path`.
   static Result<TomlFile> Parse(const std::string& text, const Path& path, bool secret = false);
   TomlFile(TomlFile&&) noexcept;

@@ -6,7 +6,7 @@
 #include "mirror/succession.h"
 #include "ops/node/past_settings.h"
 #include "ops/node/trial.h"
-#include "past/history/shelf.h"
+#include "past/history/start.h"
 #include "standby/process/programs.h"
 
 namespace pgdiode {
@@ -39,16 +39,16 @@ Result<> TryPrograms(const MirrorConfig& config) {
 
 Result<Launch> LoadMirror(const Path& file) {
   MirrorConfig config = TRY(LoadMirrorConfig(file));
-  const MirrorArchives archives{TRY(LoadPastConfig(file)), TRY(history::LoadConfig(file)), absolute(file),
-                                TRY(moments::LoadConfig(file))};
+  const MirrorArchives archives{TRY(LoadPastConfig(file)), TRY(history::LoadConfig(file)),
+                                TRY(ConfigInForce::Read(file)), TRY(moments::LoadConfig(file))};
   if (archives.history) {
     config.standby.settings.merge(archives.history->StandbySettings());
     config.standby.history = absolute(archives.history->directory).lexically_normal();
   }
   Launch launch{config, [config, archives] {
                   // The standby's sandbox needs it now. If this fails, so does the packing, which says why.
-                  if (archives.history)
-                    std::ignore = history::MakeHistoryDirectory(archives.history->directory);
+                  if (archives.history && history::MakeHistoryDirectory(archives.history->directory))
+                    std::ignore = history::UpgradeHistory(*archives.history);
                   return StartMirror(config, archives);
                 }};
   launch.listeners.push_back({config.standby.host, config.standby.port});

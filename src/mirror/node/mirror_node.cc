@@ -36,8 +36,8 @@ class MirrorNode final : public Node {
 
   Result<> Start(const MirrorArchives& archives) {
     TRY(machine_.CheckPostgres());
-    moments_ =
-        TRY(moments::Pool::Open(archives.moments, archives.config_file, config_.data_dir, config_.standby));
+    moments_ = TRY(
+        moments::Pool::Open(archives.moments, archives.config_file.path, config_.data_dir, config_.standby));
     auto memory = OpenBootMemory(config_.name, config_.keys.states.at(0).id, config_.data_dir);
     lifecycle_ = TRY(
         Lifecycle::Open({config_.name, config_.data_dir, Names(config_.receivers), Names(config_.siblings),
@@ -50,7 +50,7 @@ class MirrorNode final : public Node {
       history_.emplace(*archives.history, archives.config_file,
                        history::Keeper::Vault{std::bind_front(&VaultKeeper::until, vault_.get()),
                                               std::bind_front(&VaultKeeper::KeepSince, vault_.get())},
-                       std::bind_front(&MirrorNode::AskForOutlines, this));
+                       std::bind_front(history::AskSiblings, config_.siblings, config_.keys.channel));
     }
     machine_.Serve(lifecycle_->context(), vault_.get());
     prover_.emplace(config_, *lifecycle_, machine_.early_digests(), lull_);
@@ -131,6 +131,9 @@ class MirrorNode final : public Node {
 
   Result<> Answer(const Request& request, Channel& channel, Spool::Cursor& cursor,
                   const std::stop_token& stop) {
+    // No history is older than itself, so a mirror may hear its own outlines.
+    if (std::holds_alternative<OutlinesRequest>(request))
+      return channel.Send(history::EncodeOutlines(history_ ? history_->outlines() : history::Outlines()));
     // All mirrors may be given one list of siblings, and none may take its own word for another's.
     if (channel.IsFromItself()) return Fail(Siblings::kItself);
     if (const auto* seed = std::get_if<SeedRequest>(&request))
@@ -151,24 +154,12 @@ class MirrorNode final : public Node {
       const Replica::Loan database = TRY(lifecycle_->Lend());
       return channel.Send(database.replica.follower().branch().Encode());
     }
-    if (std::holds_alternative<OutlinesRequest>(request))
-      return channel.Send(history::EncodeOutlines(history_ ? history_->outlines() : history::Outlines()));
     if (std::holds_alternative<UpkeepRequest>(request))
       return channel.Send(machine_.siblings().upkeep().Encode());
     if (std::holds_alternative<PresenceRequest>(request)) return channel.Send(OwnPresence().Encode());
     if (std::holds_alternative<MoveOnRequest>(request))
       return channel.Send(Bytes{static_cast<uint8_t>(TRY(lifecycle_->ReseedIfAtGap()))});
     return Fail(Siblings::kNoReceiver, "list it under channel.siblings");
-  }
-
-  std::vector<history::Outlines> AskForOutlines(const std::stop_token& stop) const {
-    std::vector<history::Outlines> all;
-    for (const Endpoint& sibling : config_.siblings) {
-      const Result<Bytes> reply = ReceiverClient(sibling, *config_.keys.channel, stop).Outlines();
-      if (!reply) continue;
-      if (auto outlines = history::ParseOutlines(*reply)) all.push_back(std::move(*outlines));
-    }
-    return all;
   }
 
   Presence OwnPresence() const {

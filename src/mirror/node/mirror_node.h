@@ -1,6 +1,7 @@
 // `pgdiode mirror`: threads, sockets and clocks around a mirror's logic and its standby.
 #pragma once
 
+#include "ops/node/child_process.h"
 #include "ops/node/node.h"
 #include "past/history/config.h"
 #include "past/moments/config.h"
@@ -12,7 +13,7 @@ namespace pgdiode {
 struct MirrorArchives {
   std::optional<PastConfig> past;
   std::optional<history::Config> history;  // Only with a vault.
-  Path config_file;                        // For the commands that pack history and serve moments.
+  ConfigInForce config_file;               // For the commands that pack history and serve moments.
   moments::Config moments;
 };
 

@@ -4,7 +4,7 @@
 #include <fstream>
 
 #include "past/history/revision.h"
-#include "past/history/shelf.h"
+#include "past/history/start.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode::history {
@@ -40,7 +40,10 @@ VaultSpan Span(uint32_t period, double from, double to, Lsn to_lsn) {
 // Each as its first hour after day 0 began, and its purpose.
 auto Planned(const List& list, double at, const Census& census, bool breaks_off = false) {
   std::vector<std::tuple<int64_t, Purpose, bool>> planned;
-  for (const Reading& reading : StepPlan(Readings(), list, {1, 200, Day(at)}, breaks_off).Readings(census))
+  Days changed;
+  for (const auto& part : census) changed.insert(part.first / kParts);
+  for (const Reading& reading :
+       StepPlan(Readings(), list, {1, 200, Day(at)}, breaks_off, changed).Readings(census))
     planned.emplace_back((reading.from - Day(0)) / (kDay / kParts), reading.purpose, reading.unseen);
   return planned;
 }
@@ -52,26 +55,41 @@ TEST(ScheduleTest, ADayIsClosedTwoDaysBeforeThePlantMayRemoveItsFirstRow) {
               ElementsAre(std::tuple(-96, Purpose::kClose, false), std::tuple(0, Purpose::kDraft, false)));
 }
 
-TEST(ScheduleTest, TheLastDraftIsCountedAgainADayLater) {
-  EXPECT_THAT(
-      StepPlan(Readings(), Begun(), {1, 200, Day(1)}, false).Ranges(),
-      ElementsAre(std::pair(0, Day(-3)), std::pair(Day(-1), Day(1)), std::pair(Day(3), kYear2100 + kDay)));
+TEST(ScheduleTest, OnlyTheDaysThatCloseOrHaveChangedAreCounted) {
+  const List list = Begun();
+  const StepPlan plan(Readings(), list, {1, 200, Day(1)}, false, Days{kToday - 300, kToday - 3, kToday + 2});
+  EXPECT_THAT(plan.ranges(), ElementsAre(std::pair(Day(-300), Day(-299)), std::pair(Day(-4), Day(-2)),
+                                         std::pair(Day(2), Day(3))));
+}
+
+TEST(ScheduleTest, AFirstStepThatWasInterruptedGoesOnAtItsMoment) {
+  List list;
+  list.Begin(Readings());
+  list.Put(Slice{Day(-7), Day(-6), true, {1, 100, Day(0.5)}});
+  EXPECT_EQ(NextVisit(list, {Span(1, -1, 9, 900)}, Day(10)), (Visit{1, Day(0.5)}));
+  EXPECT_EQ(NextVisit(list, {Span(1, 2, 9, 900)}, Day(10)), (Visit{1, Day(9)}));
+}
+
+TEST(ScheduleTest, AMidnightThatWasPassedOverIsNotDueAgain) {
+  List list = Begun();
+  list.Put(StepPlan(Readings(), list, {1, 150, Day(1.8)}, true).step());
+  EXPECT_EQ(NextVisit(list, {Span(1, -1, 1.8, 150), Span(2, 3.2, 4.5, 900)}, Day(5)), (Visit{2, Day(3.2)}));
 }
 
 TEST(ScheduleTest, OnlyClosedDaysWhoseRowsHaveChangedAreReadAgain) {
   List list = Begun();
   list.Put(Slice{Day(-6), Day(-5), true, {}, Tally{5, 7}.Text()});
   list.Put(Slice{Day(-5), Day(-4), true, {}, Tally{5, 7}.Text()});
-  EXPECT_THAT(Planned(list, 1, {{0, {1}}, {Part(-6), {5, 7}}, {Part(-5), {5, 8}}}),
-              ElementsAre(std::tuple(-Part(0), Purpose::kLateRows, false),
-                          std::tuple(-120, Purpose::kLateRows, false)));
+  EXPECT_THAT(
+      Planned(list, 1, {{0, {1}}, {Part(-6), {5, 7}}, {Part(-5), {5, 8}}}),
+      ElementsAre(std::tuple(-Part(0), Purpose::kRevise, false), std::tuple(-120, Purpose::kRevise, false)));
 }
 
 TEST(ScheduleTest, ABusyDayIsCutIntoHoursAndStaysSo) {
   List list = Begun();
   EXPECT_THAT(Planned(list, 1, {{Part(0, 3), {kBusyRows}}, {Part(0, 9), {1}}}),
               ElementsAre(std::tuple(3, Purpose::kDraft, false), std::tuple(9, Purpose::kDraft, false)));
-  list.Put(Slice{StartOfPart(Part(-4, 3), kDay), StartOfPart(Part(-4, 4), kDay)});
+  list.Put(Slice{StartOfPart(Part(-4, 3), kDay), StartOfPart(Part(-4, 4), kDay), false, {}, Tally().Text()});
   EXPECT_THAT(Planned(list, 1, {{Part(-4, 9), {1}}}),
               ElementsAre(std::tuple(-93, Purpose::kClose, false), std::tuple(-87, Purpose::kClose, false)));
 }
@@ -105,6 +123,18 @@ TEST(ScheduleTest, ItGoesOnInAVaultThatWasBegunAgain) {
   EXPECT_EQ(NextVisit(list, {Span(1, 1.5, 2.5, 900)}, Day(5)), (Visit{1, Day(2)}));
 }
 
+TEST(OutlineTest, ASiblingsTablesAreForgottenOnlyOnceAllHaveAnswered) {
+  const auto keeping = [](const char* table) {
+    return Outlines{{"any", {.database = "plant", .table = table}}};
+  };
+  const std::string both = TablesOfSiblings("plant", {keeping("a"), keeping("s.b")}, "");
+  EXPECT_TRUE(both.ends_with("\na\ns.b\n"));
+  EXPECT_EQ(TablesOfSiblings("plant", {keeping("a"), std::nullopt}, both), both);
+  EXPECT_EQ(TablesOfSiblings("plant", {keeping("a"), std::nullopt}, "damaged"), "damaged");
+  EXPECT_TRUE(TablesOfSiblings("plant", {keeping("a"), Outlines()}, both).ends_with("\na\n"));
+  EXPECT_EQ(TablesOfSiblings("other", {keeping("a")}, "damaged"), TablesOfSiblings("other", {}, ""));
+}
+
 TEST(ListTest, EveryChangedByteIsNoticedAndATornLineIsNot) {
   List list;
   std::string text = list.Begin(Readings());
@@ -119,117 +149,335 @@ TEST(ListTest, EveryChangedByteIsNoticedAndATornLineIsNot) {
   }
 }
 
-using Key = std::pair<int64_t, int64_t>;  // A tag and a time.
+// A tag, a time within the day, and a value.
+using Sample = std::array<int64_t, 3>;
+using Samples = std::vector<Sample>;
+
+Samples Rows(int64_t first, int64_t end) {
+  Samples rows;
+  for (int64_t time = first; time < end; ++time) rows.push_back({time % 7, time, time});
+  return rows;
+}
+
+Samples Without(Samples rows, const std::function<bool(const Sample&)>& gone) {
+  std::erase_if(rows, gone);
+  return rows;
+}
+
+Samples WithoutTimes(const Samples& rows, int64_t first, int64_t end) {
+  return Without(rows, [&](const Sample& row) { return row[1] >= first && row[1] < end; });
+}
 
 class ShelfTest : public ::testing::Test {
  protected:
-  ShelfTest() { CHECK(shelf->Begin(Readings())); }
+  static constexpr uint32_t kTable = 16'400;
 
-  RowFile Write(std::vector<Key> keys) const {
-    std::ranges::sort(keys);
+  ShelfTest() {
+    CHECK(shelf->Begin(Readings()));
+    CHECK(shelf->Put({kTable, {1, 2}, {"tag", "ts"}, {{1, "tag"}, {2, "ts"}, {3, "value"}}}, {}));
+  }
+
+  RowFile Write(Samples rows, int day = 0) const {
+    using parquet::Value;
+    const auto spelt = [&](const Sample& row) {
+      return tag_type == 0 ? "" : fmt::format("{:{}}", std::to_string(row[0]), tag_type == kChar ? 8 : 1);
+    };
+    std::ranges::sort(rows, {}, [&](const Sample& row) { return std::pair(spelt(row), row); });
     const auto draft =
         shelf->files()
-            .Begin({{"tag", 1, parquet::Type::kInt64}, {"ts", 2, parquet::Type::kInt64}}, {0, 1})
+            .Begin({{"tag", 1, tag_type == 0 ? parquet::Type::kInt64 : parquet::Type::kText, 0, 0, tag_type},
+                    {"ts", 2, parquet::Type::kInt64},
+                    {"value", 3, parquet::Type::kInt64}},
+                   {0, 1})
             .value();
-    for (const auto& [tag, time] : keys)
-      CHECK(draft->Add(std::array{parquet::Value::Of(tag), parquet::Value::Of(time)}));
-    return draft->Finish().value();
+    for (const Sample& row : rows) {
+      const std::string tag = spelt(row);
+      CHECK(draft->Add(std::array{tag.empty() ? Value::Of(row[0]) : Value::Of(tag),
+                                  Value::Of(Day(day) + row[1]), Value::Of(row[2])}));
+    }
+    RowFile file = draft->Finish().value();
+    file.table = kTable;
+    return file;
   }
-  static std::vector<Key> Rows(int64_t first, int64_t end) {
-    std::vector<Key> keys;
-    for (int64_t time = first; time < end; ++time) keys.emplace_back(time % 7, time);
-    return keys;
+  Reviser::Circumstances Now() {
+    return {{period, 0, Day(today)},
+            Readings().plant_keeps,
+            false,
+            [this](const Reading& reading) -> Result<RowFile> {
+              const auto day = static_cast<int>(reading.from / kDay - kToday);
+              return Write(plant[day], day);
+            }};
   }
-  const Slice& Read(Purpose purpose, const std::vector<Key>& keys, uint32_t period = 1,
-                    bool older_rows = true) {
-    const Circumstances circumstances{{period}, false, [=] { return Result<bool>(older_rows); }};
-    return Put(Revise(slice, {slice.from, slice.to, purpose}, Write(keys), circumstances, shelf->files(), {})
-                   .value());
+  // As a step does that finds those rows on the plant.
+  const Slice& Read(Purpose purpose, const Samples& rows, int day = 0) {
+    plant[day] = rows;
+    CHECK(Reviser(*shelf, Now(), {})
+              .TakeIn({Day(day), Day(day + 1), purpose, {rows.size()}}, Write(rows, day)));
+    return slice = At(day);
   }
+  std::vector<uint32_t> Rewritten(const Samples& rows, int day = 0) {
+    return Reviser(*shelf, Now(), {}).FindRewritten({Day(day), Day(day + 1)}, Write(rows, day)).value();
+  }
+  const Slice& At(int day) const { return shelf->list().slices().at(Day(day)); }
   const Slice& Put(Slice next) {
     CHECK(shelf->Put(slice = std::move(next)));
     EXPECT_THAT(Faults(), IsEmpty());
     return slice;
   }
+  // Whether the rows that count are just these.
+  bool Shows(const Samples& rows, int day = 0) const {
+    uint64_t digest = 0;
+    for (const RowFile& file : At(day).files) digest += file.visible() ? file.digest : 0;
+    return !At(day).AwaitsOperator() && At(day).VisibleRows() == rows.size() &&
+           digest == Write(rows, day).digest;
+  }
   std::vector<std::string> Faults() const {
     return Verify(config.directory, "readings", shelf->list(), [](uint64_t) {});
   }
 
+  static constexpr uint32_t kChar = 1042, kVarchar = 1043;
   ScratchDirectory scratch;
-  const Config config{scratch.path() / "history", scratch.path() / "heads"};
-  const std::shared_ptr<File> lock = LockToWrite(config.directory).value();
+  const Config config{scratch.path() / "history", scratch.path() / "heads", "", {Readings()}};
+  std::shared_ptr<File> lock = LockToWrite(config.directory).value();
   Result<Shelf> shelf = Shelf::Open(config, "readings");
   Slice slice{Day(0), Day(1)};
+  std::map<int, Samples> plant;
+  int today = 5;
+  uint32_t period = 1;
+  uint32_t tag_type = 0;
 };
 
 TEST_F(ShelfTest, AFewDeletedRowsAreACorrectionAndStayAmongTheRecords) {
   Read(Purpose::kDraft, Rows(0, 2000));
-  EXPECT_EQ(Read(Purpose::kClose, Rows(20, 2100)).dispute, "");
+  EXPECT_EQ(Read(Purpose::kClose, WithoutTimes(Rows(0, 2100), 50, 70)).dispute, "");
   EXPECT_EQ(slice.VisibleRows(), 2080);
   EXPECT_EQ(slice.Rows(Role::kReplaced), 20);
   EXPECT_EQ(RealDisk().List(config.directory / kRecords / "readings").value().size(),
             4);  // With the list and its index.
 }
 
-TEST_F(ShelfTest, MoreAreADisputeAndStayInSight) {
+TEST_F(ShelfTest, MoreAreADispute) {
   Read(Purpose::kDraft, Rows(0, 2000));
-  EXPECT_THAT(Read(Purpose::kClose, Rows(21, 2100)).dispute, HasSubstr("21 of its 2000 rows"));
+  EXPECT_THAT(Read(Purpose::kClose, WithoutTimes(Rows(0, 2100), 50, 71)).dispute,
+              HasSubstr("21 of its 2000 rows"));
   EXPECT_EQ(slice.VisibleRows(), 2100);
   EXPECT_EQ(Put(Settle(slice, false)).VisibleRows(), 2079);
-  EXPECT_FALSE(Read(Purpose::kLateRows, Rows(0, 2100)).AwaitsOperator());
 }
 
 TEST_F(ShelfTest, SoAreThePlantsOldestRows) {
   Read(Purpose::kDraft, Rows(0, 2000));
-  EXPECT_THAT(Read(Purpose::kClose, Rows(1, 2000), 1, false).dispute, HasSubstr("early retention"));
+  EXPECT_THAT(Read(Purpose::kClose, Rows(1, 2000)).dispute, HasSubstr("early retention"));
 }
 
 TEST_F(ShelfTest, SoIsAnyRowAcrossAFork) {
   Read(Purpose::kDraft, Rows(0, 2000));
-  EXPECT_THAT(Read(Purpose::kClose, Rows(0, 1999), 2).dispute, HasSubstr("fork"));
+  ++period;
+  EXPECT_THAT(Read(Purpose::kClose, Rows(0, 1999)).dispute, HasSubstr("fork"));
 }
 
-TEST_F(ShelfTest, LateRowsWaitOutOfSightAndOutlastThePlantsOwn) {
+TEST_F(ShelfTest, AClosedDayFollowsThePlantUntilItsRetention) {
+  Read(Purpose::kClose, Rows(0, 100), -1);
   Read(Purpose::kClose, Rows(0, 100));
-  EXPECT_FALSE(Read(Purpose::kLateRows, Rows(50, 100)).AwaitsOperator());
-  EXPECT_EQ(Read(Purpose::kLateRows, Rows(60, 103)).Rows(Role::kLate), 3);
-  EXPECT_EQ(Read(Purpose::kLateRows, Rows(102, 105)).Rows(Role::kLate), 5);
-  EXPECT_EQ(slice.VisibleRows(), 100);
-  EXPECT_EQ(Put(Settle(slice, true)).VisibleRows(), 105);
+  today = 30;
+  Samples rows = WithoutTimes(Rows(0, 103), 0, 1);
+  rows[40][2] = -1;
+  Read(Purpose::kRevise, rows);
+  EXPECT_TRUE(Shows(rows));
+  EXPECT_EQ(slice.Rows(Role::kReplaced), 2);
+
+  EXPECT_TRUE(Read(Purpose::kRevise, {}, -1).dropped);
+  const std::vector<RowFile> files = At(0).files;
+  EXPECT_EQ(Read(Purpose::kRevise, WithoutTimes(rows, 0, 30)).files, files);
+  rows[80][2] = -2;
+  Read(Purpose::kRevise, WithoutTimes(rows, 0, 60));
+  EXPECT_TRUE(Read(Purpose::kRevise, {}).dropped);
+  EXPECT_TRUE(Shows(rows));
+  EXPECT_TRUE(Shows(Rows(0, 100), -1));
+  EXPECT_THAT(Faults(), IsEmpty());
+}
+
+TEST_F(ShelfTest, ARetentionOfSomeTagsOrInAnyOrderNeedsNoDecision) {
+  for (int day = 0; day < 3; ++day) Read(Purpose::kClose, Rows(0, 100), day);
+  today = 10;
+  for (int day = 0; day < 3; ++day)
+    Read(Purpose::kRevise, Without(Rows(0, 100), [](const Sample& row) { return row[0] == 3; }), day);
+  Read(Purpose::kRevise, WithoutTimes(plant[0], 50, 90));
+  for (int day = 0; day < 3; ++day) EXPECT_TRUE(Shows(Rows(0, 100), day)) << day;
+}
+
+TEST_F(ShelfTest, RowsThatWereGivenOtherKeysDoNotCountTwice) {
+  Samples rows = Rows(0, 100);
+  Read(Purpose::kClose, rows);
+  for (Sample& row : rows) row[0] += row[0] == 3 ? 90 : 0;
+  EXPECT_THAT(Rewritten(rows), ElementsAre(0));
+  EXPECT_NE(Read(Purpose::kRevise, rows).dispute, "");
+  Put(Settle(slice, false));
+  EXPECT_TRUE(Shows(rows));
+}
+
+TEST_F(ShelfTest, AChangeOfValuesThatCoversTheOldestDayIsARewrite) {
+  const auto changed = [](const std::function<bool(const Sample&)>& chosen) {
+    Samples rows = Rows(0, 50);
+    for (Sample& row : rows) row[2] += chosen(row) ? 1 : 0;
+    return rows;
+  };
+  for (const int day : {0, 1}) Read(Purpose::kClose, Rows(0, 50), day);
+  EXPECT_THAT(Rewritten(changed([](const Sample& row) { return row[1] > 20; })), ElementsAre(2));
+  EXPECT_THAT(Rewritten(changed([](const Sample& row) { return row[0] == 4; })), ElementsAre(2));
+  EXPECT_THAT(Rewritten(changed([](const Sample& row) { return row[1] < 3; })), IsEmpty());
+  EXPECT_THAT(Rewritten(changed([](const Sample&) { return true; }), 1), IsEmpty());
+}
+
+TEST_F(ShelfTest, ARemovalThatRecursAtOneAgeIsDisputedHoweverSmall) {
+  for (int day = -1; day < 6; ++day) Read(Purpose::kDraft, Rows(0, 2000), day);
+  const auto remove = [&](int day, int age) {
+    today = day + age;
+    return Read(Purpose::kDraft, WithoutTimes(Rows(0, 2000), 700, 701), day).dispute;
+  };
+  for (const int day : {0, 1, 2, 3, 4}) EXPECT_EQ(remove(day, day == 2 ? 2 : 3), "") << day;
+  EXPECT_THAT(remove(5, 3), HasSubstr("same age"));
+  EXPECT_EQ(shelf->list().RecurringAge(), 3);
+  for (const int day : {0, 1, 3, 4, 5}) {
+    EXPECT_NE(At(day).dispute, "");
+    Put(Settle(At(day), true));
+    EXPECT_TRUE(Shows(Rows(0, 2000), day));
+  }
+  EXPECT_EQ(At(2).dispute, "");
+}
+
+TEST_F(ShelfTest, AShorterRetentionOfOneTagIsDisputedTheSecondTime) {
+  Samples rows = Rows(0, 2000);
+  rows.push_back({99, 500, 0});
+  for (int day = -1; day < 3; ++day) Read(day < 0 ? Purpose::kClose : Purpose::kDraft, rows, day);
+  today = 4;
+  for (int day = -1; day < 2; ++day)
+    EXPECT_EQ(Read(day < 0 ? Purpose::kRevise : Purpose::kDraft, Rows(0, 2000), day).dispute, "");
+  ++today;
+  Read(Purpose::kDraft, Rows(0, 2000), 2);
+  for (int day = 0; day < 3; ++day) EXPECT_EQ(At(day).Rows(Role::kVanished), 1) << day;
+  EXPECT_TRUE(Shows(rows, -1));
+}
+
+TEST_F(ShelfTest, ThinningOldDaysIsARetentionOnceItRecurs) {
+  for (int day = -1; day < 4; ++day) Read(Purpose::kClose, Rows(0, 100), day);
+  for (int day = 0; day < 4; ++day) {
+    today = day + 20;
+    Read(Purpose::kRevise, WithoutTimes(Rows(0, 100), 7, 100), day);
+  }
+  for (int day = 0; day < 4; ++day) EXPECT_TRUE(Shows(Rows(0, 100), day)) << day;
+}
+
+TEST_F(ShelfTest, RowsForADroppedDayAreLateUnlessAFileHasThemWithTheSameValues) {
+  Read(Purpose::kClose, Rows(0, 100));
+  today = 9;
+  Read(Purpose::kRevise, {});
+  EXPECT_FALSE(Read(Purpose::kRevise, Rows(50, 100)).AwaitsOperator());
+  EXPECT_EQ(Read(Purpose::kRevise, Rows(60, 103)).Rows(Role::kLate), 3);
+  EXPECT_EQ(Put(Settle(slice, false)).VisibleRows(), 100);
+  EXPECT_FALSE(Read(Purpose::kRevise, Rows(100, 103)).AwaitsOperator());
+  EXPECT_EQ(Read(Purpose::kRevise, {{100 % 7, 100, -1}}).Rows(Role::kLate), 1);
+  EXPECT_EQ(Read(Purpose::kRevise, {{100 % 7, 100, -2}}).Rows(Role::kLate), 1);
+  Put(Settle(slice, true));
+  Samples all = Rows(0, 100);
+  all.push_back({100 % 7, 100, -2});
+  EXPECT_TRUE(Shows(all));
+}
+
+TEST_F(ShelfTest, KeysAreComparedWhateverTypeTheyHaveGot) {
+  Samples rows = Rows(0, 100);
+  for (Sample& row : rows) row[0] *= 3;  // As text, they sort otherwise.
+  for (const uint32_t type : {0U, kChar, kVarchar}) {
+    tag_type = type;
+    EXPECT_EQ(Read(Purpose::kDraft, rows).files.size(), 1);
+  }
+  today = 9;
+  Read(Purpose::kClose, rows);
+  Read(Purpose::kRevise, {});
+  tag_type = 0;
+  rows.push_back({99, 5, 5});
+  EXPECT_EQ(Read(Purpose::kRevise, rows).Rows(Role::kLate), 1);
 }
 
 TEST_F(ShelfTest, RowsWithTheSameKeysAreToldApartByTheirValues) {
-  const auto write = [&](const std::vector<Key>& rows) {
-    const std::vector<parquet::Field> fields{{"value", 1, parquet::Type::kInt64},
-                                             {"ts", 2, parquet::Type::kInt64}};
-    const auto draft = shelf->files().Begin(fields, {1}).value();
-    for (const auto& [value, time] : rows)
-      CHECK(draft->Add(std::array{parquet::Value::Of(value), parquet::Value::Of(time)}));
-    return draft->Finish().value();
-  };
-  const RowFile all = write({{1, 1}, {5, 2}, {6, 2}, {7, 2}, {5, 2}, {8, 3}, {9, 4}});
-  const RowFile taken = write({{0, 0}, {2, 1}, {7, 2}, {5, 2}, {9, 4}, {3, 4}});
-  EXPECT_EQ(shelf->files().Subtract(all, taken, {}).value().file, write({{6, 2}, {5, 2}, {8, 3}}));
+  const RowFile all = Write({{0, 1, 1}, {0, 2, 5}, {0, 2, 6}, {0, 2, 7}, {0, 2, 5}, {0, 3, 8}, {0, 4, 9}});
+  const RowFile taken = Write({{0, 0, 0}, {0, 1, 2}, {0, 2, 7}, {0, 2, 5}, {0, 4, 9}, {0, 4, 3}});
+  const std::stop_token stop;
+  const RowMatcher matcher(shelf->files(), shelf->list(), stop);
+  const RowMatch match = matcher.Match(all, taken, {}).value();
+  EXPECT_EQ(matcher.Extract(all, match, RowMatch::kGone).value(), Write({{0, 2, 5}, {0, 2, 6}, {0, 3, 8}}));
+  EXPECT_EQ(std::pair(match.Count(RowMatch::kChanged), match.new_rows), std::pair(1UL, 2UL));
+}
+
+TEST_F(ShelfTest, ADamagedFileDisputesItsDayUntilItIsPutBack) {
+  const Path path = shelf->files().PathOf(Read(Purpose::kDraft, Rows(0, 100)).files[0].sha256);
+  const std::string sound = RealDisk().ReadFile(path).value();
+  std::filesystem::resize_file(path, 50);
+  EXPECT_THAT(Read(Purpose::kClose, WithoutTimes(Rows(0, 100), 50, 90)).dispute, HasSubstr("is damaged"));
+  EXPECT_EQ(slice.VisibleRows(), 60);
+  ASSERT_TRUE(RealDisk().ReplaceFile(path, sound));
+  EXPECT_THAT(Read(Purpose::kRevise, plant[0]).dispute, HasSubstr("40 of its rows"));
+  Put(Settle(slice, true));
+  EXPECT_TRUE(Shows(Rows(0, 100)));
 }
 
 RC_GTEST_FIXTURE_PROP(ShelfTest, AnOperatorWhoKeepsAllHasEachRowOnceButForCorrections, (uint8_t drafts)) {
-  std::set<Key> ever;
+  std::set<Sample> ever;
   for (int step = 0; step < 5; ++step) {
     const auto first = *rc::gen::inRange(0, 60);
-    const std::vector<Key> keys = Rows(first, first + *rc::gen::inRange(0, 60));
-    ever.insert(keys.begin(), keys.end());
-    // Each is of another period, so none is a correction.
-    Read(step < drafts % 4    ? Purpose::kDraft
-         : step == drafts % 4 ? Purpose::kClose
-                              : Purpose::kLateRows,
-         keys, step + 1);
+    const Samples rows = Rows(first, first + *rc::gen::inRange(step == 0 ? 1 : 0, 60));
+    ever.insert(rows.begin(), rows.end());
+    ++period;  // So none is a correction.
+    today += *rc::gen::inRange(0, 3);
+    Read(step < drafts % 4 ? Purpose::kDraft : step == drafts % 4 ? Purpose::kClose : Purpose::kRevise, rows);
     if (*rc::gen::arbitrary<bool>()) Put(Settle(slice, true));
   }
   Put(Settle(slice, true));
-  uint64_t digest = 0;
-  for (const RowFile& file : slice.files) digest += file.visible() ? file.digest : 0;
-  RC_ASSERT(slice.VisibleRows() == ever.size());
-  RC_ASSERT(digest == Write({ever.begin(), ever.end()}).digest);
+  RC_ASSERT(Shows({ever.begin(), ever.end()}));
+}
+
+// 0.6.0 listed no start, and finished an interrupted first step at a later moment.
+TEST_F(ShelfTest, AnUpgradeDisputesHolesAndTakesTheNoteIn) {
+  today = 0;
+  Read(Purpose::kClose, Rows(0, 9), -7);
+  today = 3;
+  Read(Purpose::kClose, Rows(0, 9), -4);
+  ASSERT_TRUE(shelf->Put(Step{{1, 0, Day(3)}, Day(-1), Day(3)}));
+  ASSERT_TRUE(RealDisk().ReplaceFile(shelf->PathOf("lacks-until"), fmt::format("{}\n", Day(-7))));
+  lock.reset();
+  ASSERT_TRUE(UpgradeHistory(config));
+  shelf = Shelf::Open(config, "readings");
+  EXPECT_EQ(shelf->list().start(), Start{Day(-7)});
+  EXPECT_FALSE(RealDisk().Exists(shelf->PathOf("lacks-until")));
+  for (int day = -7; day <= -4; ++day) EXPECT_EQ(At(day).AwaitsOperator(), day == -6 || day == -5) << day;
+}
+
+TEST_F(ShelfTest, ADamagedNoteForbidsAllThatItCouldHaveForbidden) {
+  ASSERT_TRUE(shelf->Put(Step{{1, 0, Day(3)}, Day(-1), Day(3)}));
+  ASSERT_TRUE(RealDisk().ReplaceFile(shelf->PathOf("lacks-until"), std::string(17, '\0')));
+  ASSERT_TRUE(UpgradeStart(Readings(), *shelf));
+  EXPECT_EQ(shelf->list().start(), (Start{0, Day(-1)}));
+}
+
+TEST_F(ShelfTest, AYoungerHistoryLacksWhatItsSiblingHasKeptOrExpired) {
+  today = 0;
+  for (const int day : {-7, -3}) Read(Purpose::kClose, Rows(0, 100), day);
+  ASSERT_TRUE(shelf->Put(Step{{1, 0, Day(0)}, Day(-2), Day(0)}));
+  const Start unvouched{0, Day(-6)};
+  Outline younger{.began = Day(1), .rows = {{Day(-6), 100}, {Day(-2), 99}}};
+  const auto judge = [&](const SiblingsOutlines& others = {}) {
+    SiblingsOutlines siblings = others;
+    siblings.emplace_back(ParseOutlines(EncodeOutlines({{"readings", Outline::Of(shelf->list())}})).value());
+    return Reconsider(unvouched, Readings(), younger, siblings);
+  };
+  EXPECT_EQ(judge({Outlines()}), (Start{0, 0, true}));
+  EXPECT_EQ(judge({std::nullopt}), unvouched);
+  EXPECT_EQ(judge({Outlines{{"readings", {.began = Day(-9)}}}}), unvouched);  // As from 0.6.0.
+
+  younger.rows.erase(Day(-6));
+  ASSERT_TRUE(shelf->Expire(Day(-5)));
+  EXPECT_EQ(judge(), (Start{Day(-6), 0, true}));
+  Read(Purpose::kRevise, Rows(1, 100), -3);
+  EXPECT_EQ(judge(), (Start{Day(-2), 0, true}));
 }
 
 TEST_F(ShelfTest, ItsNextOpeningFinishesWhatACrashCutShort) {

@@ -35,7 +35,7 @@ std::vector<Entry> EntriesOf(const Slice& slice) {
       if (file.role != role) continue;
       entries.push_back({slice.from, slice.to, role == Role::kRows ? Entry::Kind::kRows : Entry::Kind::kAdded,
                          file.table, file.bytes, file.rows, Brief(slice.moment), file.rewrites,
-                         Padded<sizeof entry.sha256>(file.sha256)});
+                         Padded<sizeof entry.sha256>(file.sha256), slice.dropped ? 1U : 0U});
     }
   }
   return entries;
@@ -45,10 +45,14 @@ std::vector<Entry> EntriesOf(const Slice& slice) {
 
 std::string IndexOf(const List& list) {
   const TableIdentity table = list.table().value_or(TableIdentity());
+  const Start start = list.start().value_or(Start{0, list.first_step().value_or(Step()).closed_until});
   HistoryIndex index{.version = HistoryIndex::kVersion,
                      .head = Padded<sizeof index.head>(list.head()),
                      .day = list.day(),
                      .expired_until = list.expired_until(),
+                     .lacks_until = start.lacks_until,
+                     .unvouched_until = start.unvouched_until,
+                     .recurring_age = list.RecurringAge(),
                      .cut = list.step().value_or(Step()).closed_until,
                      .moment = Brief(list.step().value_or(Step()).moment),
                      .table_seen = Brief(list.table_seen()),

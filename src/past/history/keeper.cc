@@ -1,47 +1,20 @@
 #include "past/history/keeper.h"
 
-#include <fcntl.h>
-#include <poll.h>
-#include <sys/prctl.h>
-#include <sys/wait.h>
-
-#include <csignal>
-
-#include "base/fd.h"
 #include "base/units.h"
 #include "past/history/schedule.h"
-#include "past/history/shelf.h"
+#include "past/history/start.h"
 
 namespace pgdiode::history {
 namespace {
 
 constexpr Duration kLongestRest = 10min;
-constexpr Duration kBetweenOutlines = 15s;
+constexpr Duration kBetweenOutlines = 5s;
+constexpr Duration kLongestSilence = 30s;
 constexpr int kLateDays = 2;
-
-// Its output comes through `output`, and it gets SIGTERM if this thread ends.
-Result<pid_t> StartPacking(const Path& config_file, Fd& output) {
-  std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_CLOEXEC) != 0) return FailErrno("cannot make a pipe");
-  output = Fd(ends[0]);
-  const Fd input(ends[1]);
-  const std::string config = "--config=" + config_file.string();
-  const pid_t parent = getpid();
-  const pid_t pid = fork();
-  if (pid < 0) return FailErrno("cannot start `pgdiode history pack`");
-  if (pid > 0) return pid;
-  sigset_t none;
-  sigemptyset(&none);
-  pthread_sigmask(SIG_SETMASK, &none, nullptr);
-  prctl(PR_SET_PDEATHSIG, SIGTERM);
-  if (getppid() == parent && dup2(input.get(), STDOUT_FILENO) >= 0 && dup2(input.get(), STDERR_FILENO) >= 0)
-    execl("/proc/self/exe", "pgdiode", "history", "pack", config.c_str(), nullptr);
-  _exit(127);
-}
 
 }  // namespace
 
-Keeper::Keeper(Config config, Path config_file, Vault vault, AskSiblings ask_siblings)
+Keeper::Keeper(Config config, ConfigInForce config_file, Vault vault, AskSiblings ask_siblings)
     : config_(std::move(config)),
       config_file_(std::move(config_file)),
       vault_(std::move(vault)),
@@ -53,18 +26,23 @@ void Keeper::Run(const std::stop_token& stop) {
   const Duration day = config_.series.front().day * 1us;
   const Duration round = std::min<Duration>(day / 20, 5s);
   Duration rest = round;
+  ReadLists();
   for (Instant next_try, next_outlines; Sleep(round, stop);) {
+    const Micros due = ReadLists();
+    bool has_news = false;
     if (Now() >= next_outlines) {
-      siblings_ = ask_siblings_(stop);
+      const SiblingsOutlines siblings = ask_siblings_(stop);
+      troubles_.Note("history's siblings", NoteTablesOfSiblings(config_, siblings));
+      has_news = HasNews(siblings);
       next_outlines = Now() + kBetweenOutlines;
     }
-    const Micros due = ReadLists();
     const std::optional<WallTime> until = vault_.until();
-    if (Now() < next_try || !until || ToTime(due) > std::min(*until, WallNow())) continue;
+    const bool is_due = until && ToTime(due) <= std::min(*until, WallNow());
+    if (Now() < next_try || (!is_due && !has_news)) continue;
     const Result<> packed = Pack(stop);
     if (stop.stop_requested()) return;
     troubles_.Note("history", packed);
-    rest = packed && ReadLists() > due ? round : std::min({2 * rest, day / 2, kLongestRest});
+    rest = packed && (ReadLists() > due || !is_due) ? round : std::min({2 * rest, day / 2, kLongestRest});
     next_try = Now() + rest - round;
   }
 }
@@ -79,14 +57,21 @@ Micros Keeper::ReadLists() {
     const std::array changed_at{last_write_time(ListPath(config_.directory, series.name), absent),
                                 last_write_time(IndexPath(config_.directory, series.name), absent)};
     // A file's time moves only with the kernel's tick.
-    if (changed_at != summary.changed_at ||
+    if (changed_at != summary.changed_at || (!summary.outline.complete && !summary.step) ||
         std::ranges::max(changed_at) + 1s > std::filesystem::file_time_type::clock::now()) {
       // One that cannot be read is due at once, and the command then says why.
-      const List list = ReadList(config_.directory, series.name).value_or(List());
+      Result<List> read = ReadKnownList(config_, series.name);
+      const bool is_read = read.has_value();
+      const List list = std::move(read).value_or(List());
+      if (const Micros lacks = list.start().value_or(Start()).lacks_until;
+          lacks > summary.outline.lacks_until)
+        spdlog::info("history: a sibling has more of {} before {}, so this mirror refuses those times",
+                     series.name, NameOfTime(lacks));
       summary = {changed_at, list.step()};
       summary.has_index = HasIndexOf(config_.directory, series.name, list);
       summary.outline = Outline::Of(list);
-      summary.expired_until = list.expired_until();
+      summary.outline.complete &= is_read;
+      summary.start = list.start();
       summary.rewritten = !list.UnsettledRewrites().empty();
       for (const auto& [from, slice] : list.slices()) {
         for (const RowFile& file : slice.files) summary.bytes += file.bytes;
@@ -94,8 +79,8 @@ Micros Keeper::ReadLists() {
         summary.late_rows += slice.Rows(RowFile::Role::kLate);
       }
     }
-    troubles_.Note("history of " + series.name, NoteWhatItLacks(series.name, summary));
-    due = std::min(due, summary.step && summary.has_index ? summary.step->drafted_until + series.day : 0);
+    const bool is_current = summary.step && summary.has_index && !IsOfAnEarlierRelease(*summary.step);
+    due = std::min(due, is_current ? summary.step->drafted_until + series.day : 0);
     needed = std::min(needed.value_or(INT64_MAX), summary.step ? summary.step->moment.time : 0);
   }
   summaries_.Set(std::move(summaries));
@@ -103,61 +88,45 @@ Micros Keeper::ReadLists() {
   return due;
 }
 
-// The note outlasts the sibling, since those days stay short.
-Result<> Keeper::NoteWhatItLacks(const std::string& series, const Summary& summary) const {
-  Micros until = 0;
-  for (const Outlines& sibling : siblings_) {
-    if (const auto other = sibling.find(series); other != sibling.end())
-      until = std::max(until, summary.outline.LacksUntil(other->second));
-  }
-  if (until <= summary.expired_until) return {};
-  const Path note = IndexPath(config_.directory, series).replace_filename(HistoryIndex::kLacksUntilFileName);
-  if (until <= std::strtoll(RealDisk().ReadFile(note).value_or("").c_str(), nullptr, 10)) return {};
-  spdlog::info("history: a sibling has more of {} before {}, so this mirror refuses those times", series,
-               NameOfTime(until));
-  return RealDisk().ReplaceFile(note, fmt::format("{}\n", until));
+bool Keeper::HasNews(const SiblingsOutlines& siblings) const {
+  const auto summaries = summaries_.Get();
+  return std::ranges::any_of(config_.series, [&](const Series& series) {
+    const Summary& summary = summaries.at(series.name);
+    return summary.step && summary.start &&
+           Reconsider(*summary.start, series, summary.outline, siblings) != summary.start;
+  });
 }
 
 Outlines Keeper::outlines() const {
+  auto summaries = summaries_.Get();
   Outlines all;
-  for (const auto& [name, summary] : summaries_.Get()) all[name] = summary.outline;
+  for (const Series& series : config_.series) {
+    Outline& outline = all[series.name] = summaries[series.name].outline;
+    outline.database = config_.database;
+    if (!series.small() && series.Pattern().empty()) outline.table = series.table;
+  }
   return all;
 }
 
 Result<> Keeper::Pack(const std::stop_token& stop) {
-  Fd output;
-  const pid_t pid = TRY(StartPacking(config_file_, output));
   Error error;
-  std::string text;
-  std::optional<Instant> kill_at;
-  for (std::array<char, 4096> buffer{};;) {
-    if (stop.stop_requested()) {
-      if (!kill_at) kill_at = Now() + 1s;
-      kill(pid, Now() < *kill_at ? SIGTERM : SIGKILL);
-      if (Now() > *kill_at + 1s) return {};  // Its disk hangs.
+  const auto hear = [&](const std::string& line) {
+    if (line.starts_with("ERROR: ")) {
+      error.message = line.substr(line.find(' ') + 1);
+    } else if (line.starts_with("HINT: ")) {
+      error.hint = line.substr(line.find(' ') + 1);
+    } else if (!line.starts_with("WARNING: ")) {  // As libpq prints when the server of the past ends.
+      spdlog::info("history: {}", line);
+      doing_.Set(line);
+      ReadLists();
     }
-    pollfd readable{output.get(), POLLIN, 0};
-    if (poll(&readable, 1, 50) <= 0) continue;
-    const ssize_t size = read(output.get(), buffer.data(), buffer.size());
-    if (size <= 0) break;
-    text.append(buffer.data(), size);
-    for (size_t end = 0; (end = text.find('\n')) != std::string::npos; text.erase(0, end + 1)) {
-      const std::string line = text.substr(0, end);
-      if (line.starts_with("ERROR: ")) {
-        error.message = line.substr(line.find(' ') + 1);
-      } else if (line.starts_with("HINT: ")) {
-        error.hint = line.substr(line.find(' ') + 1);
-      } else if (!line.starts_with("WARNING: ")) {  // As libpq prints when the server of the past ends.
-        spdlog::info("history: {}", line);
-        doing_.Set(line);
-        ReadLists();
-      }
-    }
-  }
+  };
+  // It is silent while it sorts a slice. One that took a quarter of a day for that would never keep up.
+  const Duration idling = std::max<Duration>(config_.series.front().day / 4 * 1us, kLongestRest);
+  const Result<bool> packed =
+      ChildProcess::Run({"history", "pack"}, config_file_, {kLongestSilence, idling}, hear, stop);
   doing_.Set("");
-  int status = 0;
-  while (waitpid(pid, &status, 0) < 0 && errno == EINTR) continue;
-  if (status == 0) return {};
+  if (TRY(packed)) return {};
   return error.message.empty() ? Fail("`pgdiode history pack` ended without a word") : Fail(error);
 }
 
@@ -176,6 +145,12 @@ void Keeper::Describe(Json& status) const {
     if (summary.rewritten)
       warn(fmt::format("history: the plant has rewritten a column of {}. Hint: see `pgdiode history list`",
                        name));
+    if (summary.step && summary.start && summary.start->unvouched_until > 0) {
+      warn(fmt::format(
+          "history: a sibling has yet to say whether it has {} from before {}, so those times are "
+          "refused. Hint: start it, or see `pgdiode history settle --start`",
+          name, NameOfTime(summary.start->unvouched_until)));
+    }
     if (summary.step && !summary.step->table)
       warn(fmt::format(
           "history: the plant no longer has the table of {}. Hint: change or remove its settings", name));

@@ -2,6 +2,7 @@
 
 #include "base/text/json.h"
 #include "base/troubles.h"
+#include "ops/node/child_process.h"
 #include "past/history/outline.h"
 
 namespace pgdiode::history {
@@ -16,10 +17,9 @@ class Keeper {
     std::function<void(WallTime)> keep_since;
   };
 
-  // The outlines of the siblings that answer.
-  using AskSiblings = std::function<std::vector<Outlines>(const std::stop_token&)>;
+  using AskSiblings = std::function<SiblingsOutlines(const std::stop_token&)>;
 
-  Keeper(Config config, Path config_file, Vault vault, AskSiblings ask_siblings);
+  Keeper(Config config, ConfigInForce config_file, Vault vault, AskSiblings ask_siblings);
 
   // Needs a thread of its own.
   void Run(const std::stop_token& stop);
@@ -37,19 +37,19 @@ class Keeper {
     bool has_index = true;
     bool rewritten = false;
     Outline outline;
-    Micros expired_until = 0;
+    std::optional<Start> start;
   };
 
   // Returns when the next step is due.
   Micros ReadLists();
-  Result<> NoteWhatItLacks(const std::string& series, const Summary& summary) const;
+  // Whether the siblings say something of a history's start that its list has yet to record.
+  bool HasNews(const SiblingsOutlines& siblings) const;
   Result<> Pack(const std::stop_token& stop);
 
   const Config config_;
-  const Path config_file_;
+  const ConfigInForce config_file_;
   const Vault vault_;
   const AskSiblings ask_siblings_;
-  std::vector<Outlines> siblings_;  // Only for Run().
   Guarded<std::map<std::string, Summary>> summaries_;
   Guarded<std::string> doing_;
   Troubles troubles_;

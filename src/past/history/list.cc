@@ -14,7 +14,7 @@ constexpr Micros kLastTime = Micros{1} << 53;
 // A line is these around the hash and the entry. So the entry's own bytes are hashed, however it is parsed.
 constexpr std::string_view kBeforeHash = R"({"hash":")";
 constexpr std::string_view kBeforeEntry = R"(","entry":)";
-constexpr std::array kRoles{"rows", "vanished", "added", "late", "left out", "replaced"};
+constexpr std::array kRoles{"rows", "vanished", "added", "late", "left out", "replaced", "damaged"};
 constexpr std::array kOlder{"null", "value", "unknown"};
 
 std::string Chained(std::string_view head, std::string_view entry) {
@@ -81,7 +81,11 @@ Slice ReadSlice(const Json& json, uint32_t last_table) {
                            file.at("rows"), std::stoull(file.at("digest").get<std::string>(), nullptr, 16),
                            file.at("order"), file.value("generation", file.value("table_oid", last_table)),
                            file.value("rewrites", size_t{0})});
+    slice.files.back().age = file.value("age_days", int64_t{0});
+    slice.files.back().recurs = file.value("recurs", false);
+    Require(slice.files.back().age >= 0 && slice.files.back().age < kLastTime);
   }
+  slice.dropped = json.value("dropped", false);
   return slice;
 }
 
@@ -174,6 +178,8 @@ std::string List::Put(const Slice& slice, const ShownFiles& shown) {
                      {"order", file.order},
                      {"generation", file.table},
                      {"rewrites", file.rewrites}});
+    if (file.age > 0) files.back()["age_days"] = file.age;
+    if (file.recurs) files.back()["recurs"] = true;
     const ShownFile* const copy = shown.contains(file.sha256) ? &shown.at(file.sha256) : ShownFor(file);
     if (copy != nullptr && file.role <= RowFile::Role::kLate)
       files.back()["shown"] = {
@@ -183,6 +189,7 @@ std::string List::Put(const Slice& slice, const ShownFiles& shown) {
                   {{"from_us", slice.from},
                    {"to_us", slice.to},
                    {"closed", slice.closed},
+                   {"dropped", slice.dropped},
                    {"moment", ToJson(slice.moment)},
                    {"seen", slice.seen},
                    {"dispute", slice.dispute},
@@ -195,6 +202,26 @@ std::string List::Put(const Step& step) {
                    {"closed_until_us", step.closed_until},
                    {"drafted_until_us", step.drafted_until},
                    {"table", step.table ? ToJson(*step.table) : Json()}}}});
+}
+
+std::string List::Put(const Start& start) {
+  return Append({{"start",
+                  {{"lacks_until_us", start.lacks_until},
+                   {"unvouched_until_us", start.unvouched_until},
+                   {"settled", start.settled}}}});
+}
+
+int64_t List::RecurringAge() const {
+  constexpr int64_t kLatelyDays = 8;  // A weekly job has run again by then.
+  const int64_t today = step_.value_or(Step()).moment.time / day_;
+  int64_t least = 0;
+  for (const auto& [from, slice] : slices_) {
+    for (const RowFile& file : slice.files) {
+      if (file.recurs && from / day_ + file.age >= today - kLatelyDays && (least == 0 || file.age < least))
+        least = file.age;
+    }
+  }
+  return least;
 }
 
 std::string List::Put(const TableIdentity& table, const std::vector<Rewrite>& rewrites) {
@@ -329,6 +356,11 @@ void List::Apply(const Json& entry) {
       dropped_.files.erase(HashAt(copy));
     }
     slices_[slice.from] = slice;
+    if (!step_ && (!first_packing_ || first_packing_->first.time == slice.moment.time))
+      first_packing_ = {slice.moment, slice.to};
+  } else if (entry.contains("start")) {
+    const Json& start = entry["start"];
+    start_ = {TimeAt(start, "lacks_until_us"), TimeAt(start, "unvouched_until_us"), start.at("settled")};
   } else if (entry.contains("step")) {
     const Json& step = entry["step"];
     step_ = {ReadMoment(step.at("moment")), TimeAt(step, "closed_until_us"),
@@ -345,8 +377,10 @@ void List::Apply(const Json& entry) {
     rewrites_.at(entry["decide"].at("rewrite")).expression = entry["decide"].at("using");
   } else {
     expired_until_ = TimeAt(entry.at("expire"), "until_us");
-    while (!slices_.empty() && slices_.begin()->second.to <= expired_until_)
+    while (!slices_.empty() && slices_.begin()->second.to <= expired_until_) {
+      expired_rows_[slices_.begin()->first] = slices_.begin()->second.VisibleRows();
       Drop(slices_.extract(slices_.begin()).mapped());
+    }
   }
 }
 

@@ -34,10 +34,11 @@ struct RowFile {
     // These three count as the slice's rows.
     kRows,      // What the plant had at the slice's moment.
     kVanished,  // What it had earlier and no longer, while that is disputed.
-    kAdded,     // Vanished or late rows that an operator has kept.
-    kLate,      // What came after the closing, until an operator decides.
+    kAdded,     // Vanished or late rows that were kept, or those that a retention has taken.
+    kLate,      // What came after the plant had dropped the slice, until an operator decides.
     kLeftOut,   // Vanished or late rows that an operator has left out.
-    kReplaced,  // Rows that the plant has corrected away, and the drafts of disputed slices.
+    kReplaced,  // Rows that the plant has corrected, or corrected away.
+    kDamaged,   // A file that could not be compared, until it is put back or an operator decides.
   };
 
   Role role = Role::kRows;
@@ -48,6 +49,8 @@ struct RowFile {
   std::vector<size_t> order;  // The positions of the columns by which it is sorted: the keys, then the time.
   uint32_t table = 0;         // The generation of the table whose attnums it has. 0 for a pattern.
   size_t rewrites = 0;        // How many of List::rewrites() there had been when its rows were read.
+  int64_t age = 0;            // Of removed rows: how many days old their day was then.
+  bool recurs = false;        // Other days have lost rows at that age too.
 
   bool visible() const { return role <= Role::kAdded; }
   bool operator==(const RowFile&) const = default;
@@ -62,7 +65,12 @@ struct Slice {
   std::string seen;     // Tally::Text() of the plant's rows, at the last look.
   std::string dispute;  // Why it may lack rows, or have some that it should not.
   std::vector<RowFile> files;
+  bool dropped = false;  // The plant's retention has taken all its rows, so any others are late.
 
+  uint64_t RowsOnPlant() const { return std::strtoull(seen.c_str(), nullptr, 10); }
+  bool Has(const std::string& sha256) const {
+    return std::ranges::count(files, sha256, &RowFile::sha256) > 0;
+  }
   uint64_t Rows(RowFile::Role role) const;
   uint64_t VisibleRows() const;
   bool AwaitsOperator() const { return !dispute.empty() || Rows(RowFile::Role::kLate) > 0; }
@@ -131,6 +139,15 @@ struct Step {
   bool operator==(const Step&) const = default;
 };
 
+// Whether a sibling's history has rows that the plant had dropped before this one began.
+struct Start {
+  Micros lacks_until = 0;      // One has, or had, before this time.
+  Micros unvouched_until = 0;  // One that has yet to answer may have, before this time.
+  bool settled = false;        // All have answered, or an operator has declared it.
+
+  bool operator==(const Start&) const = default;
+};
+
 // As in 2027-01-05, or 2027-01-05T140000 if it is not midnight in UTC.
 std::string NameOfTime(Micros time);
 
@@ -144,6 +161,7 @@ class List {
   // Its files keep what they are shown as, unless `shown` has them.
   std::string Put(const Slice& slice, const ShownFiles& shown = {});
   std::string Put(const Step& step);
+  std::string Put(const Start& start);
   // It comes before any file of the table in that shape.
   std::string Put(const TableIdentity& table, const std::vector<Rewrite>& rewrites);
   std::string Decide(size_t rewrite, const std::string& expression);
@@ -159,12 +177,20 @@ class List {
   const std::map<Micros, Slice>& slices() const { return slices_; }  // By their starts.
   const std::optional<Step>& step() const { return step_; }
   const std::optional<Step>& first_step() const { return first_step_; }
+  // A first step that has listed a slice: its moment, and the end of the last slice that it read there.
+  const std::optional<std::pair<Moment, Micros>>& first_packing() const { return first_packing_; }
+  // It comes before the first step, except in a list of 0.6.0.
+  const std::optional<Start>& start() const { return start_; }
+  // The least age, in days, at which rows have lately been removed from day after day. Or 0.
+  int64_t RecurringAge() const;
   // As of the last step at which the plant had it.
   const std::optional<TableIdentity>& table() const { return table_; }
   const Moment& table_seen() const { return table_seen_; }
   // For the table that has this OID at that moment.
   uint32_t GenerationOf(uint32_t oid, const Moment& moment) const;
   Micros expired_until() const { return expired_until_; }
+  // How many rows each expired slice had, by its start.
+  const std::map<Micros, uint64_t>& expired_rows() const { return expired_rows_; }
 
   // Each column that the table has had, as when it was first seen, but with its last version and name, or
   // none.
@@ -217,11 +243,14 @@ class List {
   ShownFiles shown_;
   std::optional<Step> step_;
   std::optional<Step> first_step_;
+  std::optional<std::pair<Moment, Micros>> first_packing_;
+  std::optional<Start> start_;
   std::optional<TableIdentity> table_;
   Moment table_seen_;
   std::vector<KnownColumn> columns_;
   std::vector<Rewrite> rewrites_;
   Micros expired_until_ = 0;
+  std::map<Micros, uint64_t> expired_rows_;
   Dropped dropped_;
 };
 

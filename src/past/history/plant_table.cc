@@ -97,11 +97,11 @@ constexpr const char* kMatchingTables = R"(
   SELECT * FROM matching WHERE oid NOT IN (TABLE below) ORDER BY name COLLATE "C")";
 constexpr const char* kColumns = R"(
   WITH RECURSIVE typed AS (
-    SELECT attname, attnum, attnotnull, atttypid AS type, atttypmod AS typmod FROM pg_attribute
+    SELECT attname, attnum, atttypid AS type, atttypmod AS typmod FROM pg_attribute
     WHERE attrelid = $1::oid AND attnum > 0 AND NOT attisdropped
-    UNION ALL SELECT attname, attnum, attnotnull OR typnotnull, typbasetype, typtypmod
+    UNION ALL SELECT attname, attnum, typbasetype, typtypmod
     FROM typed JOIN pg_type t ON t.oid = type WHERE typtype = 'd')
-  SELECT attname, attnum, type, typmod, attnotnull
+  SELECT attname, attnum, type, typmod
   FROM typed JOIN pg_type t ON t.oid = type WHERE typtype <> 'd' ORDER BY attnum)";
 // The transaction that last altered each column.
 constexpr const char* kVersions =
@@ -111,6 +111,22 @@ constexpr const char* kAnchor = R"(
   WITH RECURSIVE members (oid) AS (
     SELECT $1::oid UNION SELECT inhrelid FROM pg_inherits JOIN members ON inhparent = members.oid)
   SELECT oid, relfilenode FROM pg_class JOIN members USING (oid) WHERE relkind = 'r' ORDER BY oid DESC LIMIT 1)";
+// Each row has a quoted name, a database, a relfilenode, a size, whether the WAL shows its rows' pages, and
+// an OID.
+constexpr const char* kHeaps = R"(
+  WITH RECURSIVE members (oid) AS (
+    SELECT unnest($1::oid[])
+    UNION SELECT inhrelid FROM pg_inherits JOIN members ON inhparent = members.oid WHERE NOT inhdetachpending)
+  SELECT format('%I.%I', nspname, relname), (SELECT oid FROM pg_database WHERE datname = current_database()),
+    relfilenode, coalesce(pg_relation_size(c.oid), 0) / current_setting('block_size')::int,
+    relkind = 'r' AND relam = (SELECT oid FROM pg_am WHERE amname = 'heap') AND NOT starts_with(nspname, '_timescaledb'),
+    c.oid
+  FROM members JOIN pg_class c USING (oid) JOIN pg_namespace n ON n.oid = relnamespace
+  WHERE relkind <> 'p' AND relpersistence <> 't')";
+// It has no cast to a number.
+std::string NumberOfXid(const std::string& xid) {
+  return fmt::format("((age(xid '3')::int8 + 3 - age({})) & 4294967295)", xid);
+}
 // Without its library, a hypertable would be read without its compressed rows.
 constexpr const char* kLacksTimescale = R"(
   SELECT EXISTS (SELECT FROM pg_extension WHERE extname = 'timescaledb')
@@ -128,6 +144,19 @@ auto Misfit(std::string message, std::string hint = "") {
 }
 
 }  // namespace
+
+bool IsOfTheMoment(const Error& error) {
+  constexpr size_t kSqlState = 5;
+  constexpr std::array<std::string_view, 4> kClassesOfTheMachine{"08", "53", "57", "58"};
+  return error.code == kMisfit || error.code == kVaultDamaged ||
+         (error.code.size() == kSqlState &&
+          std::ranges::count(kClassesOfTheMachine, error.code.substr(0, 2)) == 0);
+}
+
+// The OID of one of the plant's own types may not last, so an operator converts its text.
+FullType TypeInRewrites(const TableColumn& column) {
+  return column.type < kFirstNormalOid ? FullType(column.type, column.typmod) : FullType(kText, -1);
+}
 
 Result<Connection> OpenPackingSession(const std::string& conninfo, const std::string& database,
                                       const std::stop_token& stop) {
@@ -164,7 +193,8 @@ Result<Connection> OpenPackingSession(const std::string& conninfo, const std::st
     // The socket's name means nothing to an operator, and differs each time.
     const std::string& words = opened.error().message;
     const size_t fatal = words.find("FATAL: ");
-    return Fail(fatal == std::string::npos ? words : words.substr(fatal), "check history.database");
+    return fatal == std::string::npos ? Fail(opened.error())
+                                      : Misfit(words.substr(fatal), "check history.database");
   }
   Connection session = std::move(*opened);
   if (TRY(session.QueryValue(kLacksTimescale)) == "t")
@@ -224,7 +254,6 @@ Result<> PlantTable::TakeMembers(const Rows& members) {
                     static_cast<uint32_t>(TRY(ParseInteger(row[2]))),
                     static_cast<int32_t>(TRY(ParseInteger(row[3])))};
       own[member][column.name] = column;
-      if (row[4] != "t") nullable_.insert(column.name);
       const auto met = std::ranges::find(columns_, column.name, &Column::name);
       if (met == columns_.end()) {
         if (member > 0) column.attnum = columns_.empty() ? 1 : columns_.back().attnum + 1;
@@ -242,7 +271,7 @@ Result<> PlantTable::TakeMembers(const Rows& members) {
       const auto has = own[member].find(column.name);
       const std::string name = Identifier(column.name);
       if (has == own[member].end()) {
-        nullable_.insert(column.name);
+        partial_.insert(column.name);
         const std::string type =
             TRY(session_->QueryValue("SELECT $1::oid::regtype", {std::to_string(column.type)}));
         values.push_back(fmt::format("NULL::{} AS {}", type, name));
@@ -255,7 +284,9 @@ Result<> PlantTable::TakeMembers(const Rows& members) {
                                  : name);
       }
     }
-    selects.push_back(fmt::format("SELECT {} FROM {}", fmt::join(values, ", "), members[member][1]));
+    members_.push_back(members[member][0]);
+    selects.push_back(fmt::format(R"(SELECT {}, xmin AS "pgdiode xmin" FROM {})", fmt::join(values, ", "),
+                                  members[member][1]));
   }
   source_ = fmt::format("({}) kept", fmt::join(selects, " UNION ALL "));
   return {};
@@ -279,6 +310,12 @@ Result<> PlantTable::FindOrder(const std::optional<TableIdentity>& known) {
     // It may have been renamed within a gap. Its values are then compared, as any new column's.
     if (found == columns_.end() && same)
       found = std::ranges::find(columns_, known->attnums[key], &Column::attnum);
+    if (found == columns_.end() && known && key < known->names.size() && key + 1 < names.size()) {
+      // The plant has dropped that key, and the others still sort the rows.
+      identity_.attnums.push_back(0);
+      identity_.names.push_back(known->names[key]);
+      continue;
+    }
     if (found == columns_.end())
       return Misfit(fmt::format("{} has no column {}", series_->table, Quoted(names[key])));
     order_.push_back(found - columns_.begin());
@@ -286,15 +323,10 @@ Result<> PlantTable::FindOrder(const std::optional<TableIdentity>& known) {
     identity_.names.push_back(found->name);
   }
   const Column& time = columns_[order_.back()];
-  if (!IsTime(TypeOf(time.type)) && !IsInteger(TypeOf(time.type))) {
+  if ((!IsTime(TypeOf(time.type)) && !IsInteger(TypeOf(time.type))) || partial_.contains(time.name)) {
     return Misfit(
         fmt::format("column {} of {} holds no time", Quoted(time.name), series_->table),
         "it must be a timestamp, a date or a whole number, and the same in all tables of a pattern");
-  }
-  if (nullable_.contains(time.name)) {
-    return Misfit(fmt::format("column {} of {} may be null, and such a row would be in no day",
-                              Quoted(time.name), series_->table),
-                  "make it NOT NULL on the plant");
   }
   return {};
 }
@@ -309,11 +341,12 @@ std::string PlantTable::Literal(Micros time) const {
 std::string PlantTable::Between(Micros from, Micros to) const {
   const std::string time = Identifier(columns_[order_.back()].name);
   const std::string before = to > kYear2100 ? "true" : fmt::format("{} < {}", time, Literal(to));
-  return from == 0 ? before : fmt::format("{} >= {} AND {}", time, Literal(from), before);
+  return from == 0 ? fmt::format("({} OR {} IS NULL)", before, time)
+                   : fmt::format("{} >= {} AND {}", time, Literal(from), before);
 }
 
 // A float8 holds the microseconds of any time before the year 2100 exactly, and is far quicker than a
-// numeric.
+// numeric. A null gives 0.
 std::string PlantTable::MicrosOfTime() const {
   const Column& time = columns_[order_.back()];
   if (IsInteger(TypeOf(time.type)))
@@ -323,19 +356,92 @@ std::string PlantTable::MicrosOfTime() const {
                      Identifier(time.name), kYear2100 / 1'000'000);
 }
 
-Result<Census> PlantTable::Count(const std::vector<std::pair<Micros, Micros>>& ranges) {
+Result<> PlantTable::FindHeaps() {
+  TRY(session_->Query("EXPLAIN SELECT FROM " + source_));
+  for (const Row& row : TRY(session_->Query(kHeaps, {fmt::format("{{{}}}", fmt::join(members_, ","))}))) {
+    heaps_.push_back({row[0], static_cast<uint32_t>(TRY(ParseInteger(row[1]))),
+                      static_cast<uint64_t>(TRY(ParseInteger(row[2]))),
+                      static_cast<uint32_t>(TRY(ParseInteger(row[3])))});
+    is_in_wal_ &= row[4] == "t";
+    watched_.insert(watched_.end(), {static_cast<uint32_t>(heaps_.back().file),
+                                     static_cast<uint32_t>(TRY(ParseInteger(row[5])))});
+  }
+  // A new member is written there.
+  const std::string catalog = series_->Pattern().empty() ? "pg_inherits" : "pg_class";
+  const std::string file = TRY(session_->QueryValue("SELECT pg_relation_filenode($1::regclass)", {catalog}));
+  watched_.insert(watched_.end(), {static_cast<uint32_t>(TRY(ParseInteger(file))), identity_.oid});
+  return {};
+}
+
+Result<std::vector<PageDays::Zone>> PlantTable::FindZones(const Heap& heap,
+                                                          std::span<const uint32_t> ranges) {
+  constexpr size_t kAtOnce = 10'000;
+  const auto page_of = [](const std::string& tid) {
+    return static_cast<uint32_t>(std::stoul(tid.substr(1)));
+  };
+  std::vector<PageDays::Zone> zones;
+  for (size_t first = 0; first < ranges.size(); first += kAtOnce) {
+    const std::string sql = fmt::format(
+        R"(SET LOCAL enable_seqscan = off;
+           SELECT zone.* FROM (SELECT format('(%s,0)', n * {0})::tid, format('(%s,0)', n * {0} + {0})::tid
+                               FROM unnest('{{{1}}}'::int8[]) n OFFSET 0) pages ("pgdiode from", "pgdiode to"),
+             LATERAL (SELECT {2} / {3}, min(ctid), max(ctid) FROM ONLY {4}
+                      WHERE ctid >= "pgdiode from" AND ctid < "pgdiode to" GROUP BY 1) zone)",
+        PageDays::kRangePages,
+        fmt::join(ranges.subspan(first, std::min(kAtOnce, ranges.size() - first)), ","), MicrosOfTime(),
+        series_->day, heap.name);
+    for (const Row& row : TRY(session_->Query(sql)))
+      zones.push_back({heap.file, TRY(ParseInteger(row[0])), page_of(row[1]), page_of(row[2])});
+  }
+  return zones;
+}
+
+Result<OpenTransactions> PlantTable::FindOpenTransactions() {
+  const Row row = TRY(OnlyRow(
+      TRY(session_->Query("SELECT pg_snapshot_xmin(pg_current_snapshot())::xid, age(xid '3')::int8 + 3")),
+      2));
+  return OpenTransactions{static_cast<uint32_t>(TRY(ParseInteger(row[0]))),
+                          static_cast<uint32_t>(TRY(ParseInteger(row[1])))};
+}
+
+// Any change of a row gives it another xmin, but a fork gives the same xmins again.
+Result<Census> PlantTable::Count(const std::vector<std::pair<Micros, Micros>>& ranges, const Moment& moment) {
+  Census census;
+  if (ranges.empty()) return census;
   std::vector<std::string> conditions;
   conditions.reserve(ranges.size());
   for (const auto& [from, to] : ranges) conditions.push_back(Between(from, to));
-  Census census;
+  std::vector<std::string> names;
+  names.reserve(columns_.size());
+  for (const Column& column : columns_) names.push_back(Identifier(column.name));
+  const std::string version =
+      is_in_wal_ ? NumberOfXid(R"("pgdiode xmin")")
+                 : fmt::format(R"(hashtext(format('%s', ROW({})) COLLATE "C"))", fmt::join(names, ", "));
   const std::string sql = fmt::format(
-      "SELECT {0} * {1} / {2}, count(*), sum({0} % {2}) % 4611686018427387904 FROM {3} WHERE {4} GROUP BY 1",
-      MicrosOfTime(), kParts, series_->day, source_, fmt::join(conditions, " OR "));
+      "SELECT {0} * {1} / {2}, count(*), sum(hashint8extended({0}, {5} + {6}) & 4611686018427387903) "
+      "% 4611686018427387904 FROM {3} WHERE {4} GROUP BY 1",
+      MicrosOfTime(), kParts, series_->day, source_, fmt::join(conditions, " OR "), version,
+      uint64_t{parquet::Crc(moment.period_name)} << 30 | 1);
   for (const Row& row : TRY(session_->Query(sql))) {
     census[TRY(ParseInteger(row[0]))] = {static_cast<uint64_t>(TRY(ParseInteger(row[1]))),
                                          static_cast<uint64_t>(TRY(ParseInteger(row[2])))};
   }
   return census;
+}
+
+Result<bool> PlantTable::IsFilled(const Reading& slice, const TableColumn& added) {
+  if (added.older == Older::kUnknown) return false;
+  std::vector<std::string> keys{"()"};
+  for (const size_t key : std::span(order_).first(order_.size() - 1))
+    keys.push_back(AsText(Identifier(columns_[key].name)));
+  const std::string sql = fmt::format(
+      R"(SELECT coalesce(sum(filled), 0), coalesce(bool_or(filled = total), false)
+         FROM (SELECT count(*) FILTER (WHERE {} COLLATE "C" IS DISTINCT FROM CASE WHEN $1::bool THEN $2 END), count(*)
+               FROM {} WHERE {} GROUP BY {}) by_keys (filled, total))",
+      AsText(Identifier(added.name)), source_, Between(slice.from, slice.to), fmt::join(keys, ", "));
+  const Row row =
+      TRY(OnlyRow(TRY(session_->Query(sql, {added.older == Older::kValue ? "t" : "f", added.value})), 2));
+  return HistoryIndex::IsRewrite(TRY(ParseInteger(row[0])), slice.tally.rows, row[1] == "t");
 }
 
 Result<bool> PlantTable::HasRows(Micros from, Micros to) {
@@ -351,10 +457,6 @@ Result<std::vector<Rewrite>> PlantTable::FindRewrites(const List& list) {
   const bool unbroken = identity_.seen.Continues(list.table_seen());
   List after = list;
   after.Put(identity_, {});
-  // The OID of one of the plant's own types may not last, so an operator converts its text.
-  const auto type_of = [](const TableColumn& column) {
-    return column.type < kFirstNormalOid ? FullType(column.type, column.typmod) : FullType(kText, -1);
-  };
   for (const List::KnownColumn& known : after.columns()) {
     const auto column = std::ranges::find(identity_.columns, known.column.attnum, &TableColumn::attnum);
     if (known.table != identity_.generation || column == identity_.columns.end()) continue;
@@ -367,8 +469,8 @@ Result<std::vector<Rewrite>> PlantTable::FindRewrites(const List& list) {
     const Result<std::string> rewritten = Ask(unbroken ? "rewritten" : "rewritten-broken", column->attnum);
     if (!rewritten && MayPass(rewritten.error())) return Fail(rewritten.error());
     if (rewritten != "no")
-      rewrites.push_back(
-          {known.id, identity_.seen.time, type_of(is_new ? *column : *before), type_of(*column)});
+      rewrites.push_back({known.id, identity_.seen.time, TypeInRewrites(is_new ? *column : *before),
+                          TypeInRewrites(*column)});
   }
   return rewrites;
 }
@@ -465,8 +567,8 @@ Result<std::vector<RowFile>> PlantTable::Read(std::span<const Reading> readings,
     std::vector<std::string> ends;
     for (const Reading& reading : readings.first(readings.size() - 1)) ends.push_back(Literal(reading.to));
     if (!ends.empty()) {
-      sort.push_back(fmt::format("width_bucket({}, ARRAY[{}])", Identifier(columns_[order_.back()].name),
-                                 fmt::join(ends, ", ")));
+      sort.push_back(fmt::format("coalesce(width_bucket({}, ARRAY[{}]), 0)",
+                                 Identifier(columns_[order_.back()].name), fmt::join(ends, ", ")));
     }
     for (const size_t column : order_) {
       const std::string& value = shape.expressions[column];

@@ -1,6 +1,7 @@
 // A series' table, as a server of the past has it.
 #pragma once
 
+#include "past/history/changed_pages.h"
 #include "past/history/row_files.h"
 #include "past/history/schedule.h"
 #include "primary/connection.h"
@@ -11,6 +12,12 @@ namespace pgdiode::history {
 inline constexpr const char* kLocked = "55P03";
 // Another. At this moment the table is not as the settings describe it.
 inline constexpr const char* kMisfit = "misfit";
+
+// Whether the error lies in what the vault has for that moment, and not in this machine.
+bool IsOfTheMoment(const Error& error);
+
+// The type and typmod that a Rewrite records for it.
+std::pair<uint32_t, int32_t> TypeInRewrites(const TableColumn& column);
 
 // Opens the superuser's session in which the tables are read.
 Result<Connection> OpenPackingSession(const std::string& conninfo, const std::string& database,
@@ -24,9 +31,29 @@ class PlantTable {
 
   const TableIdentity& identity() const { return identity_; }
 
-  // The rows of those ranges, whose ends begin days.
-  Result<Census> Count(const std::vector<std::pair<Micros, Micros>>& ranges);
+  // A table or a partition that has rows of its own.
+  struct Heap {
+    std::string name;  // For FROM.
+    uint32_t database = 0;
+    uint64_t file = 0;
+    uint32_t pages = 0;
+  };
+  // Fails if no query can read the table at this moment.
+  Result<> FindHeaps();
+  const std::vector<Heap>& heaps() const { return heaps_; }
+  // OIDs and relfilenodes. The table's rows cannot change unless one is locked or has a row written.
+  const std::vector<uint32_t>& watched() const { return watched_; }
+  // False if some rows lie elsewhere than in the heaps, as TimescaleDB's compressed ones do.
+  bool is_in_wal() const { return is_in_wal_; }
+  // It reads only those ranges of pages. Each zone lies within one.
+  Result<std::vector<PageDays::Zone>> FindZones(const Heap& heap, std::span<const uint32_t> ranges);
+  Result<OpenTransactions> FindOpenTransactions();
+
+  // The rows of those ranges, whose ends begin days. No tally equals that of another period.
+  Result<Census> Count(const std::vector<std::pair<Micros, Micros>>& ranges, const Moment& moment);
   Result<bool> HasRows(Micros from, Micros to);
+  // Whether a column that was added has, throughout that slice, got other values than it was added with.
+  Result<bool> IsFilled(const Reading& slice, const TableColumn& added);
   // The columns whose older days may not mean what they do today, new ones included. The server must have the
   // mirror's settings of history.
   Result<std::vector<Rewrite>> FindRewrites(const List& list);
@@ -76,7 +103,11 @@ class PlantTable {
   TableIdentity identity_;
   std::string source_;  // For FROM.
   std::vector<Column> columns_;
-  std::set<std::string> nullable_;
+  std::set<std::string> partial_;     // The columns that some member lacks.
+  std::vector<std::string> members_;  // Their OIDs.
+  std::vector<Heap> heaps_;
+  std::vector<uint32_t> watched_;
+  bool is_in_wal_ = true;
   std::vector<size_t> order_;  // Of the keys and the time, in `columns_`.
   bool in_utf8_ = true;
   bool text_may_be_invalid_ = false;

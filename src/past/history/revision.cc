@@ -5,86 +5,330 @@ namespace {
 
 using Role = RowFile::Role;
 
+constexpr std::string_view kUnread = "its rows could not be read: ";
+constexpr const char* kRecurs = "rows vanish from each day at the same age, as by an early retention";
+constexpr int kRecursWithinDays = 35;  // A monthly job recurs too.
+
 void Add(Slice& slice, RowFile file, Role role) {
   file.role = role;
-  if (file.rows > 0 && std::ranges::count(slice.files, file) == 0) slice.files.push_back(std::move(file));
+  if (file.rows > 0 && (role != Role::kReplaced || std::ranges::count(slice.files, file) == 0))
+    slice.files.push_back(std::move(file));
 }
 
-// Empty for an ordinary correction.
-Result<std::string> WhyDisputed(const Slice& before, const RowFile& draft, const RowFiles::Rest& vanished,
-                                const Circumstances& circumstances) {
-  const uint64_t rows = vanished.file.rows;
-  if (rows == 0) return "";
-  const std::string fact = fmt::format("{} of its {} rows have vanished from the plant", rows, draft.rows);
-  if (circumstances.moment.period != before.moment.period) return fact + ", across a gap or a fork";
-  if (rows == draft.rows || rows > HistoryIndex::MostCorrected(draft.rows) ||
-      (vanished.comes_first && !TRY(circumstances.has_older_rows())))
-    return fact + ", as by an early retention";
-  return "";
+RowFile OwnRows(const Slice& slice) {
+  const auto own = std::ranges::find(slice.files, Role::kRows, &RowFile::role);
+  return own == slice.files.end() ? RowFile() : *own;
 }
 
-Result<Slice> AddLateRows(Slice slice, const RowFile& read, const RowFiles& files,
-                          const std::stop_token& stop) {
-  RowFile late = read;
-  const auto discard = [&](const RowFile& file) {
-    const bool listed = std::ranges::count(slice.files, file.sha256, &RowFile::sha256) > 0;
-    return listed || file.rows == 0 ? Result<>() : files.Remove(file.sha256);
-  };
-  for (const RowFile& file : slice.files) {
-    if (file.role == Role::kReplaced || late.rows == 0) continue;
-    // After a change of a key's type, only their number can show that rows have come.
-    const bool comparable = TRY(files.AreComparable(late, file));
-    if (!comparable && late.rows > slice.VisibleRows()) continue;
-    const RowFile rest = comparable ? TRY(files.Subtract(late, file, stop)).file : RowFile();
-    if (rest.sha256 != late.sha256) TRY(discard(late));
-    late = rest;
-  }
-  Add(slice, late, Role::kLate);
-  return slice;
+void AddDamaged(Slice& slice, const RowFile& file) {
+  Add(slice, file, Role::kDamaged);
+  slice.dispute =
+      fmt::format("its file {}.parquet is damaged, so rows may have vanished unseen", file.sha256);
 }
 
 }  // namespace
 
-Result<Slice> Revise(const Slice& before, const Reading& reading, const RowFile& read,
-                     const Circumstances& circumstances, const RowFiles& files, const std::stop_token& stop) {
-  Slice slice = before;
+Slice Reviser::Listed(const Reading& reading) const {
+  const auto listed = shelf_.list().slices().find(reading.from);
+  return listed == shelf_.list().slices().end() ? Slice{reading.from, reading.to} : listed->second;
+}
+
+// The last day before it that has rows, as far as the plant has not dropped that. The nearest comes first.
+std::vector<const Slice*> Reviser::EarlierOnPlant(const Slice& slice) const {
+  const auto& slices = shelf_.list().slices();
+  std::vector<const Slice*> earlier;
+  for (auto each = std::make_reverse_iterator(slices.lower_bound(slice.from)); each != slices.rend();
+       ++each) {
+    const Slice& other = each->second;
+    const Micros reach =
+        earlier.empty() ? slice.from - at_.plant_keeps : earlier[0]->to - shelf_.list().day();
+    if (other.dropped || other.from == 0 || other.to <= reach) break;
+    if (other.RowsOnPlant() > 0) earlier.push_back(&other);
+  }
+  return earlier;
+}
+
+Result<KeySet> Reviser::EarlierKeys(const Slice& slice) {
+  std::erase_if(keys_on_plant_,
+                [&](const auto& keys) { return keys.first < slice.from - shelf_.list().day(); });
+  KeySet all;
+  for (const Slice* earlier : EarlierOnPlant(slice)) {
+    if (!keys_on_plant_.contains(earlier->from)) {
+      const RowFile own = OwnRows(*earlier);
+      Result<KeySet> keys = own.rows == earlier->RowsOnPlant() ? matcher_.KeysOf(own) : Fail("it has others");
+      if (!keys) {
+        const RowFile read = TRY(at_.read({earlier->from, earlier->to, {}, {earlier->RowsOnPlant()}}));
+        keys = matcher_.KeysOf(read);
+        if (!earlier->Has(read.sha256)) TRY(shelf_.files().Remove(read.sha256));
+      }
+      keys_on_plant_[earlier->from] = TRY(keys);
+    }
+    all.insert(keys_on_plant_[earlier->from].begin(), keys_on_plant_[earlier->from].end());
+  }
+  return all;
+}
+
+// Nothing if one of the two is damaged.
+Result<std::optional<RowMatch>> Reviser::MatchIfSound(const RowFile& file, const RowFile& other,
+                                                      const RowMatcher::Options& options) const {
+  Result<RowMatch> match = matcher_.Match(file, other, options);
+  if (match) return std::move(*match);
+  const auto is_sound = [&](const RowFile& one) { return one.rows == 0 || shelf_.files().Verify(one); };
+  if (stop_.stop_requested() || (is_sound(file) && is_sound(other))) return Fail(match.error());
+  return std::nullopt;
+}
+
+Result<> Reviser::AddPart(Slice& slice, const RowFile& file, const RowMatch& match, int fates, Role role) {
+  Add(slice, TRY(matcher_.Extract(file, match, fates)), role);
+  return {};
+}
+
+// Those of `rows` that have one of these fates in each of the slice's files up to that role.
+Result<RowFile> Reviser::Without(RowFile rows, const Slice& slice, Role last_role, int fates) {
+  for (const RowFile& file : slice.files) {
+    if (file.role > last_role) continue;
+    if (const auto match = TRY(MatchIfSound(rows, file))) rows = TRY(matcher_.Extract(rows, *match, fates));
+    written_.insert(rows.sha256);
+  }
+  return rows;
+}
+
+Result<std::vector<uint32_t>> Reviser::FindRewritten(const Reading& reading, const RowFile& read) {
+  const List& list = shelf_.list();
+  const Slice slice = Listed(reading);
+  const RowFile own = OwnRows(slice);
+  std::vector<uint32_t> columns;
+  if (slice.dropped || slice.from == 0 || own.rows == 0 || read.rows == 0 || !list.table()) return columns;
+  // A stray row of a wrong clock may outlast the days that the plant has dropped.
+  for (auto each = list.slices().find(slice.from); each != list.slices().begin();) {
+    if ((--each)->second.dropped || each->first == 0) break;
+    if (each->second.RowsOnPlant() > 0) return columns;
+  }
+  const auto all = TRY(MatchIfSound(own, read));
+  if (!all) return columns;
+  const bool has_new_keys = all->new_rows > 0 && all->Count(RowMatch::kGoneFirst) > 0;
+  const bool has_new_values = all->Count(RowMatch::kChanged) > 0 || !all->has_same_columns;
+  const std::vector<int32_t>& order = list.table()->attnums;
+  for (const List::KnownColumn& known : list.columns()) {
+    const bool is_key = std::ranges::count(order, known.column.attnum) > 0;
+    if (known.table != read.table || known.column.name.empty() || known.column.attnum == order.back() ||
+        std::ranges::count(std::span(list.rewrites()).subspan(own.rewrites), known.id, &Rewrite::id) > 0 ||
+        !(is_key ? has_new_keys : has_new_values))
+      continue;
+    const RowMatch match = TRY(matcher_.Match(own, read, {.column = known.id, .by_time_alone = is_key}));
+    if (match.lacks_column ? TRY(at_.is_filled(reading, known.column))
+                           : HistoryIndex::IsRewrite(match.Count(RowMatch::kChanged), read.rows,
+                                                     is_key || match.has_changed_key))
+      columns.push_back(known.id);
+  }
+  return columns;
+}
+
+Result<> Reviser::TakeIn(const Reading& reading, const RowFile& read) {
+  const bool was_closed = reading.purpose == Reading::Purpose::kRevise;
+  Slice before = Listed(reading);
+  if (before.dispute.starts_with(kUnread)) before.dispute.clear();
+  written_ = {read.sha256};
+  Slice slice = was_closed && TRY(IsLate(before, read)) ? TRY(WithLateRows(before, read))
+                                                        : TRY(WithPlantsRows(before, was_closed, read));
+  TRY(CompareMended(slice));
   slice.seen = reading.tally.Text();
   slice.closed = reading.purpose != Reading::Purpose::kDraft;
-  if (reading.purpose == Reading::Purpose::kLateRows) {
-    if (slice.files.empty()) slice.moment = circumstances.moment;
-    return AddLateRows(std::move(slice), read, files, stop);
-  }
-  slice.moment = circumstances.moment;
-  slice.files.clear();
-  Add(slice, read, Role::kRows);
-  for (const RowFile& file : before.files) {
-    if (!file.visible()) {
-      Add(slice, file, file.role);
-      continue;
-    }
-    // After a change of a key's type, only their number can show that rows have vanished.
-    if (file.role == Role::kRows && read.rows >= file.rows && !TRY(files.AreComparable(file, read))) {
-      Add(slice, file, Role::kReplaced);
-      continue;
-    }
-    // What has come back must not count twice.
-    const RowFiles::Rest rest = TRY(files.Subtract(file, read, stop));
-    const std::string dispute =
-        file.role == Role::kRows ? TRY(WhyDisputed(before, file, rest, circumstances)) : "";
-    if (!dispute.empty()) slice.dispute = dispute;
-    Add(slice, rest.file,
-        file.role != Role::kRows ? file.role
-        : dispute.empty()        ? Role::kReplaced
-                                 : Role::kVanished);
-    // After a fork, the rows that are left may have had other values.
-    if ((file.role != Role::kRows || !dispute.empty()) && rest.file.sha256 != file.sha256)
-      Add(slice, file, Role::kReplaced);
-  }
+  // Older snapshots, and a mirror that has halted at a fork, can use the same files as before.
+  if (!was_closed || slice.files.empty() ||
+      !std::ranges::equal(slice.files, before.files, {}, &RowFile::sha256, &RowFile::sha256))
+    slice.moment = at_.moment;
   if (slice.dispute.empty() && reading.unseen)
     slice.dispute = "the vault has no moment at which the plant certainly had all its rows";
-  if (slice.dispute.empty() && slice.closed && circumstances.table_is_absent)
+  if (slice.dispute.empty() && reading.purpose == Reading::Purpose::kClose && at_.table_is_absent)
     slice.dispute = "the plant had no such table when it was closed";
+  if (slice != Listed(reading)) TRY(shelf_.Put(slice));
+  for (const std::string& sha256 : written_) {
+    if (!sha256.empty() && !slice.Has(sha256)) TRY(shelf_.files().Remove(sha256));
+  }
+  return {};
+}
+
+Result<> Reviser::TakeInUnread(const Reading& reading, const Error& why) {
+  Slice slice = Listed(reading);
+  slice.seen.clear();
+  slice.closed = reading.purpose != Reading::Purpose::kDraft;
+  if (slice.dispute.empty()) slice.dispute = std::string(kUnread) + why.message;
+  return slice == Listed(reading) ? Result<>() : shelf_.Put(slice);
+}
+
+// Whether the plant had dropped the slice before these rows came.
+Result<bool> Reviser::IsLate(const Slice& before, const RowFile& read) const {
+  if (before.dropped) return true;
+  if (read.rows == 0 || !MayBeDropped(before) || !EarlierOnPlant(before).empty()) return false;
+  const auto match = TRY(MatchIfSound(OwnRows(before), read));
+  return match && match->new_rows == read.rows;
+}
+
+// A row is known only if a file has it with the same values.
+Result<Slice> Reviser::WithLateRows(const Slice& before, const RowFile& read) {
+  Slice slice = before;
+  slice.dropped = true;
+  slice.files.clear();
+  for (const RowFile& file : before.files) {
+    // The plant may have corrected the late rows that it still had.
+    const bool may_change =
+        before.dropped && before.RowsOnPlant() > 0 && (file.role == Role::kLate || file.role == Role::kAdded);
+    const auto match = may_change ? TRY(MatchIfSound(file, read)) : std::nullopt;
+    if (!match) Add(slice, file, file.role);
+    if (match) TRY(AddPart(slice, file, *match, ~RowMatch::kChanged, file.role));
+    if (match) TRY(AddPart(slice, file, *match, RowMatch::kChanged, Role::kReplaced));
+  }
+  Add(slice, TRY(Without(read, slice, Role::kLeftOut, ~RowMatch::kSame)), Role::kLate);
   return slice;
+}
+
+// Which of a closed slice's rows the plant's retention has taken. Those stay.
+int Reviser::RetainedFates(const Slice& before, const RowMatch& match) const {
+  // Rows whose keys or times were updated look like that too, and would then count twice.
+  if (match.new_rows > 0 && match.Count(~RowMatch::kGone) < before.RowsOnPlant()) return 0;
+  const bool is_being_dropped =
+      MayBeDropped(before) && EarlierOnPlant(before).empty() &&
+      HistoryIndex::IsBeingDropped(match.Count(RowMatch::kGoneFirst), match.Count(RowMatch::kGoneLater),
+                                   match.fates.size());
+  return is_being_dropped ? RowMatch::kGone : RowMatch::kGoneFirst;
+}
+
+Result<Slice> Reviser::WithPlantsRows(const Slice& before, bool was_closed, const RowFile& read) {
+  const RowFile own = OwnRows(before);
+  std::optional<RowMatch> match = TRY(MatchIfSound(own, read));
+  if (match && was_closed && match->Count(RowMatch::kGoneFirst) > 0 && !EarlierOnPlant(before).empty()) {
+    const KeySet keys = TRY(EarlierKeys(before));
+    match = TRY(MatchIfSound(own, read, {.earlier_keys = &keys}));
+  }
+  const int retained = match && was_closed ? RetainedFates(before, *match) : 0;
+  Slice slice = before;
+  slice.dropped = was_closed && read.rows == 0 && (!match || match->Count(retained) == own.rows) &&
+                  (own.rows > 0 || MayBeDropped(before));
+  if (slice.dropped) return slice;
+  if (match && match->Count(retained) > 0 && match->Count(retained | RowMatch::kSame) == own.rows &&
+      match->new_rows == 0 && match->has_same_columns && own.rewrites == read.rewrites)
+    return slice;
+
+  slice.files.clear();
+  Add(slice, read, Role::kRows);
+  if (match) {
+    TRY(AddPart(slice, own, *match, retained, Role::kAdded));
+    TRY(AddRemoved(slice, before, *match, RowMatch::kGone & ~retained));
+    if (was_closed || !slice.dispute.empty())
+      TRY(AddPart(slice, own, *match, RowMatch::kChanged, Role::kReplaced));
+  } else {
+    AddDamaged(slice, own);
+  }
+  for (const RowFile& file : before.files) {
+    if (file.role == Role::kRows) continue;
+    if (file.role > Role::kLate) {
+      Add(slice, file, file.role);
+    } else if (const auto back = TRY(MatchIfSound(file, read))) {
+      // What has come back must not count twice.
+      TRY(AddPart(slice, file, *back, RowMatch::kGone, file.role));
+      TRY(AddPart(slice, file, *back, RowMatch::kChanged, Role::kReplaced));
+    } else {
+      AddDamaged(slice, file);
+    }
+  }
+  return slice;
+}
+
+// A correction's rows go out of sight. Any others stay, and are disputed unless the plant may remove them.
+Result<> Reviser::AddRemoved(Slice& slice, const Slice& before, const RowMatch& match, int fates) {
+  const RowFile own = OwnRows(before);
+  RowFile removed = TRY(matcher_.Extract(own, match, fates));
+  if (removed.rows == 0) return {};
+  const std::string fact =
+      fmt::format("{} of its {} rows have vanished from the plant", removed.rows, own.rows);
+  const Micros day = shelf_.list().day();
+  std::string dispute;
+  if (!at_.moment.Continues(shelf_.list().step().value_or(Step{before.moment}).moment)) {
+    dispute = fact + ", across a gap or a fork";
+  } else {
+    removed.age = std::max<int64_t>(at_.moment.time / day - slice.from / day, 0);
+    removed.recurs = TRY(Recurs(slice, removed, match.Count(fates & RowMatch::kGoneFirst) > 0));
+    if (removed.recurs && before.closed && MayBeDropped(slice))
+      return Add(slice, removed, Role::kAdded), Result<>();
+    if (removed.recurs) dispute = kRecurs;
+    // In a closed slice, those are retention's rows unless others have come in their place.
+    if (match.Count(RowMatch::kGone) == own.rows || removed.rows > HistoryIndex::MostCorrected(own.rows) ||
+        (before.closed ? match.Count(fates & RowMatch::kGoneFirst) > 0
+                       : match.lacks_earliest && EarlierOnPlant(slice).empty()))
+      dispute = fact + ", as by an early retention";
+  }
+  if (!dispute.empty()) slice.dispute = dispute;
+  Add(slice, removed, dispute.empty() ? Role::kReplaced : Role::kVanished);
+  return {};
+}
+
+// It does if the same keys have lost their oldest rows at that age before, or if any rows were lost at that
+// age on the last two days, or in the last two weeks. What passed for corrections then is brought back.
+Result<bool> Reviser::Recurs(const Slice& slice, const RowFile& removed, bool has_first_rows) {
+  const List& list = shelf_.list();
+  const int64_t number = slice.from / list.day();
+  if (removed.age == 0) return false;
+  std::vector<std::pair<Micros, RowFile>> removals;
+  std::set<int64_t> days;  // Those that lost rows at that very age.
+  for (auto each = list.slices().lower_bound((number - kRecursWithinDays) * list.day());
+       each != list.slices().lower_bound(number * list.day()); ++each) {
+    for (const RowFile& file : each->second.files) {
+      if (file.age >= removed.age) removals.emplace_back(each->first, file);
+      if (file.age == removed.age) days.insert(each->first / list.day());
+    }
+  }
+  const bool is_regular = std::ranges::any_of(std::array{1, 7}, [&](int64_t period) {
+    return days.contains(number - period) && days.contains(number - 2 * period);
+  });
+  if (!is_regular) {
+    KeySet keys = has_first_rows && !days.empty() ? matcher_.KeysOf(removed).value_or(KeySet()) : KeySet();
+    for (const uint64_t key : keys.empty() ? KeySet() : TRY(EarlierKeys(slice))) keys.erase(key);
+    std::erase_if(removals, [&](const auto& removal) {
+      return keys.empty() || std::ranges::none_of(matcher_.KeysOf(removal.second).value_or(KeySet()),
+                                                  [&](uint64_t key) { return keys.contains(key); });
+    });
+  }
+  if (std::ranges::none_of(removals,
+                           [&](const auto& removal) { return removal.second.age == removed.age; })) {
+    const int64_t known = list.RecurringAge();
+    return known > 0 && removed.age >= known;
+  }
+  for (const auto& [from, file] : removals) TRY(BringBack(list.slices().at(from), file, MayBeDropped(slice)));
+  return true;
+}
+
+Result<> Reviser::BringBack(Slice earlier, const RowFile& removed, bool is_retention) {
+  if (removed.role != Role::kReplaced && (removed.role != Role::kVanished || !is_retention)) return {};
+  std::erase(earlier.files, removed);
+  const std::set<std::string> written = std::exchange(written_, {});
+  RowFile gone = TRY(Without(removed, earlier, Role::kLate, RowMatch::kGone));
+  if (gone.sha256 != removed.sha256) Add(earlier, removed, Role::kReplaced), earlier.files.back().age = 0;
+  gone.age = removed.age;
+  gone.recurs = true;
+  Add(earlier, gone, is_retention ? Role::kAdded : Role::kVanished);
+  if (!is_retention && gone.rows > 0) earlier.dispute = kRecurs;
+  if (removed.role == Role::kVanished && earlier.Rows(Role::kVanished) + earlier.Rows(Role::kDamaged) == 0)
+    earlier.dispute.clear();
+  TRY(shelf_.Put(earlier));
+  for (const std::string& sha256 : std::exchange(written_, written)) {
+    if (!sha256.empty() && !earlier.Has(sha256)) TRY(shelf_.files().Remove(sha256));
+  }
+  return {};
+}
+
+// Once an operator has put a damaged file back, its rows that no other file has are vanished ones.
+Result<> Reviser::CompareMended(Slice& slice) {
+  for (const RowFile& file : std::vector(slice.files)) {
+    if (file.role != Role::kDamaged || !shelf_.files().Verify(file)) continue;
+    std::erase(slice.files, file);
+    const RowFile gone = TRY(Without(file, slice, Role::kLeftOut, RowMatch::kGone));
+    Add(slice, gone, Role::kVanished);
+    if (gone.rows > 0) slice.dispute = fmt::format("{} of its rows have vanished from the plant", gone.rows);
+    if (slice.dispute.find(file.sha256) != std::string::npos && slice.Rows(Role::kVanished) == 0)
+      slice.dispute.clear();
+  }
+  return {};
 }
 
 Slice Settle(Slice slice, bool keep) {
@@ -92,8 +336,27 @@ Slice Settle(Slice slice, bool keep) {
   for (RowFile& file : slice.files) {
     if (file.role == Role::kVanished || file.role == Role::kLate)
       file.role = keep ? Role::kAdded : Role::kLeftOut;
+    if (file.role == Role::kDamaged) file.role = Role::kReplaced;
   }
   return slice;
+}
+
+Result<> DisputeDays(Shelf& shelf, Micros from, Micros to, const std::string& why) {
+  const List& list = shelf.list();
+  for (Micros start = std::max(from - from % list.day(), list.expired_until()); start < to;
+       start += list.day()) {
+    const Step step = list.step().value_or(Step());
+    std::map slices(list.slices().lower_bound(start), list.slices().lower_bound(start + list.day()));
+    if (slices.empty())
+      slices[start] = {start, start + list.day(), !list.step() || start < step.closed_until, step.moment,
+                       Tally().Text()};
+    for (auto& each : slices) {
+      if (!each.second.dispute.empty()) continue;
+      each.second.dispute = why;
+      TRY(shelf.Put(each.second));
+    }
+  }
+  return {};
 }
 
 }  // namespace pgdiode::history

@@ -1,24 +1,69 @@
 // What becomes of a slice when the plant's rows for it have been read again, or an operator decides on it.
 #pragma once
 
-#include "past/history/row_files.h"
+#include "past/history/row_match.h"
 #include "past/history/schedule.h"
+#include "past/history/shelf.h"
 
 namespace pgdiode::history {
 
-struct Circumstances {
-  Moment moment;
-  bool table_is_absent = false;
-  // Whether the plant still has rows of the day before. It is asked only if rows have vanished.
-  std::function<Result<bool>()> has_older_rows;
-};
+// For one step, whose slices it takes in the order of time. No row's keys and time ever leave a slice's
+// files.
+class Reviser {
+ public:
+  struct Circumstances {
+    Moment moment;
+    Micros plant_keeps = 0;
+    bool table_is_absent = false;
+    // Writes the plant's rows of an earlier slice to a file.
+    std::function<Result<RowFile>(const Reading&)> read;
+    // See PlantTable::IsFilled().
+    std::function<Result<bool>(const Reading&, const TableColumn&)> is_filled;
+  };
+  Reviser(Shelf& shelf, Circumstances circumstances, const std::stop_token& stop)
+      : shelf_(shelf), at_(std::move(circumstances)), stop_(stop) {}
 
-// `before` is the slice as listed, or has only its times. `read` has no rows if the plant has none.
-// No row's keys and time leave the slice's files.
-Result<Slice> Revise(const Slice& before, const Reading& reading, const RowFile& read,
-                     const Circumstances& circumstances, const RowFiles& files, const std::stop_token& stop);
+  // If this is the plant's oldest slice, the columns whose values have changed throughout it. The days that
+  // the plant has dropped would have changed too. It gives each as its List::KnownColumn::id.
+  Result<std::vector<uint32_t>> FindRewritten(const Reading& reading, const RowFile& read);
+  // Lists the slice's new state. `read` has no rows if the plant has none.
+  Result<> TakeIn(const Reading& reading, const RowFile& read);
+  // For a slice whose rows the plant's table does not give. Each later step tries it again.
+  Result<> TakeInUnread(const Reading& reading, const Error& why);
+
+ private:
+  using Role = RowFile::Role;
+
+  Slice Listed(const Reading& reading) const;
+  bool MayBeDropped(const Slice& slice) const { return slice.from < at_.moment.time - at_.plant_keeps; }
+  std::vector<const Slice*> EarlierOnPlant(const Slice& slice) const;
+  Result<KeySet> EarlierKeys(const Slice& slice);
+  Result<std::optional<RowMatch>> MatchIfSound(const RowFile& file, const RowFile& other,
+                                               const RowMatcher::Options& options = {}) const;
+  Result<> AddPart(Slice& slice, const RowFile& file, const RowMatch& match, int fates, Role role);
+  Result<RowFile> Without(RowFile rows, const Slice& slice, Role last_role, int fates);
+
+  Result<bool> IsLate(const Slice& before, const RowFile& read) const;
+  Result<Slice> WithLateRows(const Slice& before, const RowFile& read);
+  Result<Slice> WithPlantsRows(const Slice& before, bool was_closed, const RowFile& read);
+  int RetainedFates(const Slice& before, const RowMatch& match) const;
+  Result<> AddRemoved(Slice& slice, const Slice& before, const RowMatch& match, int fates);
+  Result<bool> Recurs(const Slice& slice, const RowFile& removed, bool has_first_rows);
+  Result<> BringBack(Slice earlier, const RowFile& removed, bool is_retention);
+  Result<> CompareMended(Slice& slice);
+
+  Shelf& shelf_;
+  const Circumstances at_;
+  const std::stop_token& stop_;
+  const RowMatcher matcher_{shelf_.files(), shelf_.list(), stop_};
+  std::map<Micros, KeySet> keys_on_plant_;  // By their slices' starts.
+  std::set<std::string> written_;           // For the slice under way.
+};
 
 // Ends the dispute, and keeps or leaves out the vanished and the late rows.
 Slice Settle(Slice slice, bool keep);
+
+// Disputes each day that has a time from `from` up to `to`, whether or not it has rows.
+Result<> DisputeDays(Shelf& shelf, Micros from, Micros to, const std::string& why);
 
 }  // namespace pgdiode::history

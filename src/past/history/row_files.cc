@@ -5,11 +5,10 @@
 #include <sodium.h>
 
 #include <cmath>
-#include <unordered_map>
 
 #include "base/crypto/sha256.h"
 #include "base/fd.h"
-#include "lake/parquet/file_reader.h"
+#include "past/history/row_cursor.h"
 
 namespace pgdiode::history {
 namespace {
@@ -40,113 +39,12 @@ uint64_t HashRow(std::span<const Value> row, Bytes& scratch) {
   return std::bit_cast<uint64_t>(hash);
 }
 
-class Cursor {
- public:
-  static Result<Cursor> Open(const Path& path) {
-    return Cursor(TRY(parquet::FileReader::Open(RealDisk(), path)));
-  }
-
-  // False after the last row.
-  Result<bool> Next() {
-    while (columns_.empty() || next_ == columns_[0].present.size()) {
-      if (group_ == reader_.footer().groups) return false;
-      columns_ = TRY(reader_.ReadGroup(group_++));
-      next_ = 0;
-    }
-    for (size_t column = 0; column < row_.size(); ++column) row_[column] = columns_[column][next_];
-    ++next_;
-    return true;
-  }
-  const std::vector<Value>& row() const { return row_; }
-  std::span<const parquet::Field> fields() const { return reader_.footer().fields; }
-
- private:
-  explicit Cursor(parquet::FileReader reader) : reader_(std::move(reader)), row_(fields().size()) {}
-
-  parquet::FileReader reader_;
-  std::vector<Value> row_;
-  std::vector<parquet::Column> columns_;
-  size_t group_ = 0;
-  size_t next_ = 0;
-};
-
-Result<Cursor> OpenSorted(const Path& path, const RowFile& file) {
-  Cursor cursor = TRY(Cursor::Open(path));
-  if (std::ranges::any_of(file.order, [&](size_t column) { return column >= cursor.fields().size(); }))
-    return Fail(path.string() + " lacks a column that the list names");
-  return cursor;
-}
-
-// Reads a sorted file in runs: the rows that have the same keys and time. Most runs are one row.
-class Runs {
- public:
-  // As ORDER BY has it, with text in the order of its bytes.
-  using Key = std::vector<std::tuple<bool, int64_t, std::string>>;
-
-  // Rows are told apart by the columns that `other` also has.
-  Runs(Cursor cursor, const RowFile& file, std::span<const parquet::Field> other)
-      : cursor_(std::move(cursor)), order_(file.order), key_(order_.size()) {
-    for (const parquet::Field& field : cursor_.fields())
-      shared_.push_back(std::ranges::count(other, field.name, &parquet::Field::name) > 0);
-  }
-
-  // After the last run, hashes() is empty.
-  Result<> Next() {
-    hashes_.clear();
-    if (!std::exchange(begun_, true)) more_ = TRY(cursor_.Next());
-    for (; more_; more_ = TRY(cursor_.Next())) {
-      for (size_t part = 0; part < order_.size(); ++part) {
-        const Value& value = cursor_.row()[order_[part]];
-        const auto rank = std::tuple(!value.present, value.number, value.bytes);
-        if (hashes_.empty()) key_[part] = rank;
-        if (key_[part] != rank) return {};
-      }
-      values_.clear();
-      for (size_t column = 0; column < shared_.size(); ++column) {
-        if (shared_[column]) values_.push_back(cursor_.row()[column]);
-      }
-      hashes_.push_back(HashRow(values_, scratch_));
-    }
-    return {};
-  }
-  const Key& key() const { return key_; }
-  const std::vector<uint64_t>& hashes() const { return hashes_; }
-
- private:
-  Cursor cursor_;
-  std::vector<size_t> order_;
-  std::vector<bool> shared_;
-  bool begun_ = false;
-  bool more_ = false;
-  Key key_;
-  std::vector<uint64_t> hashes_;
-  std::vector<Value> values_;
-  Bytes scratch_;
-};
-
-// The positions in `all` that are left when each of `taken` has taken one: its equal, or else any.
-std::vector<size_t> Untaken(std::span<const uint64_t> all, std::span<const uint64_t> taken) {
-  if (all.size() <= taken.size()) return {};
-  std::unordered_map<uint64_t, size_t> equals;
-  for (const uint64_t hash : taken) ++equals[hash];
-  std::vector<size_t> left;
-  for (size_t row = 0; row < all.size(); ++row) {
-    if (const auto equal = equals.find(all[row]); equal != equals.end() && equal->second > 0) {
-      --equal->second;
-    } else {
-      left.push_back(row);
-    }
-  }
-  left.resize(all.size() - taken.size());
-  return left;
-}
-
 // All but its role and order.
 Result<RowFile> Measure(const Path& path) {
   RowFile found{.sha256 = TRY(HashFile(path)),
                 .bytes = TRY(TRY(RealDisk().Open(path, Disk::Mode::kRead))->Size())};
   Bytes buffer;
-  for (Cursor cursor = TRY(Cursor::Open(path)); TRY(cursor.Next()); ++found.rows)
+  for (RowCursor cursor = TRY(RowCursor::Open(path)); TRY(cursor.Next()); ++found.rows)
     found.digest += HashRow(cursor.row(), buffer);
   return found;
 }
@@ -204,54 +102,6 @@ Result<RowFile> RowFiles::Draft::Finish() {
   TRY(RealDisk().Rename(path, files_.PathOf(found.sha256)));
   TRY(RealDisk().SyncDirectory(files_.directory_));
   return found;
-}
-
-Result<RowFiles::Rest> RowFiles::Subtract(const RowFile& all, const RowFile& taken,
-                                          const std::stop_token& stop) const {
-  if (taken.rows == 0 || all.rows == 0) return Rest{all, true};
-  if (all.sha256 == taken.sha256) return Rest{{.role = all.role}};
-  Cursor rows = TRY(OpenSorted(PathOf(all.sha256), all));  // It follows `left`, as far as rows are wanted.
-  Cursor of_taken = TRY(OpenSorted(PathOf(taken.sha256), taken));
-  Runs left(TRY(OpenSorted(PathOf(all.sha256), all)), all, of_taken.fields());
-  Runs right(std::move(of_taken), taken, rows.fields());
-  const auto draft = TRY(Begin({rows.fields().begin(), rows.fields().end()}, all.order));
-  int64_t first_left = INT64_MAX;
-  int64_t first_taken = INT64_MAX;
-  TRY(left.Next());
-  TRY(right.Next());
-  for (uint64_t before_run = 0, passed = 0; !left.hashes().empty();) {
-    if (stop.stop_requested()) return Fail("it was interrupted");
-    while (!right.hashes().empty() && right.key() < left.key()) TRY(right.Next());
-    const bool met = !right.hashes().empty() && right.key() == left.key();
-    const int64_t time = std::get<int64_t>(left.key().back());
-    if (met) first_taken = std::min(first_taken, time);
-    for (const size_t row : Untaken(left.hashes(), met ? right.hashes() : std::span<const uint64_t>())) {
-      first_left = std::min(first_left, time);
-      for (; passed <= before_run + row; ++passed) TRY(rows.Next());
-      TRY(draft->Add(rows.row()));
-    }
-    before_run += left.hashes().size();
-    TRY(left.Next());
-  }
-  Rest rest{TRY(draft->Finish()), first_left < first_taken};
-  rest.file.role = all.role;
-  rest.file.table = all.table;
-  rest.file.rewrites = all.rewrites;
-  return rest;
-}
-
-Result<bool> RowFiles::AreComparable(const RowFile& one, const RowFile& other) const {
-  const auto kinds = [&](const RowFile& file) -> Result<std::vector<parquet::Type>> {
-    using enum parquet::Type;
-    const Cursor cursor = TRY(OpenSorted(PathOf(file.sha256), file));
-    std::vector<parquet::Type> types;
-    for (const size_t column : file.order) {
-      const parquet::Type type = cursor.fields()[column].type;
-      types.push_back(type <= kInt64 ? kInt64 : type == kTimestamp ? kTimestampTz : type);
-    }
-    return types;
-  };
-  return TRY(kinds(one)) == TRY(kinds(other));
 }
 
 Result<> RowFiles::Verify(const RowFile& file) const {

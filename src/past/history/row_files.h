@@ -1,8 +1,6 @@
 // Parquet files of sorted rows, which are named by their content and never change.
 #pragma once
 
-#include <stop_token>
-
 #include "lake/parquet/writer.h"
 #include "past/history/list.h"
 
@@ -36,17 +34,6 @@ class RowFiles {
   // The names of the fields must outlive the result. Give its number of `rows` if that is known.
   Result<std::unique_ptr<Draft>> Begin(const std::vector<parquet::Field>& fields, std::vector<size_t> order,
                                        uint64_t rows = UINT64_MAX) const;
-
-  // The rows of `all` whose keys and time no row of `taken` has. Each row there takes one, and of
-  // several it takes one with the same values if it can.
-  struct Rest {
-    RowFile file;  // With the role, the table and the rewrites of `all`.
-    // Whether the earliest of them is before all that were taken, as when retention has begun on a slice.
-    bool comes_first = false;
-  };
-  Result<Rest> Subtract(const RowFile& all, const RowFile& taken, const std::stop_token& stop) const;
-  // False if a key is a number in one and text in the other, so that no row could match.
-  Result<bool> AreComparable(const RowFile& one, const RowFile& other) const;
 
   // Fails unless the file has all the bytes and rows that the list says.
   Result<> Verify(const RowFile& file) const;

@@ -23,6 +23,12 @@ Micros DueAt(const List& list) { return list.step() ? list.step()->drafted_until
 std::optional<Visit> NextVisit(const List& list, const std::vector<VaultSpan>& spans, Micros now) {
   if (spans.empty()) return std::nullopt;
   if (!list.step()) {
+    // The plant may have dropped days since a first step that was interrupted.
+    const Moment begun = list.first_packing() ? list.first_packing()->first : Moment();
+    for (const VaultSpan& span : spans) {
+      if (span.period == begun.period && ToMicros(span.from) <= begun.time && begun.time <= ToMicros(span.to))
+        return Visit{span.period, begun.time};
+    }
     const Micros time = std::min(ToMicros(spans.back().to), now);
     return time >= ToMicros(spans.back().from) ? std::optional(Visit{spans.back().period, time})
                                                : std::nullopt;
@@ -34,7 +40,8 @@ std::optional<Visit> NextVisit(const List& list, const std::vector<VaultSpan>& s
   const Micros due = DueAt(list);
   for (const VaultSpan& span : spans) {
     const auto progress = std::pair(span.period, span.to_lsn) <=> std::pair(last.period, last.lsn);
-    if (same_vault && std::is_lt(progress)) continue;
+    const bool has_ended = std::is_eq(progress) && &span != &spans.back() && last.time >= ToMicros(span.to);
+    if (same_vault && (std::is_lt(progress) || has_ended)) continue;
     // A plant's clock can leap, and nothing is closed until this machine's agrees.
     if (const Micros time = std::max(due, ToMicros(span.from)); time <= std::min(ToMicros(span.to), now))
       return Visit{span.period, time};
@@ -44,38 +51,46 @@ std::optional<Visit> NextVisit(const List& list, const std::vector<VaultSpan>& s
   return std::nullopt;
 }
 
-StepPlan::StepPlan(const Series& series, const List& list, const Moment& moment, bool breaks_off)
-    : series_(series),
-      list_(list),
-      before_(list.step().value_or(Step())),
-      breaks_off_(breaks_off),
-      step_(before_) {
+StepPlan::StepPlan(const Series& series, const List& list, const Moment& moment, bool breaks_off,
+                   const std::optional<Days>& changed)
+    : series_(series), list_(list), before_(list.step().value_or(Step())), step_(before_) {
+  const Micros day = series.day;
   step_.moment = moment;
-  if (breaks_off) return;
-  step_.drafted_until = std::max(before_.drafted_until, StartOfDay(moment.time, series.day));
-  const Micros closing = series.small() ? step_.drafted_until
-                                        : StartOfDay(moment.time - series.plant_keeps, series.day) +
-                                              (kMarginDays + 1) * series.day;
-  step_.closed_until = std::max(before_.closed_until, closing);
+  if (!breaks_off) {
+    step_.drafted_until = std::max(before_.drafted_until, StartOfDay(moment.time, day));
+    const Micros closing = series.small()
+                               ? step_.drafted_until
+                               : StartOfDay(moment.time - series.plant_keeps, day) + (kMarginDays + 1) * day;
+    step_.closed_until = std::max(before_.closed_until, closing);
+  }
+  std::set<std::pair<Micros, Micros>> wanted{{before_.closed_until, step_.closed_until}};
+  if (!changed) wanted.emplace(0, StartOfDay(kYear2100, day) + day);
+  for (const int64_t number : changed.value_or(Days())) wanted.emplace(number * day, (number + 1) * day);
+  for (const auto& [from, slice] : list.slices()) {
+    if (IsOwed(slice)) wanted.emplace(StartOfDay(from, day), StartOfDay(from, day) + day);
+  }
+  for (auto [from, to] : wanted) {
+    if ((from = std::max(from, list.expired_until())) >= to) continue;
+    if (ranges_.empty() || ranges_.back().second < from) ranges_.emplace_back(from, to);
+    ranges_.back().second = std::max(ranges_.back().second, to);
+  }
 }
 
-std::vector<std::pair<Micros, Micros>> StepPlan::Ranges() const {
-  const Micros from = list_.expired_until();
-  const Micros end = StartOfDay(kYear2100, series_.day) + series_.day;
-  if (breaks_off_) return {{from, end}};
-  // A plant that removes rows by when they came may no longer have one of a later day when that day is due.
-  const std::pair future(step_.drafted_until + kMarginDays * series_.day, end);
-  // The last draft lacks what was on its way at midnight, and the evening of a plant that writes local time.
-  const Micros last_draft = before_.drafted_until - series_.day;
-  if (last_draft <= step_.closed_until) return {{from, step_.drafted_until}, future};
-  return {{from, step_.closed_until}, {last_draft, step_.drafted_until}, future};
+// It must be read even if the plant has not changed it.
+bool StepPlan::IsOwed(const Slice& slice) const {
+  return slice.seen.empty() || std::ranges::any_of(slice.files, [&](const RowFile& file) {
+           // The plant's own rows need no decision on a rewrite.
+           return file.role == RowFile::Role::kDamaged ||
+                  (file.role == RowFile::Role::kRows && !slice.dropped &&
+                   file.rewrites < list_.rewrites().size());
+         });
 }
 
 std::vector<Reading> StepPlan::Readings(const Census& census, bool table_is_absent) const {
   const Micros day = series_.day;
   std::set<int64_t> days;
   for (const auto& part : census) days.insert(part.first / kParts);
-  for (const auto& [from, to] : Ranges()) {
+  for (const auto& [from, to] : ranges_) {
     for (auto slice = list_.slices().lower_bound(from); slice != list_.slices().lower_bound(to); ++slice)
       days.insert(slice->first / day);
   }
@@ -106,13 +121,14 @@ std::optional<Reading> StepPlan::ReadingOf(Micros from, Micros to, const Tally& 
                                            bool table_is_absent) const {
   const auto listed = list_.slices().find(from);
   const Slice* slice = listed == list_.slices().end() ? nullptr : &listed->second;
-  const bool changed = slice ? slice->seen != tally.Text() : tally.rows > 0;
+  const bool changed = slice ? slice->seen != tally.Text() || IsOwed(*slice) : tally.rows > 0;
   Reading reading{from, to, Reading::Purpose::kDraft, tally};
   if ((slice && slice->closed) || to <= before_.closed_until) {
-    reading.purpose = Reading::Purpose::kLateRows;
-    return changed && tally.rows > 0 ? std::optional(reading) : std::nullopt;
+    reading.purpose = Reading::Purpose::kRevise;
   }
-  if (to > step_.closed_until) return changed ? std::optional(reading) : std::nullopt;
+  // A table that is absent may be back by the next step.
+  if (reading.purpose == Reading::Purpose::kRevise || to > step_.closed_until)
+    return changed && !table_is_absent ? std::optional(reading) : std::nullopt;
   reading.purpose = Reading::Purpose::kClose;
   reading.unseen =
       list_.step() && to > before_.drafted_until && from < step_.moment.time - series_.plant_keeps;

@@ -55,6 +55,18 @@ Result<List> ReadList(const Path& directory, const std::string& name) {
   return list;
 }
 
+Result<List> ReadKnownList(const Config& config, const std::string& name) {
+  const Json heads = TRY(ReadHeads(config.heads));  // A packing writes it after the list.
+  List list = TRY(ReadList(config.directory, name));
+  if (const std::string head = TextAt(heads, name); !head.empty() && !list.Passed(head)) {
+    return Fail(fmt::format("{} is missing, or older than this mirror has known it",
+                            ListPath(config.directory, name).string()),
+                fmt::format("mount its disk, or put it back. To go on from what is there, remove {}",
+                            config.heads.string()));
+  }
+  return list;
+}
+
 bool HasIndexOf(const Path& directory, const std::string& name, const List& list) {
   return list.size() == 0 || RealDisk().ReadFile(IndexPath(directory, name), kLongestList) == IndexOf(list);
 }
@@ -65,7 +77,6 @@ Result<> MakeHistoryDirectory(const Path& directory) {
 }
 
 Result<std::shared_ptr<File>> LockToWrite(const Path& directory) {
-  umask(0077);
   TRY(MakeHistoryDirectory(directory));
   TRY(MakeDirectory(directory / kRecords));
   std::shared_ptr<File> lock = TRY(RealDisk().Open(directory / kRecords / "_lock", Disk::Mode::kWrite));
@@ -80,14 +91,7 @@ Shelf::Shelf(const Config& config, std::string name, List list)
       files_(directory_ / kRecords / name_, {.basic_encodings = config.basic_encodings}) {}
 
 Result<Shelf> Shelf::Open(const Config& config, const std::string& name) {
-  Shelf shelf(config, name, TRY(ReadList(config.directory, name)));
-  if (const std::string head = TextAt(TRY(ReadHeads(config.heads)), name);
-      !head.empty() && !shelf.list_.Passed(head)) {
-    return Fail(fmt::format("{} is missing, or older than this mirror has known it",
-                            ListPath(config.directory, name).string()),
-                fmt::format("mount its disk, or put it back. To go on from what is there, remove {}",
-                            config.heads.string()));
-  }
+  Shelf shelf(config, name, TRY(ReadKnownList(config, name)));
   TRY(MakeDirectory(config.directory / kRecords / name));
   TRY(MakeDirectory(config.directory / name));
   if (!HasIndexOf(config.directory, name, shelf.list_)) TRY(shelf.WriteIndex());

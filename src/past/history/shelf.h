@@ -9,6 +9,8 @@ namespace pgdiode::history {
 Result<std::vector<std::string>> ListSeries(const Path& directory);
 // It is empty if there is none. This needs no lock.
 Result<List> ReadList(const Path& directory, const std::string& name);
+// The same, and it fails if the list is not as long as this mirror has known it.
+Result<List> ReadKnownList(const Config& config, const std::string& name);
 Path ListPath(const Path& directory, const std::string& name);
 Path IndexPath(const Path& directory, const std::string& name);
 // False if that file is missing, damaged or behind, until the next Shelf::Open().
@@ -29,6 +31,7 @@ class Shelf {
   // It makes the copies that other programs need, but for those with converted values, which `shown` gives.
   Result<> Put(const Slice& slice, ShownFiles shown = {});
   Result<> Put(const Step& step) { return Write(list_.Put(step)); }
+  Result<> Put(const Start& start) { return Write(list_.Put(start)); }
   Result<> Put(const TableIdentity& table, const std::vector<Rewrite>& rewrites);
   Result<> Decide(size_t rewrite, const std::string& expression);
   Result<> Expire(Micros until);
@@ -41,6 +44,8 @@ class Shelf {
 
   const List& list() const { return list_; }
   const RowFiles& files() const { return files_; }
+  // For a file beside the list.
+  Path PathOf(std::string_view name) const { return directory_ / kRecords / name_ / name; }
 
  private:
   Shelf(const Config& config, std::string name, List list);

@@ -50,22 +50,14 @@ std::span<Tally> CountLive(const Table& table, std::span<const int64> edges, std
   values[1] = times.back();
   values[2] = PointerGetDatum(construct_array(times.data(), static_cast<int>(times.size()), type.type_id,
                                               type.typlen, type.typbyval, type.typalign));
-  const auto column = [&](AttrNumber number, Oid base) {
-    return psprintf("%s::%s", ColumnSql(table, number), format_type_be_qualified(base));
-  };
-  const char* const time = column(table.time, table.time_type);
+  const char* const time = ColumnSql(table, table.time, table.time_type);
   StringInfo sql = makeStringInfo();
   appendStringInfo(
       sql,
       "SELECT pg_catalog.width_bucket(%1$s, $3), pg_catalog.count(*), pg_catalog.min(%1$s) FROM %2$s "
       "WHERE %1$s OPERATOR(pg_catalog.>=) $1 AND %1$s OPERATOR(pg_catalog.<) $2",
       time, TableSql(table));
-  for (size_t i = kFixed; const Bound& bound : bounds) {
-    types[i] = bound.any ? get_array_type(bound.value_type) : bound.value_type;
-    values[i] = bound.value.value;
-    appendStringInfo(sql, " AND %s OPERATOR(pg_catalog.%s) %s($%zu)", column(bound.column, bound.column_type),
-                     get_opname(bound.comparison), bound.any ? "ANY" : "", ++i);
-  }
+  AppendBounds(table, bounds, sql, types, values);
   appendStringInfoString(sql, " GROUP BY 1");
 
   const auto tallies = Allocate<Tally>(edges.size() - 1);
@@ -77,16 +69,24 @@ std::span<Tally> CountLive(const Table& table, std::span<const int64> edges, std
   return tallies;
 }
 
-// The rule of WhyDisputed() in past/history/revision.cc.
+// The rule of Reviser::AddRemoved() in past/history/revision.cc.
 bool WouldBeDisputed(const Table& table, const Entry& draft, Snapshot snapshot, OpenFile& file) {
   const std::array edges{draft.from - table.index().day, draft.from, draft.to};
   const Tally left = CountLive(table, std::span(edges).last(2), {}, snapshot)[0];
+  if (left.rows < draft.rows && LosesRowsAtItsAge(table, draft)) return true;
   if (left.rows == 0 || left.rows + HistoryIndex::MostCorrected(draft.rows) < draft.rows) return true;
   return left.first > CountDraft(table, draft, {}, file).first &&
          CountLive(table, std::span(edges).first(2), {}, snapshot)[0].rows == 0;
 }
 
 }  // namespace
+
+bool LosesRowsAtItsAge(const Table& table, const Entry& entry) {
+  const HistoryIndex& index = table.index();
+  // The next midnight gives the age.
+  return index.recurring_age > 0 &&
+         PlantsClock() / index.day + 1 - entry.from / index.day >= index.recurring_age;
+}
 
 void RefuseHoles(const Table& table, std::span<const Bound> bounds) {
   const HistoryIndex& index = table.index();
@@ -95,10 +95,16 @@ void RefuseHoles(const Table& table, std::span<const Bound> bounds) {
     Refuse(psprintf("the history of %s before %s has been expired", name, TimeText(index.expired_until)),
            "Ask only for later times.");
   }
-  if (table.lacks_until > 0 && MayTouch(table, bounds, 0, table.lacks_until)) {
+  if (index.lacks_until > 0 && MayTouch(table, bounds, 0, index.lacks_until)) {
     Refuse(psprintf("this mirror began the history of %s late, and lacks rows before %s", name,
-                    TimeText(table.lacks_until)),
+                    TimeText(index.lacks_until)),
            "Ask the sibling that began earlier, or only for later times.");
+  }
+  if (index.unvouched_until > 0 && MayTouch(table, bounds, 0, index.unvouched_until)) {
+    Refuse(psprintf("a sibling has yet to say whether it has rows of %s from before %s", name,
+                    TimeText(index.unvouched_until)),
+           "Ask only for later times, until that sibling is up or the operator has run pgdiode history "
+           "settle --start.");
   }
   for (const Entry& entry : index.entries()) {
     if (entry.unseen != 0 && table.Gives(entry) && MayTouch(table, bounds, entry.from, entry.to)) {

@@ -33,6 +33,21 @@ const char* ColumnSql(const Table& table, AttrNumber number) {
   return quote_identifier(get_attname(table.relid, number, false));
 }
 
+const char* ColumnSql(const Table& table, AttrNumber number, Oid base) {
+  return psprintf("%s::%s", ColumnSql(table, number), format_type_be_qualified(base));
+}
+
+void AppendBounds(const Table& table, std::span<const Bound> bounds, StringInfo sql, std::span<Oid> types,
+                  std::span<Datum> values) {
+  for (size_t i = types.size() - bounds.size(); const Bound& bound : bounds) {
+    types[i] = bound.any ? get_array_type(bound.value_type) : bound.value_type;
+    values[i] = bound.value.value;
+    appendStringInfo(sql, " AND %s OPERATOR(pg_catalog.%s) %s($%zu)",
+                     ColumnSql(table, bound.column, bound.column_type), get_opname(bound.comparison),
+                     bound.any ? "ANY" : "", ++i);
+  }
+}
+
 // An error undoes all this, but for `live_query`.
 void LiveQuery::Run(const Table& table, void (*take)(const void*, TupleTableSlot&),
                     const void* context) const {

@@ -1,7 +1,7 @@
 // The queries by which a scan looks at the plant's own rows of a kept table.
 #pragma once
 
-#include "pgext/history/tables.h"
+#include "pgext/history/bounds.h"
 
 extern "C" {
 #include <executor/tuptable.h>
@@ -11,6 +11,11 @@ namespace pgdiode::kept {
 
 const char* TableSql(const Table& table);
 const char* ColumnSql(const Table& table, AttrNumber number);
+// The same, as a value of its base type.
+const char* ColumnSql(const Table& table, AttrNumber number, Oid base);
+// Adds each bound to a WHERE clause. They take the last of the query's parameters.
+void AppendBounds(const Table& table, std::span<const Bound> bounds, StringInfo sql, std::span<Oid> types,
+                  std::span<Datum> values);
 
 struct LiveQuery {
   const char* sql;

@@ -16,6 +16,8 @@ class OpenFile {
 
   // The field that has the values of a column of today's table. Null if the file is from before that column.
   const parquet::Field* FieldOf(AttrNumber column) const;
+  // Whether it chooses rows by this one of its bounds.
+  bool Applies(const Bound& bound) const { return bounded_[&bound - bounds_.data()] != nullptr; }
   // Whether any of its fields has the name that this column has today.
   bool HasNameOf(AttrNumber column) const;
 

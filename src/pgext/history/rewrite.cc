@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "pgext/history/changed_days.h"
 #include "pgext/history/live_rows.h"
 #include "pgext/history/paths.h"
 #include "pgext/history/rewritten.h"
@@ -16,7 +17,6 @@ extern "C" {
 #include <parser/parse_relation.h>
 #include <rewrite/rewriteManip.h>
 #include <utils/rel.h>
-#include <utils/typcache.h>
 }
 
 namespace pgdiode::kept {
@@ -125,20 +125,6 @@ RangeTblEntry* Subquery(Query* query, const RangeTblEntry& like) {
   return entry;
 }
 
-Expr* FromTheCutOn(const Table& table, const FormData_pg_attribute& column) {
-  Expr* time = As<Expr>(makeVar(1, table.time, column.atttypid, column.atttypmod, InvalidOid, 0));
-  if (column.atttypid != table.time_type)
-    time = As<Expr>(makeRelabelType(time, table.time_type, -1, InvalidOid, COERCE_IMPLICIT_CAST));
-  Const* const cut = table.ConstantAt(table.index().cut);
-  const Oid at_least =
-      get_opfamily_member(lookup_type_cache(table.time_type, TYPECACHE_BTREE_OPFAMILY)->btree_opf,
-                          table.time_type, cut->consttype, BTGreaterEqualStrategyNumber);
-  Expr* const condition =
-      make_opclause(at_least, BOOLOID, false, time, As<Expr>(cut), InvalidOid, InvalidOid);
-  set_opfuncid(As<OpExpr>(condition));
-  return condition;
-}
-
 // A call that has the table's row type. AddPaths() takes its place, so it is never made.
 RangeTblEntry* FilesEntry(Const* table, Relation relation, const RangeTblEntry& original) {
   FuncExpr* const call = makeFuncExpr(F_JSON_OBJECT_KEYS, relation->rd_rel->reltype, list_make1(table),
@@ -178,7 +164,7 @@ void Substitute(const Query& query, RangeTblEntry& entry, int index, Const* tabl
   Query* const files = SelectAll(list_make1(FilesEntry(table, relation, entry)), columns);
   // The cut is a security qual, since a WHERE would keep joins from the table's indexes.
   RangeTblEntry* const live = CopyOf(&entry);
-  live->securityQuals = lcons(FromTheCutOn(TableIn(table), *TupleDescAttr(columns, TableIn(table).time - 1)),
+  live->securityQuals = lcons(TableIn(table).FromTheCutOn(*TupleDescAttr(columns, TableIn(table).time - 1)),
                               live->securityQuals);
   MarkAsLive(*live);
   Query* const rest = SelectAll(list_make1(live), columns);
@@ -303,6 +289,7 @@ bool MayBeInlinedAsTable(Oid function) {
 
 void InstallHistory() {
   DefineColumnSetting();
+  if (KeepsHistory()) ShareChangedDays();
   RegisterCustomScanMethods(&ScanMethods());
   earlier = {planner_hook != nullptr ? planner_hook : standard_planner,
              set_rel_pathlist_hook,

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "pgext/history/changed_rows.h"
 #include "pgext/history/completeness.h"
 #include "pgext/history/rewritten.h"
 #include "pgext/history/values.h"
@@ -25,10 +26,11 @@ class FileScan {
   void Begin() {
     const auto& plan = *As<CustomScan>(node_.ss.ps.plan);
     table_ = &TableIn(linitial(plan.custom_private));
-    const auto* const numbers = As<List>(lsecond(plan.custom_private));
-    outputs_ = Allocate<Output>(list_length(numbers));
+    page_days_ = ReadPageDays(*table_);
+    columns_ = As<List>(lsecond(plan.custom_private));
+    outputs_ = Allocate<Output>(list_length(columns_));
     for (int i = 0; Output & output : outputs_)
-      output.column = static_cast<AttrNumber>(list_nth_int(numbers, i++));
+      output.column = static_cast<AttrNumber>(list_nth_int(columns_, i++));
     const auto descriptions = Items<List>(As<List>(lthird(plan.custom_private)));
     bounds_ = Allocate<Bound>(descriptions.size());
     for (size_t i = 0; i < bounds_.size(); ++i)
@@ -107,6 +109,10 @@ class FileScan {
       if (!table_->IsOneFile()) RefuseHoles(*table_, bounds_);
       for (Doubt& doubt : doubts_)
         RefuseRewritten(*table_, doubt.column, bounds_, node_.ss.ps.state->es_snapshot, doubt.proven);
+      if (!table_->IsOneFile() && MayTouch(*table_, bounds_, 0, table_->index().cut)) {
+        if (!std::exchange(has_changed_days_, true)) changed_days_ = FindChangedDays(*table_, page_days_);
+        RefuseChangedRows(*table_, changed_days_, columns_, bounds_, node_.ss.ps.state->es_snapshot);
+      }
     }
     while ((!in_file_ || (rows_ = file_.NextGroup()).empty()) && NextFile()) continue;
     const bool first_of_file = !rows_.empty() && std::exchange(unprepared_, false);
@@ -156,6 +162,10 @@ class FileScan {
 
   CustomScanState node_;
   const Table* table_;
+  const PageDays* page_days_;
+  bool has_changed_days_;
+  ChangedDays changed_days_;
+  const List* columns_;  // The attnums of the outputs.
   std::span<Output> outputs_;
   std::span<Bound> bounds_;
   std::span<Doubt> doubts_;

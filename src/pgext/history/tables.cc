@@ -15,6 +15,7 @@ extern "C" {
 #include <commands/extension.h>
 #include <utils/json.h>
 #include <utils/plancache.h>
+#include <utils/typcache.h>
 }
 
 namespace pgdiode::kept {
@@ -52,31 +53,15 @@ const char* PathIn(const char* series, const char* file) {
 
 // The index, or only its head, after `room` bytes of zeros. Null if it is missing or unsound.
 char* ReadIndex(const char* series, size_t room, bool whole) {
-  const int fd = OpenTransientFile(PathIn(series, HistoryIndex::kFileName), O_RDONLY);
-  if (fd < 0) return nullptr;
-  struct stat file {};
-  const size_t size = whole && fstat(fd, &file) == 0 ? file.st_size : sizeof(HistoryIndex);
-  char* const bytes = Allocate<char>(room + size).data();
-  const auto* const index = As<HistoryIndex>(bytes + room);
+  const std::span<char> bytes =
+      ReadSmallFile(PathIn(series, HistoryIndex::kFileName), room, whole ? SIZE_MAX : sizeof(HistoryIndex));
+  const auto* const index = As<HistoryIndex>(bytes.data());
   const bool sound =
-      size >= sizeof *index && std::cmp_equal(read(fd, bytes + room, size), size) &&
-      index->version == HistoryIndex::kVersion &&
-      (!whole || (index->crc == parquet::Crc({bytes + room + sizeof index->crc, size - sizeof index->crc}) &&
-                  index->bytes() == size));
-  CloseTransientFile(fd);
-  errno = 0;
-  return sound ? bytes : nullptr;
-}
-
-int64 ReadLacksUntil(const char* series) {
-  std::array<char, 24> digits{};
-  if (const int fd = OpenTransientFile(PathIn(series, HistoryIndex::kLacksUntilFileName), O_RDONLY);
-      fd >= 0) {
-    if (read(fd, digits.data(), digits.size() - 1) < 0) digits = {};
-    CloseTransientFile(fd);
-  }
-  errno = 0;
-  return static_cast<int64>(strtoul(digits.data(), nullptr, 10));
+      bytes.size() >= sizeof *index && index->version == HistoryIndex::kVersion &&
+      (!whole ||
+       (index->crc == parquet::Crc({bytes.data() + sizeof index->crc, bytes.size() - sizeof index->crc}) &&
+        index->bytes() == bytes.size()));
+  return sound ? bytes.data() - room : nullptr;
 }
 
 // None in another database than the history's.
@@ -92,6 +77,25 @@ std::span<Series> ReadSettings() {
     words = words.subspan(kWords);
   }
   return settings;
+}
+
+bool IsKeptBySibling(const char* schema, const char* table) {
+  const std::span<char> file =
+      ReadSmallFile(psprintf("%s/%s", history.directory, HistoryIndex::kSiblingsFileName));
+  if (file.data() == nullptr && errno == ENOENT) return false;
+  std::string_view lines(file.data(), file.size());
+  lines.remove_prefix(std::min(lines.size(), HistoryIndex::kCrcDigits));
+  if (lines.empty() ||
+      strncmp(file.data(), psprintf("%08x", parquet::Crc(lines)), HistoryIndex::kCrcDigits) != 0) {
+    Refuse(psprintf("it cannot tell whether a sibling keeps the history of %s", table),
+           "Its file _kept-by-siblings is damaged, and is written again once all siblings have answered.");
+  }
+  for (size_t end = 0; (end = lines.find('\n')) != std::string_view::npos; lines.remove_prefix(end + 1)) {
+    const RangeVar* const name =
+        ParseName(pg_any_to_server(pnstrdup(lines.data(), end), static_cast<int>(end), PG_UTF8));
+    if (strcmp(name->schemaname, schema) == 0 && strcmp(name->relname, table) == 0) return true;
+  }
+  return false;
 }
 
 const char* NameInJson(const char* schema, const char* table) {
@@ -123,7 +127,7 @@ const char* ShowCoverage() {
     if (index != nullptr && index->cut > 0) {
       const auto entries = index->entries();
       AppendTime(json, "kept_from",
-                 std::max({index->expired_until, ReadLacksUntil(series.name),
+                 std::max({index->expired_until, index->lacks_until, index->unvouched_until,
                            entries.empty() ? index->cut : std::min(index->cut, entries[0].from)}));
       AppendTime(json, "files_until", index->cut);
       const auto in_doubt = [](const auto& entry) {
@@ -143,19 +147,10 @@ bool CheckSwitch(bool* on, void** /*extra*/, GucSource source) {
   return true;
 }
 
-bool ForbidsNull(Oid domain) {
-  HeapTuple row = SearchSysCacheCopy1(TYPEOID, ObjectIdGetDatum(domain));
-  const auto* const type = As<FormData_pg_type>(GETSTRUCT(row));
-  return type->typnotnull || (type->typbasetype != InvalidOid && ForbidsNull(type->typbasetype));
-}
-
-// A row without a time would be in neither half.
 void FindTimeColumn(Table& table, int64 unit_of_numbers) {
   table.time = table.Successor(static_cast<AttrNumber>(table.index().time));
-  HeapTuple row = SearchSysCacheCopyAttNum(table.relid, table.time);
-  if (const auto* column = row == nullptr ? nullptr : As<FormData_pg_attribute>(GETSTRUCT(row));
-      column != nullptr && (column->attnotnull || ForbidsNull(column->atttypid)))
-    table.time_type = getBaseType(column->atttypid);
+  if (HeapTuple row = SearchSysCacheCopyAttNum(table.relid, table.time); row != nullptr)
+    table.time_type = getBaseType(As<FormData_pg_attribute>(GETSTRUCT(row))->atttypid);
   const Oid type = table.time_type;
   if (type == TIMESTAMPOID || type == TIMESTAMPTZOID) table.unit = 1;
   if (type == DATEOID) table.unit = USECS_PER_DAY;
@@ -163,11 +158,23 @@ void FindTimeColumn(Table& table, int64 unit_of_numbers) {
   if (table.unit == 0) {
     Refuse(
         psprintf("%s no longer has the time column by which its history is cut", get_rel_name(table.relid)),
-        "It must be NOT NULL, and a timestamp, a date or a whole number.");
+        "It must be a timestamp, a date or a whole number.");
   }
 }
 
 }  // namespace
+
+std::span<char> ReadSmallFile(const char* path, size_t room, size_t most) {
+  const int fd = OpenTransientFile(path, O_RDONLY);
+  if (fd < 0) return {};
+  struct stat file {};
+  const size_t size = fstat(fd, &file) == 0 ? std::min<size_t>(file.st_size, most) : 0;
+  const auto bytes = Allocate<char>(room + size).subspan(room);
+  const bool is_read = std::cmp_equal(read(fd, bytes.data(), size), size);
+  CloseTransientFile(fd);
+  errno = 0;
+  return is_read ? bytes : std::span<char>();
+}
 
 void Refuse(const char* message, const char* hint) {
   ereport(ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE), errmsg_internal("%s", message),
@@ -235,6 +242,19 @@ Const* Table::ConstantAt(int64 micros) const {
                    Int64GetDatum(value - (stamp ? kEpochMicros : 0)), false, true);
 }
 
+Expr* Table::FromTheCutOn(const FormData_pg_attribute& column) const {
+  Expr* value = As<Expr>(makeVar(1, column.attnum, column.atttypid, column.atttypmod, InvalidOid, 0));
+  if (column.atttypid != time_type)
+    value = As<Expr>(makeRelabelType(value, time_type, -1, InvalidOid, COERCE_IMPLICIT_CAST));
+  Const* const cut = ConstantAt(index().cut);
+  const Oid at_least = get_opfamily_member(lookup_type_cache(time_type, TYPECACHE_BTREE_OPFAMILY)->btree_opf,
+                                           time_type, cut->consttype, BTGreaterEqualStrategyNumber);
+  Expr* const condition =
+      make_opclause(at_least, BOOLOID, false, value, As<Expr>(cut), InvalidOid, InvalidOid);
+  set_opfuncid(As<OpExpr>(condition));
+  return condition;
+}
+
 const HistoryIndex::Column* Table::Known(Oid table, AttrNumber attnum) const {
   for (const HistoryIndex::Column& column : index().columns()) {
     if (column.table == table && column.attnum == attnum) return &column;
@@ -300,7 +320,7 @@ bool Tables::IsKept(Oid relation) const {
   if (is_named) return true;
   const char* const name = get_rel_name(relation);
   const char* const schema = get_namespace_name(get_rel_namespace(relation));
-  if (strstr(history.expected, NameInJson(schema, name)) != nullptr) {
+  if (strstr(history.expected, NameInJson(schema, name)) != nullptr || IsKeptBySibling(schema, name)) {
     Refuse(psprintf("it keeps no history of %s, as another mirror does", name), "Add it to history.tables.");
   }
   for (const Series& series : series_) {
@@ -336,7 +356,6 @@ Const* Tables::Load(Oid relation, Viewer viewer) const {
   SET_VARSIZE(table, sizeof(Table) + table->index().bytes());
   table->relid = relation;
   table->plant_keeps = series.plant_keeps;
-  table->lacks_until = ReadLacksUntil(series.name);
   namestrcpy(&table->series, series.name);
   strlcpy(table->only_file.data(), only_file, table->only_file.size());
   table->unbroken =

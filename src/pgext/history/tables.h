@@ -21,7 +21,6 @@ struct Table {
   Oid time_type;  // A domain's base type.
   int64 unit;     // The microseconds that one step of the time column stands for.
   int64 plant_keeps;
-  int64 lacks_until;  // See HistoryIndex::kLacksUntilFileName.
   NameData series;
   // If the keeper sets pgdiode.history_file to a file's hash, the table is only that file's rows, in their
   // order.
@@ -33,6 +32,12 @@ struct Table {
   int64 ValueAt(int64 micros) const { return (micros + unit - 1) / unit; }
   // The same as a constant for SQL.
   Const* ConstantAt(int64 micros) const;
+  // The condition that the time is not before the cut. `column` is that of the table or of a partition.
+  Expr* FromTheCutOn(const FormData_pg_attribute& column) const;
+  // The number since 1970 of the day that has this value of the time column, as files have it.
+  int64 DayOf(int64 value) const {
+    return std::clamp<int64>(value, 0, HistoryIndex::kYear2100 / unit) * unit / index().day;
+  }
   bool IsOneFile() const { return only_file[0] != 0; }
   bool HasSameAttnums() const { return unbroken && index().oid == relid; }
   // Null if the keeper has not seen that column. `table` is a generation.
@@ -87,6 +92,8 @@ class Tables {
   std::span<Series> series_;
 };
 
+// Its first bytes, which have `room` zeros before them in memory. None if it cannot be read.
+std::span<char> ReadSmallFile(const char* path, size_t room = 0, size_t most = SIZE_MAX);
 bool IsHypertable(Oid relation);
 const char* TimeText(int64 micros);
 

@@ -13,8 +13,9 @@ namespace pgdiode {
 // and the columns' definitions.
 struct HistoryIndex {
   static constexpr const char* kFileName = "index";
-  // Beside it, in digits: a sibling that began earlier has rows before this time which this history lacks.
-  static constexpr const char* kLacksUntilFileName = "lacks-until";
+  // In _records: the tables that siblings keep, a line each, after the CRC-32 of all that follows it.
+  static constexpr const char* kSiblingsFileName = "_kept-by-siblings";
+  static constexpr size_t kCrcDigits = 8;
   static constexpr uint32_t kVersion = 4;
   using Hash = std::array<char, 72>;  // Each text ends with a zero byte.
 
@@ -70,7 +71,8 @@ struct HistoryIndex {
     Moment moment;
     uint64_t rewrites;  // How many there had been when its rows were read.
     Hash sha256;
-    uint64_t unseen;  // 0 in the file. A plan sets it in its copy: see pgext/history/moments.h.
+    uint64_t dropped;  // 1 if the plant's retention has taken all the slice's rows.
+    uint64_t unseen;   // 0 in the file. A plan sets it in its copy: see pgext/history/moments.h.
   };
 
   // The slice that ends after this has all later times too, as the one from 0 has all earlier ones.
@@ -78,16 +80,28 @@ struct HistoryIndex {
 
   // A correction takes no more rows of a slice than this.
   static constexpr uint64_t MostCorrected(uint64_t rows) { return std::max<uint64_t>(10, rows / 100); }
+  // Whether a retention is under way in the plant's oldest slice, which has lost so many of the first rows of
+  // their keys, and so many later ones. It may go in any order.
+  static constexpr bool IsBeingDropped(uint64_t first, uint64_t later, uint64_t rows) {
+    return first > 0 || later > MostCorrected(rows);
+  }
+  // Whether so many changed values cover the plant's oldest slice, for all keys or for some `whole_key`.
+  static constexpr bool IsRewrite(uint64_t changed, uint64_t rows, bool whole_key) {
+    return changed > MostCorrected(rows) || (changed > 0 && changed == rows) || (changed > 1 && whole_key);
+  }
 
   uint32_t crc;  // Of all that follows.
   uint32_t version;
   Hash head;  // The list's last hash.
   int64_t day;
   int64_t expired_until;
-  int64_t cut;        // Every earlier time is closed. 0 before the first step.
-  Moment moment;      // The last step's.
-  Moment table_seen;  // When the keeper last saw the table.
-  uint32_t table;     // Its generation then.
+  int64_t lacks_until;  // These two are as in the list's Start.
+  int64_t unvouched_until;
+  int64_t recurring_age;  // See List::RecurringAge().
+  int64_t cut;            // Every earlier time is closed. 0 before the first step.
+  Moment moment;          // The last step's.
+  Moment table_seen;      // When the keeper last saw the table.
+  uint32_t table;         // Its generation then.
   uint32_t oid;
   uint32_t text_bytes;
   int32_t key;  // The attnums of its first key, or 0, and of its time.

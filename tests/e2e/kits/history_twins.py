@@ -195,7 +195,8 @@ class Site:
         today = self.days.today
         self.write(today)
         self.retain(today - KEEPS)
-        late, changed, wrong = (self.days.time(today - self.chance.randrange(3) + 0.125) for _ in range(3))
+        late, changed = (self.days.time(today - self.chance.randrange(3) + 0.125) for _ in range(2))
+        wrong = self.days.time(today - 2 * today % 3 + 0.125)  # At one age, it would be a retention.
         self.both(
             f"""INSERT INTO readings (tag, ts, value)
                 VALUES ({self.chance.randint(3, 19)}, {late} - '1 min'::interval, 1);

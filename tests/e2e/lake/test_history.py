@@ -279,9 +279,9 @@ def test_tables_that_are_odd_or_change_lose_and_double_no_row(start_lab):
            INSERT INTO micros VALUES (1, 1600000000000000);
            CREATE TABLE remade (tag int, ts timestamptz NOT NULL, value int);
            CREATE TABLE retyped (LIKE remade);
-           CREATE TABLE mended (LIKE remade)"""
+           CREATE TABLE nullable (LIKE remade)"""
     )
-    changing = "remade", "retyped", "mended"
+    changing = "remade", "retyped", "nullable"
     rules = {"time": "ts", "keys": "tag", "plant_keeps_days": KEEPS}
     tables = dict.fromkeys((*changing, "micros"), rules) | {"months": rules | {"table": "month_*"}}
     begin(h, [mirror], SETTINGS | toml.flatten({"history.tables": tables}))
@@ -300,12 +300,10 @@ def test_tables_that_are_odd_or_change_lose_and_double_no_row(start_lab):
         """CREATE TABLE new (LIKE remade); INSERT INTO new TABLE remade; DROP TABLE remade;
            ALTER TABLE new RENAME TO remade;
            ALTER TABLE retyped ALTER tag TYPE text; UPDATE retyped SET value = 2;
-           ALTER TABLE mended ALTER ts DROP NOT NULL"""
+           ALTER TABLE nullable ALTER ts DROP NOT NULL"""
     )
     if time.time() > today + (KEEPS - 2) * DAY:
         missed("the plant's changes came after the closing")
-    mirror.wait_until(lambda status: "may be null" in " ".join(status["warnings"]), "warn", PATIENCE)
-    plant.execute("ALTER TABLE mended ALTER ts SET NOT NULL")
     reach(mirror, "closed_until_ms", today + DAY)
     mirror.stop()
 

@@ -196,7 +196,7 @@ def check_columns_that_were_filled(site):
         """UPDATE kinds SET wider = small; ALTER TABLE kinds DROP small, DROP copied;
            ALTER TABLE kinds RENAME wider TO small"""
     )
-    site.refuses("SELECT small FROM kinds", "column small of kinds was another column")
+    site.refuses("SELECT small FROM kinds", "column small of kinds was another column|rewritten values")
 
 
 def check_what_is_closed(site):
@@ -473,4 +473,5 @@ def test_a_hub_asks_only_mirrors_that_keep_the_table_and_the_manual_holds(create
         with site.session("reader" if query == count else "clerk", on_hub=True) as session:
             with pytest.raises(psycopg.Error, match="keeps no history of readings, as another"):
                 session.execute(query)
-            assert session.execute("SELECT count(*) >= 0 FROM events").fetchone() == (True,)
+            both_have = f"SELECT count(*) >= 0 FROM events WHERE stamp >= {site.days.seconds(-5)}000"
+            assert session.execute(both_have).fetchone() == (True,)

@@ -1,0 +1,35 @@
+// Finds the days whose rows may have changed since the last step, by reading only the pages that have.
+#pragma once
+
+#include "past/history/changed_pages.h"
+#include "past/history/plant_table.h"
+
+namespace pgdiode::history {
+
+// The content of a PageDays file.
+struct PageMap {
+  PageDays head{};
+  std::vector<PageDays::Zone> zones;
+  std::vector<uint32_t> watched;  // PlantTable::watched().
+
+  // Nothing unless the bytes are sound.
+  static std::optional<PageMap> Parse(std::string_view bytes);
+  std::string Encode() const;
+};
+
+struct ChangedDays {
+  // Their numbers since 1970. Nothing if any may have changed, since the WAL does not show this table's rows.
+  std::optional<Days> days;
+  std::optional<PageMap> map;  // For the next step.
+};
+
+// `earlier` is the last step's map. Without one, or across a gap or a fork, it reads every page.
+Result<ChangedDays> FindChangedDays(PlantTable& table, const List& list,
+                                    const std::optional<PageMap>& earlier, const WalOfMoment& wal,
+                                    const Moment& moment, const std::stop_token& stop);
+
+// For a moment that no server can show. False only if its WAL proves that the table is as at the last step.
+bool MayHaveChanged(const std::optional<PageMap>& earlier, const WalOfMoment& wal,
+                    const std::stop_token& stop);
+
+}  // namespace pgdiode::history
