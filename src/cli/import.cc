@@ -91,6 +91,11 @@ Result<> Import(const Path& config_path, const Path& path, Lsn from) {
   ExportIndex index = TRY(Vet(config, path, reader, catalog->roll, from));
   const std::optional<uint64_t> damage = reader.AtEnd() ? std::nullopt : std::optional(reader.offset());
 
+  if (!damage && index.offer().runs.empty()) {
+    return Fail(
+        fmt::format("{} has no WAL from {} on, so nothing was imported", path.string(), FormatLsn(from)),
+        "check --from, and the range that was exported");
+  }
   const Result<> served = index.offer().runs.empty() ? Result<>() : Serve(config, index);
   if (damage) {
     return Fail(fmt::format("{} is damaged or cut short at byte {}. Only what comes before can be imported",

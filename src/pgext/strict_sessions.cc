@@ -18,6 +18,8 @@ bool IsFreshEnough() {
   return bulletin != nullptr && UptimeNs() < bulletin->strict_until;
 }
 
+bool IsStrictAndOld() { return strict_mark == StrictMark::kTaken && !IsFreshEnough(); }
+
 }  // namespace
 
 // The shim's recv() calls this, so it uses recvfrom().
@@ -44,10 +46,16 @@ bool MakeSessionStrict() {
 }
 
 void EndStrictSessionIfOld(int socket, ssize_t received) {
-  if (strict_mark != StrictMark::kTaken || received <= 0 || socket != MyProcPort->sock) return;
-  if (IsFreshEnough()) return;
+  if (!IsStrictAndOld() || received <= 0 || socket != MyProcPort->sock) return;
   // No error can be sent from within OpenSSL's read. The server acts on the signal before it runs a command.
   if (raise(SIGTERM) != 0) shutdown(socket, SHUT_RDWR);
+}
+
+void EndStrictStatementIfOld() {
+  if (IsStrictAndOld()) {
+    ereport(FATAL, errcode(ERRCODE_ADMIN_SHUTDOWN),
+            errmsg_internal("terminating a strict session, since this mirror's data may be over 5 s old"));
+  }
 }
 
 }  // namespace pgdiode

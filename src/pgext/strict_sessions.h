@@ -14,5 +14,7 @@ bool MakeSessionStrict();
 // Ends a strict session that has sent something while the data is too old. That is before any snapshot is
 // taken for it.
 void EndStrictSessionIfOld(int socket, ssize_t received);
+// The same as a statement starts, since it may have waited behind another of the same message.
+void EndStrictStatementIfOld();
 
 }  // namespace pgdiode

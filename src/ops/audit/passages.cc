@@ -7,6 +7,13 @@ namespace {
 
 constexpr uint64_t kMaxSpanBytes = 16 << 20;  // One is read at a time.
 
+// A new file has only zeros there. The second look is for a node that was writing it just then.
+Result<bool> HasDamagedIndex(File& file, const Path& path) {
+  Bytes header(std::min(kSegmentHeaderSize, TRY(file.Size())));
+  TRY(file.Read(0, header));
+  return std::ranges::any_of(header, std::identity()) && !TRY(ReadSegmentIndex(file, path));
+}
+
 void Take(const Frame& frame, Span span, bool kept, const Verifier& verifier, Survey& survey) {
   const FrameHeader& header = frame.header();
   const RunId run = header.place.segment.run;
@@ -57,7 +64,10 @@ Result<Survey> SurveySegmentFile(Disk& disk, const Path& path, const Verifier& v
   if (!opened && !disk.Exists(path)) return survey;
   const auto file = TRY(std::move(opened));
   // Nothing is taken on the index's word. It only tells what the node stored from what it never did.
-  Intervals listed = TRY(ReadSegmentIndex(*file, path)).value_or(SegmentIndex{}).Symbols();
+  const std::optional<SegmentIndex> index = TRY(ReadSegmentIndex(*file, path));
+  if (!index && TRY(HasDamagedIndex(*file, path)))
+    survey.findings.damage.push_back(path.string() + ": its index is damaged, so any frames may be lost");
+  Intervals listed = index.value_or(SegmentIndex{}).Symbols();
   survey.findings.bytes = TRY(file->Size());
   const auto shared_path = std::make_shared<const Path>(path);
   TRY(FindFrames(*file, *ParseSegmentFileName(path.filename()), {}, [&](const Frame& frame) {

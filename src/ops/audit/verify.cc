@@ -26,7 +26,8 @@ Result<std::vector<Path>> SegmentFilesIn(Disk& disk, const Path& top) {
     directories.pop_back();
     for (const std::string& name : TRY(disk.List(directory))) {
       if (ParseSegmentFileName(name)) files.push_back(directory / name);
-      if (name == "spool" || name.starts_with("db-")) directories.push_back(directory / name);
+      if (name == "spool" || name == "waiting-wal" || name.starts_with("db-"))
+        directories.push_back(directory / name);
     }
   }
   if (files.empty())

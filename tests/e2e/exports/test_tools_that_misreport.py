@@ -4,6 +4,7 @@ import json
 import subprocess
 
 import pytest
+from kits import outages
 from small_labs import FOR_COMMANDS, bring_up
 from story import commit, wait_until_sent, write
 from verdict import promise
@@ -77,3 +78,15 @@ def test_a_report_beyond_one_buffer_fails_without_a_crash(new_lab):
         command = [lab.site.program("pgdiode"), "logbook", "--json", copy]
         done = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True)
     promise(done.returncode == 1 and "cannot write to standard output" in done.stderr, done)
+
+
+def test_an_import_from_beyond_the_export_fails(new_lab):
+    lab = new_lab(FOR_COMMANDS, primary_settings={"wal_keep_size": "256MB"})
+    bring_up(lab)
+    h = lab.historian
+    start = h.primary.lsn()
+    commit(h)
+    file = outages.export(h, ["--from", start, "--to", h.primary.lsn()])
+
+    done = h.receivers[0].run("import", file, "--from", "1/0", check=False)
+    promise(done.returncode == 1 and "has no WAL from 1/0 on" in done.stderr, done)

@@ -277,6 +277,26 @@ def test_a_frozen_mirror_is_passed_over_and_old_data_is_not_strict(hub, lab):
     wait_until_live(*live)
 
 
+def test_a_statement_that_waits_behind_another_is_strict_too(hub, lab):
+    def strict_route():
+        with contextlib.suppress(psycopg.OperationalError):
+            return hub.session(dbname="north.strict")
+
+    with contextlib.closing(wait_for(strict_route, "a strict session")) as strict, ThreadPoolExecutor(
+        1
+    ) as pool:
+        mirror = mirror_of(lab, strict)
+        both = pool.submit(strict.execute, "SELECT pg_sleep(9); SELECT count(*) FROM tags")
+        wait_for(lambda: mirror.sql("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'"), "the first")
+        lab.historian.proxy.cut()
+        try:
+            with pytest.raises(psycopg.OperationalError, match="may be over 5 s old"):
+                both.result()
+        finally:
+            lab.historian.proxy.mend()
+    wait_until_live(*(mirror for mirror in lab.historian.mirrors if mirror.role == "mirror"))
+
+
 def test_a_persons_settings_apply_on_the_hub_and_in_a_route(hub):
     names = ("pgdiode.allow_stale", "TimeZone", "search_path", "statement_timeout")
 
