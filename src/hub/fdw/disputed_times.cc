@@ -11,6 +11,7 @@
 
 extern "C" {
 #include <access/xact.h>
+#include <catalog/pg_proc.h>
 #include <parser/parse_func.h>
 #include <utils/date.h>
 #include <utils/timestamp.h>

@@ -14,7 +14,7 @@ def largest(files):
 
 
 def report(h, node):
-    return pgdiode(node, "verify", "--keys", h.key_file("auditor"), node.data_dir, check=False).stdout
+    return pgdiode(node, "verify", "--keys", h.key_file("auditor"), node.home / "data", check=False).stdout
 
 
 def test_wal_that_waits_beyond_a_gap_is_checked(halted):
@@ -39,4 +39,4 @@ def test_a_file_that_is_all_noise_is_damaged(start_lab):
 
     file = largest(receiver.data_dir.glob("spool/*.seg"))
     file.write_bytes(os.urandom(file.stat().st_size))
-    assert f"{file}: its index is damaged" in report(h, receiver)
+    assert f"{file.name}: its index is damaged" in report(h, receiver)

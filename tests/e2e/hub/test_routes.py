@@ -287,7 +287,9 @@ def test_a_statement_that_waits_behind_another_is_strict_too(hub, lab):
     ) as pool:
         mirror = mirror_of(lab, strict)
         both = pool.submit(strict.execute, "SELECT pg_sleep(9); SELECT count(*) FROM tags")
-        wait_for(lambda: mirror.sql("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'"), "the first")
+        wait_for(
+            lambda: mirror.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"), "the first"
+        )
         lab.historian.proxy.cut()
         try:
             with pytest.raises(psycopg.OperationalError, match="may be over 5 s old"):

@@ -12,7 +12,7 @@ def test_a_receiver_reports_no_hole_in_wal_from_before_the_installation(new_lab)
     h, (receiver,) = lab.historian, lab.historian.receivers
     noise(h, 150)
     h.primary.sql("CHECKPOINT")
-    bring_up(lab)
+    bring_up(lab, settle=False)
     receiver.wait_until(lambda status: len(status["spool"]["wal"]) > 1, "hold some of the old WAL", 120)
     for _ in during(3):
         holes = receiver.status().get("holes") or {"bytes": 0}
