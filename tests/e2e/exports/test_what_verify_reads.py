@@ -24,10 +24,12 @@ def test_wal_that_waits_beyond_a_gap_is_checked(halted):
     waiting = mirror.data_dir / "waiting-wal"
     wait_for(lambda: sum(file.stat().st_size for file in waiting.glob("*.seg")) > 8e6, "WAL that waits")
     mirror.stop()
-    assert "DAMAGE" not in report(h, mirror)
+    sound = report(h, mirror)
+    assert "GAP" in sound and "DAMAGE" not in sound
 
+    # Frames that the file's index has yet to list show only as missing.
     flip_bits(largest(waiting.glob("*.seg")))
-    assert "DAMAGE" in report(h, mirror)
+    assert report(h, mirror).count("GAP") > sound.count("GAP")
 
 
 def test_a_file_that_is_all_noise_is_damaged(start_lab):
