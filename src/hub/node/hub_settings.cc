@@ -5,7 +5,7 @@
 namespace pgdiode {
 
 using setting::Addresses, setting::Choice, setting::Number, setting::Required, setting::Text, setting::Unset,
-    setting::Whole, setting::Words;
+    setting::Whole;
 
 const SettingList& HubSettingList() {
   static const SettingList settings = {
