@@ -101,7 +101,10 @@ void ReportStateAtLogin(XactEvent event, void* /*argument*/) {
   ReportParameter(kReplayedParameter, psprintf(UINT64_FORMAT, GetXLogReplayRecPtr(nullptr)));
   ReportParameter(kLastCommitParameter, psprintf(INT64_FORMAT, GetLatestXTime()));
   ReportParameter(kTicketParameter, TicketOfServer());
-  if (kept::IsHistoryOn() && kept::Tables::Find().empty()) ReportParameter(kLacksHistoryParameter, "on");
+  if (!kept::IsHistoryOn()) return;
+  const kept::Tables tables = kept::Tables::Find();
+  if (tables.empty()) ReportParameter(kLacksHistoryParameter, "on");
+  if (tables.lack_days()) ReportParameter(kLacksDaysParameter, "on");
 }
 
 void BeginRoute(const char* kind) {

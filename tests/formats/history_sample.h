@@ -63,4 +63,19 @@ inline TableIdentity AlteredTable(bool after) {
           {16'410, after ? 16'420U : 16'410U}};
 }
 
+inline constexpr Start kStart{kFirstDay - kDay, kFirstDay, false};
+
+// A day that the plant has dropped, and one that has lost rows at a recurring age and has a damaged file.
+// Each file's role, age and recurrence.
+struct RevisedFile {
+  RowFile::Role role;
+  int64_t age = 0;
+  bool recurs = false;
+};
+inline std::vector<RevisedFile> RevisedFiles(int day) {
+  using enum RowFile::Role;
+  if (day == 0) return {{kRows}, {kReplaced, 2}};
+  return {{kRows}, {kVanished, 3, true}, {kDamaged}};
+}
+
 }  // namespace pgdiode::history::sample

@@ -89,5 +89,25 @@ TEST(HistoryFormat, RewritesAndTheirDecisionsOpen) {
   EXPECT_EQ(list.slices().at(sample::kFirstDay + kDay).files.at(0).rewrites, 3);
 }
 
+TEST(HistoryFormat, TheStartAndRevisedDaysOpen) {
+  const Config config = Unpack("revised.history");
+  const Shelf shelf = Shelf::Open(config, "readings").value();
+  const List& list = shelf.list();
+  EXPECT_THAT(Verify(config.directory, "readings", list, [](uint64_t) {}), ElementsAre());
+  EXPECT_EQ(list.start(), sample::kStart);
+  EXPECT_EQ(list.RecurringAge(), 3);
+  for (int day = 0; day < 2; ++day) {
+    const Slice& slice = list.slices().at(sample::kFirstDay + day * kDay);
+    EXPECT_THAT(std::tie(slice.dropped, slice.moment.run, slice.moment.period_name),
+                FieldsAre(day == 0, 0xABC, "period-1"));
+    ASSERT_EQ(slice.files.size(), sample::RevisedFiles(day).size());
+    for (int64_t rows = 1; const auto [role, age, recurs] : sample::RevisedFiles(day)) {
+      const RowFile& file = slice.files[rows - 1];
+      EXPECT_THAT(std::tie(file.role, file.age, file.recurs), FieldsAre(role, age, recurs));
+      ExpectSampleRows(shelf.files().PathOf(file.sha256), slice.from, rows++);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace pgdiode::history

@@ -1,5 +1,5 @@
 // Writes tests/formats/version-N.history: the list and the files of a small history, each as its name and its
-// content, both sized. With --rewritten, it writes one like rewritten.history.
+// content, both sized. With --rewritten or --revised, it writes one like the fixture of that name.
 #include "tests/formats/history_sample.h"
 
 namespace pgdiode::history {
@@ -61,19 +61,45 @@ Result<> MakeRewritten(const Path& directory) {
   return shelf.Decide(0, "old * length('é') * 1000");
 }
 
+// What 0.6.1 has added to the list.
+Result<> MakeRevised(const Path& directory) {
+  const auto lock = TRY(LockToWrite(directory));
+  Shelf shelf = TRY(Shelf::Open({directory, directory / "heads"}, "readings"));
+  TRY(shelf.Begin(sample::Readings()));
+  const std::vector<parquet::Field> fields = sample::Fields();
+  const Moment moment{1, 0x1000, sample::kFirstDay + 4 * kDay, 0xABC, 750, sample::kFirstDay, "period-1"};
+  for (int day = 0; day < 2; ++day) {
+    const Micros from = sample::kFirstDay + day * kDay;
+    Slice slice{from, from + kDay, true, moment, day == 0 ? "0:0" : "1:7", day == 0 ? "" : "rows vanish"};
+    slice.dropped = day == 0;
+    for (int64_t rows = 1; const auto [role, age, recurs] : sample::RevisedFiles(day)) {
+      const auto draft = TRY(shelf.files().Begin(fields, {0, 1}));
+      for (int64_t row = 0; row < rows; ++row) TRY(draft->Add(sample::Row(from, row)));
+      RowFile& file = slice.files.emplace_back(TRY(draft->Finish()));
+      std::tie(file.role, file.age, file.recurs) = std::tie(role, age, recurs);
+      ++rows;
+    }
+    TRY(shelf.Put(slice));
+  }
+  TRY(shelf.Put(sample::kStart));
+  return shelf.Put(Step{moment, sample::kFirstDay + 2 * kDay, moment.time});
+}
+
 }  // namespace
 }  // namespace pgdiode::history
 
 int main(int argc, char** argv) {
   using namespace pgdiode;
-  const bool rewritten = argc == 3 && std::string_view(argv[2]) == "--rewritten";
-  if ((argc != 2 && !rewritten) || RealDisk().Exists(argv[1])) {
-    fmt::print(stderr, "usage: make_history_fixture NEW_FILE [--rewritten]\n");
+  const std::map<std::string_view, Result<> (*)(const Path&)> makers{
+      {"", history::Make}, {"--rewritten", history::MakeRewritten}, {"--revised", history::MakeRevised}};
+  const auto maker = makers.find(argc == 3 ? argv[2] : "");
+  if (argc < 2 || argc > 3 || maker == makers.end() || RealDisk().Exists(argv[1])) {
+    fmt::print(stderr, "usage: make_history_fixture NEW_FILE [--rewritten|--revised]\n");
     return 2;
   }
   const Path work = std::string(argv[1]) + ".work";
   const Path records = work / history::kRecords / "readings";
-  CHECK(rewritten ? history::MakeRewritten(work) : history::Make(work));
+  CHECK(maker->second(work));
   const std::vector<std::string> names = RealDisk().List(records).value();
   Bytes bytes;
   for (const std::string& name : names) {

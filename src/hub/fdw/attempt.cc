@@ -450,7 +450,7 @@ void Attempt::TakeMembers(const PGresult* result) {
 }
 
 void Attempt::TakeSettings(const PGresult* result) {
-  if (const char* const lack = TakeKeptTables(result)) return Fail(Outcome::kNoHistory, lack);
+  if (const char* const lack = TakeKeptTables(result, mirror_->label)) return Fail(Outcome::kNoHistory, lack);
   const char* const difference = question_->settings.Difference(result);
   if (difference == nullptr) {
     // A later scan has looked by an older snapshot.

@@ -1,6 +1,7 @@
 #include "hub/fdw/fanout.h"
 
 #include "hub/fdw/attempt.h"
+#include "hub/fdw/history.h"
 #include "hub/fdw/routes.h"
 #include "hub/fdw/settings.h"
 
@@ -83,7 +84,8 @@ class Inquiry {
   struct Candidate {
     // The lowest is asked first.
     int Rank() const {
-      return 2 * (attempts + (unhealthy ? kAttemptsPerMirror : 0)) + (answered_last ? 0 : 1);
+      return 2 * (attempts + (unhealthy ? kAttemptsPerMirror : 0) + (LacksDays(mirror->label) ? 1 : 0)) +
+             (answered_last ? 0 : 1);
     }
 
     const MirrorAddress* mirror = nullptr;

@@ -11,10 +11,14 @@ namespace pgdiode::hub {
 const char* HistorySettingsSql(bool on);
 
 // Given that statement's result, why the mirror has no history at all. Null if it has, or was not asked.
-const char* TakeKeptTables(const PGresult* result);
+const char* TakeKeptTables(const PGresult* result, const char* mirror);
 
-// It grows when a mirror keeps other tables than an earlier one. A scan during which it grew must be
-// repeated.
+// Whether the mirror with that label has told this session that a sibling may have earlier days. A statement
+// stays with the mirror that answers its first scan, so that one is asked after its siblings.
+bool LacksDays(const char* mirror);
+
+// It grows when a mirror keeps other tables than an earlier one, or lacks days. A scan during which it grew
+// must be repeated.
 int CountOfUnlikeHistories();
 
 }  // namespace pgdiode::hub

@@ -211,6 +211,7 @@ PGconn* LogInToThePast(const Route& route) {
 PGconn* LogInForRoute(const Route& route) {
   if (route.moment_options != nullptr) return LogInToThePast(route);
   Entry freshest;
+  Entry younger;  // It would do, but a sibling may have more history.
   Entry failure;
   for (const MirrorAddress* mirror : InOrderOfChoice(route.mirrors)) {
     Entry entry = Enter(route, *mirror, RequestOf(route));
@@ -223,11 +224,18 @@ PGconn* LogInForRoute(const Route& route) {
       continue;
     }
     const bool will_do = route.audit || route.strict || IsOneOf(entry.Parameter("pgdiode.state"), {"live"});
+    if (will_do && *entry.Parameter(kLacksDaysParameter) != '\0') {
+      if (younger.session == nullptr) std::swap(entry, younger);
+      entry.Close();
+      continue;
+    }
+    if (will_do) younger.Close();
     if (will_do || freshest.session == nullptr || freshest.Reached().IsBefore(entry.Reached()))
       std::swap(entry, freshest);
     entry.Close();
     if (will_do) return freshest.session;
   }
+  if (younger.session != nullptr) return freshest.Close(), younger.session;
   if (freshest.session == nullptr) RefuseRoute(route, failure);
   ereport(WARNING, errmsg("historian \"%s\" is %s: %s", route.historian, freshest.Parameter("pgdiode.state"),
                           freshest.Parameter("pgdiode.reason")));

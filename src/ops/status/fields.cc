@@ -216,7 +216,7 @@ const std::vector<StatusSection>& StatusSections() {
       {"history.behind_seconds", kNumber, "How long a day has been due to be packed", "history_behind_seconds"},
       {"history.bytes", kNumber, "Size of its history", "history_bytes"},
       {"history.disputed_slices", kNumber, "Days of its history that are disputed", "history_disputed_slices"},
-      {"history.late_rows", kNumber, "Rows that came for closed days, and await a decision", "history_late_rows"},
+      {"history.late_rows", kNumber, "Rows that came for days which the plant had dropped, and await a decision", "history_late_rows"},
       {"history.doing", kText, "What its packing has last said, while that runs"}}},
     {{"hub"}, {
       {"historians", kList, "Each historian's name, and the state and reason of its best mirror"},

@@ -305,6 +305,16 @@ TEST_F(ShelfTest, ARetentionOfSomeTagsOrInAnyOrderNeedsNoDecision) {
   for (int day = 0; day < 3; ++day) EXPECT_TRUE(Shows(Rows(0, 100), day)) << day;
 }
 
+TEST_F(ShelfTest, ALateRowMakesNoCorrectionsOfWhatARetentionHadTaken) {
+  const Samples rest = Without(Rows(0, 50), [](const Sample& row) { return row[0] == 3; });
+  for (const int day : {0, 1}) Read(Purpose::kClose, Rows(0, 50), day);
+  today = 10;
+  for (const int day : {0, 1}) Read(Purpose::kRevise, rest, day);
+  Samples late = rest;
+  late.push_back({3, 60, 0});
+  for (const int day : {0, 1}) EXPECT_EQ(Read(Purpose::kRevise, late, day).VisibleRows(), 51) << day;
+}
+
 TEST_F(ShelfTest, RowsThatWereGivenOtherKeysDoNotCountTwice) {
   Samples rows = Rows(0, 100);
   Read(Purpose::kClose, rows);
@@ -449,6 +459,19 @@ TEST_F(ShelfTest, AnUpgradeDisputesHolesAndTakesTheNoteIn) {
   EXPECT_EQ(shelf->list().start(), Start{Day(-7)});
   EXPECT_FALSE(RealDisk().Exists(shelf->PathOf("lacks-until")));
   for (int day = -7; day <= -4; ++day) EXPECT_EQ(At(day).AwaitsOperator(), day == -6 || day == -5) << day;
+}
+
+TEST_F(ShelfTest, AnUpgradeBringsBackAShorterRetentionThatPassedForCorrections) {
+  const std::map<int, Sample> removed{
+      {0, {99, 5, 0}}, {1, {99, 5, 0}}, {2, {3, 5000, 0}}, {3, {3, 5000, 0}}, {5, {99, 5, 0}}};
+  for (const auto& [day, row] : removed) {
+    RowFile file = Write({row}, day);
+    file.role = Role::kReplaced;
+    Put({Day(day), Day(day + 1), true, {}, "100:0", "", {Write(Rows(0, 100), day), file}});
+  }
+  ASSERT_TRUE(Reviser(*shelf, Now(), {}).BringBackEarlyRetentions());
+  for (const auto& [day, row] : removed) EXPECT_EQ(At(day).Rows(Role::kVanished), day < 2 ? 1 : 0) << day;
+  EXPECT_THAT(At(0).dispute, HasSubstr("same age"));
 }
 
 TEST_F(ShelfTest, ADamagedNoteForbidsAllThatItCouldHaveForbidden) {

@@ -217,7 +217,8 @@ int64_t List::RecurringAge() const {
   int64_t least = 0;
   for (const auto& [from, slice] : slices_) {
     for (const RowFile& file : slice.files) {
-      if (file.recurs && from / day_ + file.age >= today - kLatelyDays && (least == 0 || file.age < least))
+      if (file.recurs && file.age > 0 && from / day_ + file.age >= today - kLatelyDays &&
+          (least == 0 || file.age < least))
         least = file.age;
     }
   }

@@ -163,6 +163,8 @@ Result<uint64_t> PackStep(Connection& session, const Series& series, Shelf& shel
   ChangedDays changed{Days()};
   if (!series.small()) {
     if (table) changed = TRY(FindChangedDays(*table, shelf.list(), ReadPageMap(shelf), wal, moment, stop));
+    if (const auto& last = shelf.list().step(); last && IsOfAnEarlierRelease(*last))
+      TRY(Reviser(shelf, {moment}, stop).BringBackEarlyRetentions());
     SlicePacker packer(table, series, shelf, moment, progress, stop);
     while (!TRY(packer.Pack(StepPlan(series, shelf.list(), moment, breaks_off, changed.days)))) continue;
     rows = packer.rows();

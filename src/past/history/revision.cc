@@ -185,8 +185,13 @@ Result<Slice> Reviser::WithLateRows(const Slice& before, const RowFile& read) {
 
 // Which of a closed slice's rows the plant's retention has taken. Those stay.
 int Reviser::RetainedFates(const Slice& before, const RowMatch& match) const {
-  // Rows whose keys or times were updated look like that too, and would then count twice.
-  if (match.new_rows > 0 && match.Count(~RowMatch::kGone) < before.RowsOnPlant()) return 0;
+  // A late row must not make corrections of those that had gone before it. 0.6.0 has judged none.
+  const std::optional<Step>& last = shelf_.list().step();
+  const bool has_lost_more = match.Count(~RowMatch::kGone) < before.RowsOnPlant();
+  if (!has_lost_more && !before.seen.empty() && !(last && IsOfAnEarlierRelease(*last)))
+    return RowMatch::kGone;
+  // Rows whose keys or times were updated look like a retention too, and would then count twice.
+  if (match.new_rows > 0 && has_lost_more) return 0;
   const bool is_being_dropped =
       MayBeDropped(before) && EarlierOnPlant(before).empty() &&
       HistoryIndex::IsBeingDropped(match.Count(RowMatch::kGoneFirst), match.Count(RowMatch::kGoneLater),
@@ -313,6 +318,41 @@ Result<> Reviser::BringBack(Slice earlier, const RowFile& removed, bool is_reten
   TRY(shelf_.Put(earlier));
   for (const std::string& sha256 : std::exchange(written_, written)) {
     if (!sha256.empty() && !earlier.Has(sha256)) TRY(shelf_.files().Remove(sha256));
+  }
+  return {};
+}
+
+Result<> Reviser::BringBackEarlyRetentions() {
+  std::vector<std::pair<Micros, RowFile>> corrections;
+  for (const auto& [from, slice] : shelf_.list().slices()) {
+    for (const RowFile& file : slice.files) {
+      if (file.role == Role::kReplaced && file.age == 0 &&
+          file.rows <= HistoryIndex::MostCorrected(OwnRows(slice).rows + file.rows))
+        corrections.emplace_back(from, file);
+    }
+  }
+  // The keys of which a correction left its slice no row.
+  std::vector<KeySet> emptied;
+  emptied.reserve(corrections.size());
+  for (const auto& correction : corrections)
+    emptied.push_back(matcher_.KeysOf(correction.second).value_or(KeySet()));
+  const auto recurs = [&](size_t at) {
+    const Micros day = shelf_.list().day();
+    for (size_t other = 0; other < corrections.size(); ++other) {
+      if (std::abs(corrections[other].first / day - corrections[at].first / day) == 1 &&
+          std::ranges::any_of(emptied[at], [&](uint64_t key) { return emptied[other].contains(key); }))
+        return true;
+    }
+    return false;
+  };
+  for (size_t at = 0; at < corrections.size(); ++at) {
+    if (!recurs(at)) continue;
+    const RowFile own = OwnRows(shelf_.list().slices().at(corrections[at].first));
+    for (const uint64_t key : matcher_.KeysOf(own).value_or(KeySet())) emptied[at].erase(key);
+  }
+  for (size_t at = 0; at < corrections.size(); ++at) {
+    const auto& [from, file] = corrections[at];
+    if (recurs(at)) TRY(BringBack(shelf_.list().slices().at(from), file, /*is_retention=*/false));
   }
   return {};
 }

@@ -30,6 +30,9 @@ class Reviser {
   Result<> TakeIn(const Reading& reading, const RowFile& read);
   // For a slice whose rows the plant's table does not give. Each later step tries it again.
   Result<> TakeInUnread(const Reading& reading, const Error& why);
+  // 0.6.0 took a shorter retention of a few keys for corrections. This disputes the days that it has thinned
+  // so.
+  Result<> BringBackEarlyRetentions();
 
  private:
   using Role = RowFile::Role;

@@ -66,6 +66,7 @@ class HeapSearch {
     const BlockNumber pages = RelationGetNumberOfBlocks(heap_);
     const auto has_lost = Allocate<bool>((pages + kRangePages - 1) / kRangePages);
     strategy_ = GetAccessStrategy(BAS_BULKREAD);
+    slot_ = MakeSingleTupleTableSlot(heap_->rd_att, &TTSOpsHeapTuple);
     for (BlockNumber range = 0; range < has_lost.size(); ++range) {
       if (is_noted && LastChangeOf(file_, range) <= after_) continue;
       bool has_changed = false;
@@ -73,6 +74,7 @@ class HeapSearch {
         has_changed |= !IsOldByVisibilityMap(page) && SearchPage(page);
       has_lost[range] = is_noted ? LastRemovalFrom(file_, range) > after_ : has_changed;
     }
+    ExecDropSingleTupleTableSlot(slot_);
     if (BufferIsValid(visibility_)) ReleaseBuffer(visibility_);
     for (const Zone& zone : zones_) {
       if (zone.day >= closed_days()) break;
@@ -109,7 +111,7 @@ class HeapSearch {
       HeapTupleData row{.t_len = ItemIdGetLength(item),
                         .t_data = As<HeapTupleHeaderData>(PageGetItem(page, item))};
       bool is_null = false;
-      const Datum time = heap_getattr(&row, time_, heap_->rd_att, &is_null);
+      const Datum time = slot_getattr(ExecStoreHeapTuple(&row, slot_, false), time_, &is_null);
       const int64 day = is_null ? 0 : table_.DayOf(InFiles(time, table_.time_type));
       if (day < closed_days() &&
           (zones_.empty() ||
@@ -129,6 +131,7 @@ class HeapSearch {
   const XLogRecPtr after_;
   ChangedDays& days_;
   BufferAccessStrategy strategy_ = nullptr;
+  TupleTableSlot* slot_ = nullptr;  // heap_getattr() calls a function that early minor releases lack.
   Buffer visibility_ = InvalidBuffer;
 };
 

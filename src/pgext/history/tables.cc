@@ -130,6 +130,7 @@ const char* ShowCoverage() {
                  std::max({index->expired_until, index->lacks_until, index->unvouched_until,
                            entries.empty() ? index->cut : std::min(index->cut, entries[0].from)}));
       AppendTime(json, "files_until", index->cut);
+      if (index->LacksDays()) appendStringInfoString(json, R"(, "lacks_days": true)");
       const auto in_doubt = [](const auto& entry) {
         return entry.kind >= HistoryIndex::Entry::Kind::kDisputed;
       };
@@ -301,6 +302,7 @@ Tables Tables::Find() {
     const auto* const head = As<HistoryIndex>(ReadIndex(series.name, 0, /*whole=*/false));
     if (head != nullptr && head->oid != series.named && IsOfServedHistory(head->table_seen))
       series.packed = head->oid;
+    tables.lack_days_ |= head != nullptr && head->LacksDays();
   }
   return tables;
 }

@@ -84,12 +84,15 @@ class Tables {
   static Tables Find();
 
   bool empty() const { return series_.empty(); }
+  // See HistoryIndex::LacksDays().
+  bool lack_days() const { return lack_days_; }
   // It fails for a table that lacks the history which a reader would expect of it.
   bool IsKept(Oid relation) const;
   Const* Load(Oid relation, Viewer viewer = Viewer::kReader) const;
 
  private:
   std::span<Series> series_;
+  bool lack_days_ = false;
 };
 
 // Its first bytes, which have `room` zeros before them in memory. None if it cannot be read.

@@ -112,6 +112,8 @@ struct HistoryIndex {
   uint32_t anchor;  // The OIDs of the table or of one of its partitions, and of that one's file.
   uint32_t anchor_file;
 
+  // Whether a sibling has, or may have, days that this history refuses.
+  bool LacksDays() const { return std::max(lacks_until, unvouched_until) > expired_until; }
   uint64_t bytes() const {
     return sizeof *this + column_count * sizeof(Column) + rewrite_count * sizeof(Rewrite) +
            entry_count * sizeof(Entry) + text_bytes;

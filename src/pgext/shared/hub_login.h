@@ -35,6 +35,8 @@ inline constexpr const char* kReplayedParameter = "pgdiode.replayed";       // T
 inline constexpr const char* kLastCommitParameter = "pgdiode.last_commit";  // Its TimestampTz, or 0.
 // It reports this one only if the login has pgdiode.history on, and it keeps none.
 inline constexpr const char* kLacksHistoryParameter = "pgdiode.lacks_history";
+// The same if it keeps history, but a sibling may have earlier days.
+inline constexpr const char* kLacksDaysParameter = "pgdiode.lacks_days";
 
 // A third kind only asks a mirror for a server of the past, whose moment is in this option.
 inline constexpr const char* kMomentSession = "moment";

@@ -10,7 +10,7 @@ from datetime import UTC, datetime
 import psycopg
 import pytest
 from kits.history_days import PATIENCE, history, keeper_held
-from kits.history_twins import KEEPS, RULES, SETTINGS, Site, as_text
+from kits.history_twins import KEEPS, ROLES, RULES, SETTINGS, Site, as_text
 from kits.vaults import fork_and_reseed
 from machine import code_blocks
 from story import send_a_copy, wait_for_cause
@@ -409,8 +409,21 @@ def test_a_mirror_that_began_later_refuses_the_days_that_only_its_sibling_has(cr
     for _ in range(8):
         with site.session(on_hub=True) as session:
             site.judge(session, count, site.twins("reader", count), False)
+    # The younger could answer the first scan, and each person's routes have their own order of mirrors.
+    recent = f"SELECT count(*) FROM events WHERE stamp >= {site.days.seconds(0)}000"
+    both = f"SELECT ({recent}), ({count})"
+    for _ in range(8):
+        with site.session(on_hub=True) as session:
+            site.judge(session, both, site.twins("reader", both), False)
+    for role in ROLES:
+        with site.hub.session(role, dbname="north", options="-cpgdiode.history=on") as route:
+            site.judge(
+                route, "SELECT count(*) FROM events", site.twins(role, "SELECT count(*) FROM events"), False
+            )
 
     older.stop()
+    with site.hub.session("reader", dbname="north", options="-cpgdiode.history=on") as route:
+        site.judge(route, recent, site.twins("reader", recent), False)
     with younger.connect(options="-cpgdiode.history=on") as session:
         with pytest.raises(psycopg.Error, match="began the history of readings late"):
             session.execute(count)
