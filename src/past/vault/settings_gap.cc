@@ -45,6 +45,18 @@ bool FollowsLastLook(const ClockStretch& clock, WallTime time) {
   return time > clock.quiet_until + kDisorder && time >= clock.latest() - kLongestWaitForLook;
 }
 
+// The same for the run that ends at `end`. Its last beacons are in blocks without frames.
+Result<bool> FollowsLastLookBefore(const Cover& cover, Lsn end, WallTime time) {
+  const ClockStretch clock = TRY(cover.wal->BlockHolding(end - 1)).clocks.back();
+  if (clock.number != cover.clock.number || !FollowsLastLook(clock, time)) return false;
+  const std::optional<WalSummary> look = TRY(cover.wal->FindBlock([&](const WalSummary& summary) {
+    const ClockStretch& last = summary.clocks.back();
+    return last.number > clock.number ||
+           (last.number == clock.number && last.quiet_until + kDisorder >= time);
+  }));
+  return !look || look->end > end;
+}
+
 // Each start of the sender begins a run. It may have taken several to ship the WAL of one absence.
 Result<std::optional<SettingsGap>> FindAbsence(const Cover& cover, const std::vector<ContextId>& contexts,
                                                Lsn reach, WallTime time) {
@@ -54,12 +66,7 @@ Result<std::optional<SettingsGap>> FindAbsence(const Cover& cover, const std::ve
     if (contexts[i].run == contexts[i - 1].run) continue;
     // An absence begins at the last look, which can precede the last WAL of that run.
     const bool precedes = from >= reach;
-    if (precedes) {
-      const Result<WalSummary> last = wal.BlockHolding(from - 1);
-      if (!last || last->clocks.back().number != cover.clock.number ||
-          !FollowsLastLook(last->clocks.back(), time))
-        continue;
-    }
+    if (precedes && !FollowsLastLookBefore(cover, from, time).value_or(false)) continue;
     const auto frame = TRY(NextFrameWithInventory(wal, from));
     const Result<Inventory> before =
         ParseInventory(TRY(WalContext::Load(wal.period(), contexts[i - 1])).inventory);

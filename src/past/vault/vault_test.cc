@@ -452,6 +452,17 @@ TEST_F(SettingsTest, AnAbsenceBeginsAtTheLastLookAndEndsByThePrimarysClock) {
   EXPECT_EQ(ZoneAt(53s), "Japan");
 }
 
+TEST_F(SettingsTest, ALookAfterTheLastFrameOfARunCountsToo) {
+  writer_->NoteQuiet(plant_.wal.RecordEnd(), plant_.clock + 100ms, plant_.keeper);
+  ++plant_.run.run;
+  Tick(5);
+  SendZone("Japan", {}, plant_.clock);
+  Tick(1);
+  Idle(2s);
+  EXPECT_EQ(ZoneAt(29500ms), "UTC");
+  EXPECT_EQ(ZoneAt(32s), "refused");
+}
+
 TEST_F(SettingsTest, TheAbsenceOfASenderThatDatesNoLookEndsWithItsFirstBeacon) {
   Idle(2s);
   ++plant_.run.run;

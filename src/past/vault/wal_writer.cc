@@ -132,6 +132,8 @@ Result<> WalWriter::UpdateContext(const Frame& frame, const FrameNotes& notes, c
   if (!notes.history.empty()) update(context_.histories[header.timeline], notes.history);
   if (!notes.inventory.empty()) update(context_.inventory, notes.inventory);
   if (!changed) return {};
+  // The last beacon of a run must not pass for one of the next.
+  block_changed_ |= context_id_.run != 0 && id.run != context_id_.run;
   TRY(Sync(now));
   context_id_ = id;
   return TRY(SealedWriter::Create(period_, ContextName(id))).Finish(context_.Encode());

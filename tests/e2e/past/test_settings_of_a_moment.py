@@ -37,6 +37,8 @@ def test_a_moment_at_which_the_sender_was_stopped_has_the_time_zone_of_then(new_
     h, day = lab.historian, "SELECT (timestamptz '2027-01-05 20:00+00')::date::text"
     bring_up(lab)
     before = wait_until_kept(h)
+    for _ in range(2):  # Only a later look of the sender's says which settings that moment had.
+        wait_until_kept(h)
 
     def moment_between_commits():
         time.sleep(3)  # A running sender would notice a change meanwhile.
