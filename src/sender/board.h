@@ -36,7 +36,8 @@ struct Board {
   std::optional<InventoryLease> inventory_lease;  // Without one, the inventory never grows old.
   ChangedRelations changed_databases;  // Whose catalogs the log has changed since their rights were read.
   uint64_t catalog_commits = 0;        // Counts those changes.
-  std::deque<Bytes> rights_pieces;     // Each waits for a WAL frame to carry it.
+  std::set<uint32_t> unsurveyed;    // The databases of those that the plant's monitor has yet to be told of.
+  std::deque<Bytes> rights_pieces;  // Each waits for a WAL frame to carry it.
 
   int major_version = 0;                   // The primary's, once its rights have been read.
   std::deque<CommitScope> latest_commits;  // Of those changes.
@@ -45,6 +46,7 @@ struct Board {
   void NoteCatalogCommit(CommitScope commit) {
     AddRelations(changed_databases[commit.database], commit.relations);
     ++catalog_commits;
+    unsurveyed.insert(commit.database);
     constexpr size_t kMostRemembered = 64;
     if (commit.relations.size() > kMostRemembered) commit.relations = {kAnyRelation};
     latest_commits.push_back(std::move(commit));

@@ -9,20 +9,30 @@ constexpr std::string_view kMagic = "pgdiode";
 constexpr uint8_t kVersion = 1;
 constexpr uint64_t kMaxStateBytes = 1 << 30;  // A mirror notes 50 bytes for each file of its standby.
 
-// In place if the file is large enough. A file that is new or has to grow is replaced whole.
+Result<> WriteInPlace(Disk& disk, const Path& path, ByteView record, size_t room) {
+  const auto file = TRY(disk.Open(path, Disk::Mode::kWrite));
+  const uint64_t size = TRY(file->Size());
+  if (size < record.size()) return Fail("the record does not fit");
+  TRY(file->Write(0, record));
+  if (size < room) std::ignore = file->Write(size, Bytes(room - size));  // The next save tries again.
+  TRY(file->Sync());
+  // The replacement that made the file may have failed at this step.
+  return disk.SyncDirectory(path.has_parent_path() ? path.parent_path() : ".");
+}
+
+// A file that is new, too small or unwritable is replaced whole.
 Result<> Overwrite(Disk& disk, const Path& path, Bytes record, size_t room) {
-  if (disk.Exists(path)) {
-    const auto file = TRY(disk.Open(path, Disk::Mode::kWrite));
-    if (const uint64_t size = TRY(file->Size()); size >= record.size()) {
-      TRY(file->Write(0, record));
-      if (size < room) std::ignore = file->Write(size, Bytes(room - size));  // The next save tries again.
-      TRY(file->Sync());
-      // The replacement that made the file may have failed at this step.
-      return disk.SyncDirectory(path.has_parent_path() ? path.parent_path() : ".");
-    }
-  }
+  if (disk.Exists(path) && WriteInPlace(disk, path, record, room)) return {};
   record.resize(std::max(record.size(), room));
   return disk.ReplaceFile(path, AsText(record));
+}
+
+Result<Stored<Bytes>> RecordIn(const Stored<std::string>& file, const Path& path) {
+  if (!file.content) return Stored<Bytes>{};
+  if (const auto content = TRY(UnwrapRecord(AsBytes(*file.content), path)))
+    return Stored<Bytes>{Bytes(content->begin(), content->end())};
+  spdlog::error("{} is damaged, and is treated as lost", path.string());
+  return Stored<Bytes>{.damaged = true};
 }
 
 }  // namespace
@@ -69,12 +79,7 @@ Result<Stored<std::string>> LoadFile(Disk& disk, const Path& path) {
 }
 
 Result<Stored<Bytes>> LoadRecord(Disk& disk, const Path& path) {
-  const Stored<std::string> file = TRY(LoadFile(disk, path));
-  if (!file.content) return Stored<Bytes>{};
-  if (const auto content = TRY(UnwrapRecord(AsBytes(*file.content), path)))
-    return Stored<Bytes>{Bytes(content->begin(), content->end())};
-  spdlog::error("{} is damaged, and is treated as lost", path.string());
-  return Stored<Bytes>{.damaged = true};
+  return RecordIn(TRY(LoadFile(disk, path)), path);
 }
 
 Result<std::optional<Bytes>> LoadState(Disk& disk, const Path& path) {
@@ -91,9 +96,11 @@ Result<> SaveBan(Disk& disk, const Path& path, ByteView content, size_t room) {
 }
 
 Result<Stored<Bytes>> LoadBan(Disk& disk, const Path& path) {
-  Stored<Bytes> first = TRY(LoadRecord(disk, path));
+  const Result<Stored<std::string>> file = LoadFile(disk, path);
+  Stored<Bytes> first = file ? TRY(RecordIn(*file, path)) : Stored<Bytes>{};
   if (first.content) return first;
   Stored<Bytes> twin = TRY(LoadRecord(disk, TwinOf(path)));
+  if (!file && !twin.content) return Fail(file.error());
   return twin.absent() ? first : twin;
 }
 

@@ -115,6 +115,7 @@ Result<const PlantHealth*> PlantMonitor::Poll(const WalSigns& signs,
 }
 
 void PlantMonitor::NoteSigns(const WalSigns& signs, int64_t xid, int64_t xmin) {
+  for (const uint32_t database : signs.changed_databases) survey_.NoteChanged(database);
   // A commit is in the WAL before other sessions see it, and long before if it waits for a standby's replay.
   if (std::exchange(signs_.catalog_commits, signs.catalog_commits) != signs.catalog_commits || !signs.current)
     awaited_xmin_ = xid;

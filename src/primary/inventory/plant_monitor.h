@@ -29,6 +29,7 @@ struct WalSigns {
   bool current = false;  // The stream has nearly all the WAL. Otherwise anything may have changed.
   uint64_t catalog_commits = 0;
   Lsn flushed = 0;
+  std::set<uint32_t> changed_databases;  // Whose catalogs, since the last poll.
 };
 
 // Watches one life of the plant's writable server, over a connection of its own. For one thread at a time.

@@ -6,6 +6,7 @@
 
 #include "base/thread.h"
 #include "primary/plant_checks.h"
+#include "primary/plant_session.h"
 #include "tests/testing/postgres_server.h"
 
 namespace pgdiode {
@@ -158,6 +159,22 @@ TEST(PlantMonitor, InventoryNamesOnlyAFewOfTheDatabasesThatItHasNotSeen) {
   ASSERT_TRUE(Eventually([&] { return !(inventory = Poll(monitor).inventory).survey_unfinished; }));
   EXPECT_EQ(inventory.unseen.size(), 10);
   EXPECT_EQ(inventory.unnamed_unseen, 2);
+}
+
+TEST(PlantMonitor, ASurveyLooksIntoAChangedDatabaseOutOfTurn) {
+  const PostgresServer server;
+  server.Sql("CREATE DATABASE newest");
+  Connection sql = Connection::Open(server.Conninfo("pgdiode"), PlantSession()).value();
+  PlantSurvey survey(server.Conninfo("pgdiode"));
+  ASSERT_TRUE(Eventually([&] { return !survey.Take(sql).value().survey_unfinished; }));
+  const int64_t oid = std::stoll(server.Sql("SELECT oid FROM pg_database WHERE datname = 'newest'"));
+  // It cannot be that database's turn three times in a row.
+  size_t extensions = 1;
+  for (const std::string name : {"amcheck", "hstore", "citext"}) {
+    server.Sql("CREATE EXTENSION " + name, "newest");
+    survey.NoteChanged(oid);
+    EXPECT_EQ(survey.Take(sql).value().extensions.size(), ++extensions) << name;
+  }
 }
 
 TEST(PlantMonitor, InventoryCoversEveryDatabaseThatTheRoleMayEnter) {

@@ -11,8 +11,10 @@ namespace {
 
 // Each refusal is a line in the plant's log.
 constexpr auto kRetryRefusedDatabase = 10min;
-// New databases beyond these wait for the next pass, so that the heartbeat is not held up for long.
+// New and changed databases beyond these wait for the next pass, so that the heartbeat is not held up for
+// long.
 constexpr auto kTimeForNewDatabases = 1s;
+constexpr auto kHeadStartOfChanged = 10min;
 constexpr size_t kMostUnseenNamed = 10;  // An inventory must fit in a frame.
 // Together with a caller's second, these find an overwritten zone file within a minute. One that is
 // replaced, as by a package manager, changes its directory and is found at once.
@@ -115,6 +117,11 @@ Result<> PlantSurvey::LookInto(Database& database, Connection& sql) {
   for (const Row& row : TRY(QueryInPieces(sql, kSettingsRead, 1))) found.settings_read.insert(row.at(0));
   database = std::move(found);
   return {};
+}
+
+void PlantSurvey::NoteChanged(int64_t oid) {
+  const auto known = databases_.find(oid);
+  if (known != databases_.end() && !known->second.refused) known->second.changed = true;
 }
 
 // A session that chooses a set of abbreviations reads its file afresh, with no reload.
@@ -227,12 +234,14 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
   const Instant began = Now();
   while (true) {
     const auto due = [&](const auto& entry) {
-      return locked.contains(entry.first) || entry.second.read_at >= quiet_from ? began : entry.second.due;
+      if (locked.contains(entry.first) || entry.second.read_at >= quiet_from) return began;
+      // Of those that have changed, the one that has waited longest comes first.
+      return entry.second.changed ? entry.second.due - kHeadStartOfChanged : entry.second.due;
     };
     const auto next = std::ranges::min_element(databases_, {}, due);
     if (next == databases_.end() || due(*next) >= began) break;
     Database& database = next->second;
-    const bool is_new = database.due == Instant();
+    const bool out_of_turn = std::exchange(database.changed, false) || database.due == Instant();
     const Result<> looked = Visit(
         conninfo_, sql, next->first, VisitBeside(sql, database.name),
         [&](Connection& visit) { return LookInto(database, visit); }, stop_, meanwhile);
@@ -245,7 +254,7 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
         database.refused = true;
       }
     }
-    if (!is_new || Now() - began > kTimeForNewDatabases) break;
+    if (!out_of_turn || Now() - began > kTimeForNewDatabases) break;
   }
 
   std::set<std::string> settings_read;

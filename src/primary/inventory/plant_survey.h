@@ -13,7 +13,7 @@
 namespace pgdiode {
 
 // Takes a server's inventory again and again, at little cost. Each database needs a connection of its own, so
-// a pass looks only into new databases and into the known one whose turn it is.
+// a pass looks only into new and changed databases, and into the other one whose turn it is.
 class PlantSurvey {
  public:
   // Even with no sign of change, nothing in an inventory should be relied on for longer.
@@ -28,6 +28,8 @@ class PlantSurvey {
   // into one. A database that was read after `quiet_from` is known to be unchanged.
   Result<Inventory> Take(
       Connection& sql, const std::function<void()>& meanwhile = [] {}, Instant quiet_from = Instant::max());
+  // That database's catalogs have changed, so the next pass looks into it out of turn.
+  void NoteChanged(int64_t oid);
   // Whether the settings in the last inventory may have changed since.
   Result<bool> SettingsOutdated(Connection& sql) const { return settings_.Outdated(sql); }
   // The same for the files of its dictionaries, time zones and extensions, as far as they can be seen. No
@@ -44,6 +46,7 @@ class PlantSurvey {
   struct Database {
     std::string name;
     bool seen = false;
+    bool changed = false;
     bool refused = false;  // A visit has failed since then.
     Instant due;           // The epoch for a new one.
     Instant read_at;

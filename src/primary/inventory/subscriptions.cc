@@ -85,15 +85,20 @@ Result<std::optional<ApplyWorker>> WorkerIn(const Row& row) {
 
 Result<> Subscriptions::Look(Connection& sql, bool catalogs_changed, const std::string& conninfo,
                              const std::stop_token& stop) {
-  if (known_.empty() && TRY(sql.QueryValue("SELECT count(subname) FROM pg_subscription")) == "0") return {};
+  if (known_.empty() && TRY(sql.QueryValue("SELECT count(subname) FROM pg_subscription")) == "0") {
+    has_looked_ = true;
+    return {};
+  }
   const Rows rows = TRY(ListSubscriptions(sql));
   const Instant now = Now();
+  const bool first_look = !std::exchange(has_looked_, true);
   std::erase_if(known_, [&](const auto& known) {
     return std::ranges::none_of(rows, [&](const Row& row) { return row.at(kOid) == known.first; });
   });
   for (const Row& row : rows) {
     server_started_ = now - TRY(ParseMicroseconds(row.at(kServerAge)));
-    const auto [place, is_new] = known_.try_emplace(row[kOid], Known{.first_seen = now});
+    const auto [place, is_new] =
+        known_.try_emplace(row[kOid], Known{.first_seen = now, .was_there = first_look});
     Known& known = place->second;
     known.name = row.at(kName);
     const int64_t errors = TRY(ParseInteger(row.at(kErrors)));
@@ -153,7 +158,7 @@ std::optional<StoppedSubscription> Subscriptions::stopped() const {
     if (known.trouble.empty() && known.current_at && Now() - *known.current_at < kProofLasts) continue;
     // PostgreSQL does not say since when one has been failing, so it may have been since the server's start.
     Instant since = known.first_seen - kAgeWithoutProof;
-    if (!known.trouble.empty() || Now() - known.first_seen > kFirstProofWithin)
+    if (known.was_there && (!known.trouble.empty() || Now() - known.first_seen > kFirstProofWithin))
       since = std::min(since, server_started_);
     since = known.current_at.value_or(since);
     if (longest && longest->since <= since) continue;

@@ -32,6 +32,7 @@ class Subscriptions {
   struct Known {
     std::string name;
     Instant first_seen;
+    bool was_there = false;  // At the first look. Otherwise it has been created or enabled since.
     SubscriptionProgress progress;
     std::optional<Instant> current_at;  // With all of its tables.
     std::string trouble;                // Empty if it has a worker and all of its tables.
@@ -49,6 +50,7 @@ class Subscriptions {
 
   std::map<std::string, Known> known_;  // By OID.
   Instant server_started_;
+  bool has_looked_ = false;
 };
 
 }  // namespace pgdiode

@@ -92,14 +92,15 @@ Instant Escort::Monitor(const std::stop_token& stop) {
 WalSigns Escort::ReadSigns() {
   const bool backlog =
       sender_.log().waiting() || sender_.transmitter().progress(Lane::kLog).queued > kMaxFrameContent;
-  return sender_.yard().board.With([&](const Board& board) {
+  return sender_.yard().board.With([&](Board& board) {
     // A new run may follow a gap.
     if (std::exchange(run_, board.log_run) != board.log_run || !board.plant) return WalSigns{};
     const Beacon::Plant& plant = *board.plant;
     return WalSigns{.current = !backlog && Now() - board.plant_heard < kCurrentWithin &&
                                plant.flushed <= plant.cut.lsn + kMaxFrameContent,
                     .catalog_commits = board.catalog_commits,
-                    .flushed = plant.flushed};
+                    .flushed = plant.flushed,
+                    .changed_databases = std::exchange(board.unsurveyed, {})};
   });
 }
 
