@@ -27,7 +27,8 @@ struct Stored {
 // The loader of every durable file. It fails if the file cannot be read, which may pass.
 Result<Stored<std::string>> LoadFile(Disk& disk, const Path& path);
 // The same for a file in any format. `parse` takes its text, and returns an empty optional if it is damaged.
-template <typename Parse, typename Content = std::invoke_result_t<Parse, std::string_view>::value_type>
+template <typename Parse,
+          typename Content = typename std::invoke_result_t<Parse, std::string_view>::value_type>
 Result<Stored<Content>> LoadFile(Disk& disk, const Path& path, const Parse& parse) {
   const Stored<std::string> file = TRY(LoadFile(disk, path));
   Stored<Content> parsed{file.content ? parse(*file.content) : std::nullopt};

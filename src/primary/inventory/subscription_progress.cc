@@ -6,6 +6,7 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kIdleAfter = 250ms;
+constexpr Duration kNoBacklogWithin = 4s;
 constexpr Duration kClocksAgree = 1s;
 constexpr int kDriftPerPart = 1000;
 
@@ -28,8 +29,10 @@ void SubscriptionProgress::Note(const std::optional<ApplyWorker>& worker, Instan
   Watched& watched = *watched_;
   const bool new_keepalive = worker->keepalive > watched.last.keepalive;
   const bool waiting = !worker->applying && worker->last_was_keepalive;
-  // The publisher leaves out the keepalive if the worker's reply has come first.
-  const bool idle = !worker->applying && worker->silent_for >= kIdleAfter && (waiting || watched.at_end);
+  // The publisher leaves out the keepalive if the worker's reply has come first. That is no sign of a backlog
+  // if there was none just before, or if nothing follows for long.
+  const bool needs_none = now - watched.at_end <= kNoBacklogWithin || worker->silent_for >= kNoBacklogWithin;
+  const bool idle = !worker->applying && worker->silent_for >= kIdleAfter && (waiting || needs_none);
   const bool flows = new_keepalive && watched.flowing;
 
   // No message waits in the socket of an idle worker, so the time that one takes shows the clocks'
@@ -48,7 +51,7 @@ void SubscriptionProgress::Note(const std::optional<ApplyWorker>& worker, Instan
   }
 
   heard_ = watched.trusted ? worker->received : std::max(heard_, worker->received);
-  watched.at_end = idle || flows;
+  if (idle || flows) watched.at_end = now;
   watched.flowing = idle || waiting || new_keepalive;
   watched.last = *worker;
   watched.seen = now;

@@ -46,8 +46,8 @@ class SubscriptionProgress {
     Lsn to_pass = 0;        // A keepalive beyond this shows that no earlier failure is in its way.
     bool passed = false;    // There was one.
     bool trusted = false;   // Or it has outlasted its trial.
-    bool at_end = false;    // The last look found it at the end of the publisher's WAL.
-    bool flowing = false;   // The last look found that, or a new keepalive.
+    bool flowing = false;   // The last look found it idle, or found a new keepalive.
+    Instant at_end;         // When it was last found at the end of the publisher's WAL.
     Duration clock_lead{};  // The subscriber's over the publisher's, at most.
     bool knows_lead = false;
   };

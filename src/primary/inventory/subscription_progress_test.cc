@@ -41,6 +41,18 @@ TEST_F(SubscriptionProgressTest, AWorkerThatIsNeverSeenIdleIsCurrentWhileKeepali
   for (Lsn at = 300; at < 2000; at += 100) EXPECT_EQ(Look(Busy(1, at, at + 5)), 0s);
 }
 
+TEST_F(SubscriptionProgressTest, ACommitThatNoKeepaliveFollowsIsNoBacklog) {
+  const auto after_a_commit = [&](Lsn at, Duration silent_for) {
+    return ApplyWorker{1, false, at, 100, false, silent_for, clock_lead_, clock_lead_ + 1min};
+  };
+  Look(Idle(1, 100, 20s));
+  Look(after_a_commit(200, 10ms));
+  EXPECT_EQ(Look(after_a_commit(200, 1s)), 0s);
+  for (Lsn at = 300; at < 1000; at += 100) Look(Busy(1, 100, at));
+  EXPECT_GT(Look(after_a_commit(1000, 1s)), 7s) << "the publisher may be decoding the next one";
+  EXPECT_EQ(Look(after_a_commit(1000, 4s)), 0s);
+}
+
 TEST_F(SubscriptionProgressTest, TheTimeThatMessagesWaitInTheSocketCounts) {
   Look(Idle(1, 100, 20s));
   for (int look = 1; look <= 20; ++look) Look(Busy(1, 100 + look, 105 + look, look * 500ms));

@@ -138,13 +138,12 @@ def test_only_an_error_that_disables_a_subscription_makes_mirrors_stale(start_la
     wait_until_live_with(mirror, "readings", 1)
     assert h.primary.value(workers) == ["parallel apply", "apply"]
 
-    def assert_current():
-        for _ in during(5):
-            assert "outbound" not in mirror.status()["reason"]
+    def stays_current():
+        return all("outbound" not in mirror.status()["reason"] for _ in during(5))
 
-    assert_current()
+    wait_for(stays_current, "the new worker to have outlasted its trial", PATIENCE)
     h.primary.sql("ALTER SUBSCRIPTION outbound DISABLE")
-    assert_current()
+    assert stays_current()
     h.primary.sql("INSERT INTO readings VALUES ('b')")
     historian.sql("INSERT INTO readings VALUES ('b')")
     h.primary.sql("ALTER SUBSCRIPTION outbound ENABLE")

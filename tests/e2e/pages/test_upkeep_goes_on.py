@@ -81,6 +81,8 @@ def test_no_trouble_outlives_a_full_disk(new_lab):
     mirror.wait_for_lsn(h.primary.lsn(), PATIENCE)
     as_superuser(h, mirror, "CHECKPOINT")
     with disk.suffering("full", then=lambda: add_old_table(h, "readings")):
+        for name in "proof", "proof.twin":  # With them goes the room that is set aside for the notes.
+            (mirror.data_dir / name).unlink(missing_ok=True)
         sibling.start()
         wait_for(lambda: serving(sibling), "the sibling to be live", PATIENCE)
         as_superuser(h, sibling, "CHECKPOINT")
