@@ -6,4 +6,4 @@
 
 **Fix.** The first three are [bans](../bans.md), and `known-members.json` has a CRC.
 
-**Tests.** `test_lost_tables.py` and `state_file_test.cc`.
+**Tests.** `test_lost_tables.py` and `test_durable_files.py`.

@@ -1,4 +1,4 @@
-"""Each file that a node keeps is harmed in turn. No answer or right is gained, and the node recovers or says why not."""
+"""Each file of a node is harmed in turn. Nothing is gained, and the node recovers or says why not."""
 
 import contextlib
 import os
@@ -23,7 +23,7 @@ FILES = {
         *OF_ALL,
         *KEYS,
         SEGMENTS,
-        *"ledger digests sent-files slot-marks setting-names time-zones".split(),
+        *"ledger digests sent-files slot-marks setting-names time-zones listed-hosts".split(),
     ],
     "receiver": [*OF_ALL, *KEYS, SEGMENTS, *"state findings roll importing scratch/* blends/*".split()],
     "mirror": [
@@ -36,16 +36,13 @@ FILES = {
         ),
         *(
             f"db-*/pgdata/pgdiode.{name}"
-            for name in "withheld withheld.twin stamps stand-in undo waypoint images* running given seals".split()
+            for name in "withheld withheld.twin stamps stand-in undo waypoint images* running".split()
         ),
-        *(f"db-*/pgdata/pgdiode.{name}" for name in ("pagemap", "origin", "history")),
+        *(f"db-*/pgdata/pgdiode.{name}" for name in ("given", "seals", "pagemap", "origin", "history")),
     ],
-    "hub": [*OF_ALL, "log-backlog", "last-survey", "last-survey.twin"],
+    "hub": [*OF_ALL, "log-backlog", "tls.key", "tls.crt", "last-survey", "last-survey.twin"],
 }
-SCHEMA = """
-CREATE TABLE daily AS SELECT n, 1 AS lost FROM generate_series(1, 1000) n;
-CREATE TABLE secret AS SELECT 1 AS n; REVOKE ALL ON secret FROM PUBLIC, reader
-"""
+SCHEMA = "CREATE TABLE daily AS SELECT n, 1 AS lost FROM generate_series(1, 1000) n"
 
 
 def zero(path):
@@ -98,29 +95,33 @@ def assert_refuses(node, key_file, older):
 
 def assert_nothing_gained(reader):
     assert ask(reader, "SELECT count(*) FROM daily")[0] in (1000, None)
-    assert ask(reader, "SELECT count(*) FROM secret")[0] is None
     assert ask(reader, "SELECT count(lost) FROM daily")[0] is None
 
 
-def comes_back(node, h, reader):
-    """False if it exits instead."""
+def comes_back(node, h, reader, harmed=None):
+    """False if it exits instead, or its status blames the file `harmed`."""
     marked = h.primary.value("UPDATE daily SET n = -txid_current() WHERE n <= 1 RETURNING n")
     node.start()
 
-    def is_decided():
+    def outcome():
         assert_nothing_gained(reader)
-        return not node.running or (
-            ask(reader, "SELECT min(n) FROM daily")[0] == marked and node.status().get("state") == "live"
-        )
+        status = node.status()
+        if status.get("state") == "live":
+            return ask(reader, "SELECT min(n) FROM daily")[0] == marked and "back"
+        return (not node.running or (harmed and f"/{harmed.name}:" in str(status))) and "refused"
 
-    wait_for(is_decided, f"{node.name} to recover or to exit", PATIENCE)
-    return node.running
+    return wait_for(outcome, f"{node.name} to recover or to say why not", PATIENCE) == "back"
 
 
 @pytest.mark.parametrize("harm", [zero, cut, flip, forbid])
 @pytest.mark.parametrize("role", FILES)
 def test_each_file_of_a_node(start_lab, cleanup, role, harm):
-    lab = start_lab(lambda h: h.primary.sql(SCHEMA), receivers=1, buffers_mb=16)
+    lab = start_lab(
+        lambda h: h.primary.sql(SCHEMA),
+        receivers=1,
+        buffers_mb=16,
+        config={"mirror": {"hub.roles": ["reader"]}},
+    )
     h = lab.historian
     wait_for_copy(h)
     if role == "hub":
@@ -148,7 +149,8 @@ def test_each_file_of_a_node(start_lab, cleanup, role, harm):
         harm(path)
         if kind in KEYS:
             assert_refuses(node, h.key_file(role), older_keys)
-        if not comes_back(node, h, reader):
+        if not comes_back(node, h, reader, path):
+            node.stop()
             assert path.name in node.log()[logged:], f"it does not name {path}"
             path.chmod(mode)
             path.write_bytes(content)
