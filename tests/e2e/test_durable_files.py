@@ -24,6 +24,7 @@ FILES = {
         *KEYS,
         SEGMENTS,
         *"ledger digests sent-files slot-marks setting-names time-zones listed-hosts".split(),
+        *"waves* overflow*".split(),
     ],
     "receiver": [*OF_ALL, *KEYS, SEGMENTS, *"state findings roll importing scratch/* blends/*".split()],
     "mirror": [
