@@ -34,6 +34,8 @@ class Recorder final : public FrameSink, public WalFeed {
     witnessed_ = tail.witnessed();
   }
 
+  void NotePlantsHistory(const std::optional<OtherHistory>& other) { other_history_.Set(other); }
+
   std::optional<FetchRequest> Next(const Catalog& catalog, const LiveRuns& runs) override;
   Result<> Offer(const std::vector<Frame>& frames) override { return follower_.Offer(frames); }
   Result<> TakeReply(const FetchRequest& request, const std::vector<Frame>& frames) override;
@@ -44,6 +46,7 @@ class Recorder final : public FrameSink, public WalFeed {
   // What can be read is synced, and replay must not wait for the rest.
   Result<> Sync() override { return {}; }
   bool Awaits() override { return awaits_; }
+  std::optional<OtherHistory> PlantsOtherHistory() override { return other_history_.Get(); }
 
  private:
   Shown Present();
@@ -58,6 +61,7 @@ class Recorder final : public FrameSink, public WalFeed {
   std::atomic<bool> awaits_ = true;
   std::atomic<Lsn> reclaim_until_ = 0;
   std::atomic<bool> witnessed_ = false;  // Set after `reclaim_until_`, and read before it.
+  Guarded<std::optional<OtherHistory>> other_history_;
   std::mutex mutex_;
   bool stating_ = false;
   size_t unstated_offers_ = 0;  // Of frames that no receiver has noted.

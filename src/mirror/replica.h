@@ -42,7 +42,7 @@ class Replica {
   Result<> NoteCompared();
   bool uncompared() const { return uncompared_; }
   // Before the first Tick().
-  void Recall(const Descent& descent) { judge_.Recall(descent); }
+  void Recall(const Descent& descent);
   // An operator's decision.
   void Overrule();
   // While it rests it asks for no WAL, which receivers would keep for it at the cost of a base copy.
@@ -85,6 +85,7 @@ class Replica {
           std::optional<HighWaterMark> mark);
 
   Result<> CheckOrigin();
+  void NotePlantsHistory(const Outlook& outlook);
   std::optional<std::string> ReportHistory(const Situation& situation, const Health& health,
                                            bool replaceable);
 

@@ -46,6 +46,11 @@ struct Securable {
     // first
     // that is known to be after that change. For kPublic, it is held if the sender may see the others.
     kRoleVersion = 'v',
+    // Senders up to 0.6.0 give neither of the next two.
+    kRoleName = 'R',   // `part` is a hash of the name of the role `oid`.
+    kDatabases = 'D',  // A Right::kObjectName for each database, whose OID is in `role`.
+    // Only in a mirror's own notes on a history that is not its own: whose positions those are.
+    kHistory = 'H',
     kAltered = 'a',  // Only in a mirror's own notes: a commit has changed the role whose hash is `oid`.
     kLent = 'b',     // Only as a cause: the relation `oid`, as the owners of views and functions read it.
     kEnd = 't',
@@ -64,6 +69,7 @@ struct Securable {
 // Sorts last, and holds no rights. Every change before its position has been reported.
 inline constexpr Securable kEndOfReport{UINT32_MAX, Securable::kEnd};
 inline constexpr Securable kAllRoleVersions{0, Securable::kRoleVersion, kPublic};
+inline constexpr Securable kDatabaseList{0, Securable::kDatabases};
 
 struct Right {
   enum Kind : char {
@@ -87,6 +93,7 @@ struct Right {
     kPresent = 'e',  // `role` has a bit for each large object among the 32 OIDs from `part` on, if it can be
                      // read by owning.
     kDropped = 'd',  // The column `part` is reported as open to all only because it has been dropped.
+    kFirstSeen = 'F',  // Only on a mirror. See standby/access/other_cluster.h.
   };
 
   Kind kind = kUse;
@@ -134,6 +141,13 @@ struct Holders {
           rights.insert({Right::kUse, mark.part, right.role});
       }
     }
+  }
+
+  void KeepFirstSight(const Holders& first) {
+    const auto seen = first.Find(Right::kFirstSeen);
+    if (!seen) return;
+    std::erase_if(rights, [](const Right& right) { return right.kind == Right::kFirstSeen; });
+    rights.insert({Right::kFirstSeen, *seen});
   }
 
   bool operator==(const Holders&) const = default;

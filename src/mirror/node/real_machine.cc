@@ -59,8 +59,9 @@ Result<std::unique_ptr<Standby>> RealMachine::StartStandby(const Path& pgdata, c
     config.peers = &siblings_;
     config.log_backlog = config_.data_dir / "log-backlog";
     config.wal_ahead = [this, system_id = branch.layout.system_id,
-                        notes = pgdata.parent_path() / "revocations"](const std::stop_token& stop) {
-      return std::make_unique<ReceiversWal>(config_, context_->sources, system_id, notes, stop);
+                        notes = pgdata.parent_path() / "revocations"](
+                           const std::optional<OtherHistory>& history, const std::stop_token& stop) {
+      return std::make_unique<ReceiversWal>(config_, context_->sources, system_id, notes, stop, history);
     };
   }
   return Standby::Start(config, TRY(ParseInventory(branch.inventory)), feed);

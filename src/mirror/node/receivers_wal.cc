@@ -2,9 +2,14 @@
 
 #include "link/channel/client.h"
 #include "link/plants/health.h"
+#include "standby/access/other_cluster.h"
 
 namespace pgdiode {
 namespace {
+
+// Two entries of the notes on another history, with a number in place of their position.
+constexpr Securable kRunOfNotes{0, Securable::kHistory, 0};
+constexpr Securable kClusterOfNotes{0, Securable::kHistory, 1};
 
 // A mirror that is halted at a gap reads on beyond it. That WAL must not displace the copy that it needs.
 struct ScoutingClient {
@@ -22,18 +27,21 @@ struct ScoutingClient {
 }  // namespace
 
 ReceiversWal::ReceiversWal(const MirrorConfig& config, const Sources& sources, uint64_t system_id, Path notes,
-                           const std::stop_token& stop)
+                           const std::stop_token& stop, const std::optional<OtherHistory>& other)
     : sources_(sources),
-      system_id_(system_id),
+      system_id_(other ? other->system_id : system_id),
+      of_other_cluster_(system_id_ != system_id),
+      other_(other),
       reader_(config.keys.verifier),
-      express_(config, sources, system_id, stop),
-      notes_(std::move(notes)) {
+      express_(config, sources, system_id_, stop),
+      notes_(other ? notes.replace_extension("after-fork") : notes) {
   for (const Endpoint& receiver : config.receivers)
     reader_.AddReceiver(std::make_shared<ScoutingClient>(receiver, config, stop));
   // What a missing or damaged file held is found again, if a receiver has it.
   const std::string text = RealDisk().ReadFile(notes_).value_or("");
   rights_ = ParseJoinedPieces(AsBytes(text)).value_or(RightsReport());
   saved_ = std::make_shared<RightsReport>(rights_);
+  if (other_) RecallOtherHistory();
   saver_ = StartThread("revocations", [this](const std::stop_token& end) {
     while (Sleep(200ms, end)) {
       const uint64_t seen = changed_.count();
@@ -47,6 +55,38 @@ ReceiversWal::~ReceiversWal() {
   Save();
 }
 
+// What an earlier run reported stands until the present one has its say, whatever their positions.
+void ReceiversWal::RecallOtherHistory() {
+  const OtherHistory noted{rights_[kRunOfNotes].at, rights_[kClusterOfNotes].at};
+  rights_.erase(kRunOfNotes);
+  rights_.erase(kClusterOfNotes);
+  if (other_->run == 0) other_ = noted;
+  if (other_ == noted) return;
+  const bool has_versions = std::ranges::any_of(rights_, [](const auto& entry) {
+    return entry.first.kind == Securable::kRoleVersion && entry.first.oid != kPublic;
+  });
+  std::erase_if(rights_, [&](const auto& entry) {
+    return noted.system_id != system_id_ || (entry.first.kind == Securable::kAltered && has_versions);
+  });
+  for (auto& entry : rights_) entry.second.at = kOfEarlierHistory;
+}
+
+void ReceiversWal::Remember(const RightsReport& found) {
+  auto notes = std::make_shared<RightsReport>(found);
+  if (other_) {
+    (*notes)[kRunOfNotes].at = other_->run;
+    (*notes)[kClusterOfNotes].at = other_->system_id;
+  }
+  wanted_.Set(std::move(notes));
+  changed_.Notify();
+}
+
+std::vector<RightsReport> ReceiversWal::TakeExpressReports(Lsn replayed) {
+  std::vector<RightsReport> reports = express_.Fetch(replayed);
+  if (of_other_cluster_) std::ranges::for_each(reports, MarkFirstSight);
+  return reports;
+}
+
 bool ReceiversWal::Save() {
   const std::shared_ptr<const RightsReport> wanted = wanted_.Get();
   if (!wanted || wanted == saved_) return true;
@@ -56,6 +96,10 @@ bool ReceiversWal::Save() {
 
 Result<Intervals> ReceiversWal::Survey() {
   std::vector<RunSummary> runs = TRY(reader_.Survey());
+  if (other_) {
+    std::erase_if(runs, [&](const RunSummary& run) { return run.run != other_->run; });
+    return HeldLog(runs, system_id_);
+  }
   run_limits_.erase(sources_.live_runs().latest);
   const std::optional<HeardBeacon> heard = PlantsWord();
   for (RunSummary& run : runs) {
@@ -97,13 +141,22 @@ void ReceiversWal::Abandon(Lsn end) {
 
 std::optional<WalFeed::Chunk> ReceiversWal::ReadFrom(Lsn from) {
   // An empty branch, since a revocation counts even on a history that this mirror cannot follow.
-  if (!reader_.Buffered(from) &&
-      !reader_.Fetch(from, {.layout = {.system_id = system_id_}}, sources_.live_runs()))
-    return std::nullopt;
+  Branch branch{.layout = {.system_id = system_id_}};
+  if (other_) {
+    branch.legs = {{other_->run, 0}};
+    branch.tip.point.lsn = UINT64_MAX;
+  }
+  if (!reader_.Buffered(from) && !reader_.Fetch(from, branch, sources_.live_runs())) return std::nullopt;
   auto taken = reader_.Take();
   if (!taken) return std::nullopt;
   auto& [chunk, notes] = *taken;
   if (std::optional<RightsReport> report = assembler_.Add(notes.rights)) {
+    if (of_other_cluster_) MarkFirstSight(*report);
+    for (auto& [securable, holders] : *report) {
+      // A sender of 0.6.0 goes on giving a role's version the position that it had before a fork.
+      if (other_ && securable.kind == Securable::kRoleVersion)
+        holders.at = std::min(holders.at, chunk.start + chunk.bytes.size());
+    }
     report->merge(rights_);
     rights_ = std::move(*report);
   }

@@ -13,31 +13,32 @@ namespace pgdiode {
 // Reads one cluster's WAL straight from the receivers, and keeps only the revocations found in it.
 class ReceiversWal final : public WalAhead {
  public:
-  // `notes` is the file for Remember().
+  // `system_id` is the standby's. `notes` is the file for Remember(), and that of an `other` history lies
+  // beside it.
   ReceiversWal(const MirrorConfig& config, const Sources& sources, uint64_t system_id, Path notes,
-               const std::stop_token& stop);
+               const std::stop_token& stop, const std::optional<OtherHistory>& other = {});
   ~ReceiversWal() override;
 
   Result<Intervals> Survey() override;
   std::optional<WalFeed::Chunk> ReadFrom(Lsn from) override;
   RightsReport TakeRights() override { return std::exchange(rights_, {}); }
-  std::vector<RightsReport> TakeExpressReports(Lsn replayed) override { return express_.Fetch(replayed); }
-  void Remember(const RightsReport& found) override {
-    wanted_.Set(std::make_shared<RightsReport>(found));
-    changed_.Notify();
-  }
+  std::vector<RightsReport> TakeExpressReports(Lsn replayed) override;
+  void Remember(const RightsReport& found) override;
   std::optional<Lsn> PlantsEnd(Instant since) override;
   bool IsLost(Lsn lsn) override;
   void Abandon(Lsn end) override;
 
  private:
+  void RecallOtherHistory();
   // False if the disk refused.
   bool Save();
   // The latest beacon, if it is fresh, tells of this cluster's primary, and has no rival.
   std::optional<HeardBeacon> PlantsWord() const;
 
   const Sources& sources_;
-  const uint64_t system_id_;
+  const uint64_t system_id_;  // Of the WAL that is read.
+  const bool of_other_cluster_;
+  std::optional<OtherHistory> other_;
   WalReader reader_;
   ExpressReader express_;
   std::map<RunId, Lsn> run_limits_;  // Of each run in a survey: from where on the plant has abandoned it.

@@ -8,17 +8,33 @@
 namespace pgdiode {
 namespace {
 
-// Whether a role and all of its groups are the same in all that bears on an open session.
-bool IsUnchanged(const std::string& name, const RoleDefinitions& before, const RoleDefinitions& after) {
+// Whether a role and all of its groups are on both sides, and `holds` is true of the two definitions of each.
+bool HoldsWithGroups(const std::string& name, const RoleDefinitions& before, const RoleDefinitions& after,
+                     const auto& holds) {
   std::set<std::string> seen;
   for (std::vector<std::string> next = {name}; !next.empty();) {
     const std::string role = std::move(next.back());
     next.pop_back();
     if (!seen.insert(role).second) continue;
-    if (!before.contains(role) || !after.contains(role) || before.at(role) != after.at(role)) return false;
-    for (const auto& [group, membership] : after.at(role).member_of) next.push_back(group);
+    if (!before.contains(role) || !after.contains(role) || !holds(before.at(role), after.at(role))) return false;
+    for (const auto& [group, membership] : before.at(role).member_of) next.push_back(group);
   }
   return true;
+}
+
+// Whether the role could still log in `then` with the password, and had each membership, that it had `earlier`.
+bool KeptItsAccount(const std::string& name, const RoleDefinitions& earlier, const RoleDefinitions& then) {
+  const auto is_kept = [&](const RoleDefinition& before, const RoleDefinition& after) {
+    return std::ranges::all_of(before.member_of, [&](const auto& group) {
+      const auto kept = after.member_of.find(group.first);
+      return kept != after.member_of.end() && kept->second.inherit >= group.second.inherit &&
+             kept->second.set >= group.second.set;
+    });
+  };
+  return HoldsWithGroups(name, earlier, then, is_kept) &&
+         std::ranges::all_of(std::array{"rolcanlogin", "rolpassword"}, [&](const char* column) {
+           return earlier.at(name).attributes.at(column) == then.at(name).attributes.at(column);
+         });
 }
 
 std::map<std::string, std::string> RenamedRoles(const std::map<std::string, Oid>& then,
@@ -53,16 +69,22 @@ Result<bool> PastRights::Update(Connection& session, const Connect& connect, con
   const std::shared_ptr<const TodaysRights> before = std::exchange(written_, nullptr);
   Logins staying = std::exchange(logins_, {});
   std::erase_if(staying, [&](const auto& login) {
-    return !today || !today->logins.contains(login) || !SpeaksFor(*today, login.second) ||
-           !IsUnchanged(login.first, before->roles, today->roles);
+    return !today || !today->logins.contains(login) || !Admits(*today, login) ||
+           !HoldsWithGroups(login.first, before->roles, today->roles, std::equal_to());
   });
   TRY(admit_only(staying));
   if (!today) return true;
   TRY(Write(*today, session, connect));
   written_ = today;
   logins_ = today->logins;
-  std::erase_if(logins_, [&](const auto& login) { return !SpeaksFor(*today, login.second); });
+  std::erase_if(logins_, [&](const auto& login) { return !Admits(*today, login); });
   return true;
+}
+
+// A mirror from before the moment cannot tell what the plant had taken away by then.
+bool PastRights::Admits(const TodaysRights& today, const Logins::value_type& login) const {
+  return SpeaksFor(today, login.second) &&
+         (!today.predate_moment || KeptItsAccount(login.first, today.roles, original_roles_));
 }
 
 bool PastRights::SpeaksFor(const TodaysRights& today, const std::string& database) const {
@@ -75,6 +97,7 @@ bool PastRights::SpeaksFor(const TodaysRights& today, const std::string& databas
 }
 
 Result<> PastRights::Write(const TodaysRights& today, Connection& session, const Connect& connect) {
+  if (original_roles_.empty()) original_roles_ = TRY(ReadRoleDefinitions(session));
   TRY(WriteRoles(session, today.roles));
   const auto renamed = RenamedRoles(TRY(ReadRoleOids(session)), today);
   std::set<std::string> unknown = allowed_;

@@ -23,6 +23,7 @@ class PastRights final : public RightsOverride {
     std::vector<RowsDigest> rows;
   };
 
+  bool Admits(const TodaysRights& today, const Logins::value_type& login) const;
   // Whether today's database of that name speaks for the past's. It does not if that one has been renamed,
   // nor until its rows have been compared.
   bool SpeaksFor(const TodaysRights& today, const std::string& database) const;
@@ -32,6 +33,7 @@ class PastRights final : public RightsOverride {
   RightsPoller& poller_;
   const std::set<std::string> allowed_;
   std::map<std::string, Original> originals_;
+  RoleDefinitions original_roles_;
   std::shared_ptr<const TodaysRights> written_;  // Null unless the catalogs have all of it.
   Logins logins_;
   std::set<std::string> warned_;

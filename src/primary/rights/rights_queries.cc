@@ -34,6 +34,8 @@ constexpr const char* kShared = R"(
       AND name LIKE '%.%' AND CASE kind WHEN 's' THEN {} ELSE {} END
     ORDER BY r.oid, name, setrole DESC, setdatabase DESC) s) FROM pg_database d, (VALUES ('s'), ('S')) k (kind)
   UNION ALL SELECT 0, 'l', 0, string_agg(concat(' r ', oid, ' ', oid), '') FROM pg_roles WHERE rolcanlogin
+  UNION ALL SELECT 0, 'R', oid, concat(' r ', hashtext(rolname) & 4294967295, ' ', oid) FROM pg_roles
+  UNION ALL SELECT 0, 'D', 0, string_agg(concat(' N ', hashtext(datname) & 4294967295, ' ', oid), '') FROM pg_database
   UNION ALL SELECT 0, 'm', oid, (SELECT string_agg(concat(' ', kind, ' ', roleid, ' ', member), '')
     FROM pg_auth_members m, to_jsonb(m) j,
       LATERAL (VALUES ('m', true), ('i', (j->'inherit_option')::bool), ('s', (j->'set_option')::bool)) o (kind, held)

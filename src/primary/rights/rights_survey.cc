@@ -307,8 +307,9 @@ Result<RightsReport> RightsSurvey::Read(const ChangedRelations& changed) {
     if (before != known_.end()) PutOffDetachment(securable, before->second, holders);
     PutOffName(securable, holders);
     const bool differs = before == known_.end() || before->second.rights != holders.rights;
+    // After a fork, the earlier position may be beyond the plant's.
     if (securable.kind == Securable::kRoleVersion && securable != kAllRoleVersions)
-      holders.at = differs ? after : before->second.at;
+      holders.at = differs ? after : std::min(before->second.at, after);
     if (fresh_.erase(securable) > 0 || differs) news[securable] = holders;
     if (differs) fresh_.insert(securable);
     regrouped |= differs && securable.kind == Securable::kMemberships;

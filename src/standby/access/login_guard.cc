@@ -246,7 +246,7 @@ Result<> LoginGuard::ChooseAnew(Connection& session, Lsn replayed, const Shared&
     CatalogChange change;
     const auto renewals = TRY(FindRenewals(session, ahead_->role_updates));
     for (const auto& [role, at] : ahead_->roles) {
-      if (at > replayed && !renewals.contains({at, role})) change.roles.insert(role);
+      if (!ahead_->Replayed(replayed).Includes(at) && !renewals.contains({at, role})) change.roles.insert(role);
     }
     if (ahead_->unreported) {
       for (const auto& membership : ahead_->memberships) change.memberships.insert(membership.first);
@@ -261,7 +261,7 @@ Result<> LoginGuard::ChooseAnew(Connection& session, Lsn replayed, const Shared&
         roles_.closed_databases.insert(securable.oid);
     }
     const Connect none = [](const std::string&) -> Result<Connection> { return Fail("logins are paused"); };
-    roles_.losses = TRY(losses_.Find(session, paused ? none : connect_, roles_, ahead_->rights,
+    roles_.losses = TRY(losses_.Find(session, paused ? none : connect_, roles_, *ahead_,
                                      std::min(replayed, seen.catalog_commit)));
     if (settings_tried_at_ < seen.settings_commit || !refused_for_settings_.Places().empty())
       TrySettings(session, replayed);

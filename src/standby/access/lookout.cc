@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "standby/access/other_cluster.h"
 #include "standby/process/spell.h"
 
 namespace pgdiode {
@@ -19,6 +20,7 @@ constexpr Duration kFlushDue = 1s;
 // So much is read again on both sides of a hole, for the records that cross its ends.
 constexpr Lsn kOverlap = WalFilter::kMaxHeldBytes;
 constexpr size_t kMostUpdates = 100'000;
+constexpr Lsn kNothingReplayed = kOfEarlierHistory - 1;
 
 size_t ForgetUpTo(auto& found, Lsn position) {
   return std::erase_if(found, [&](const auto& entry) { return entry.second <= position; });
@@ -32,8 +34,10 @@ void ForgetKeysBeyond(auto& found, Lsn position) { found.erase(found.upper_bound
 
 }  // namespace
 
-Lookout::Lookout(const WalLayout& layout, int major_version, WalFeed& replayable, OpenWalAhead open)
-    : layout_(layout), major_version_(major_version), replayable_(replayable) {
+Lookout::Lookout(const WalLayout& layout, int major_version, WalFeed& replayable, OpenWalAhead open,
+                 const std::optional<OtherHistory>& other)
+    : layout_(layout), major_version_(major_version), replayable_(replayable), other_(other) {
+  shared_.With([&](Shared& shared) { shared.found.of_other_history = other.has_value(); });
   if (!open) {
     shared_.With([](Shared& shared) { shared.changed = shared.found.looked = true; });
     return;
@@ -58,12 +62,41 @@ void Lookout::Shared::JudgeVersions(Instant now) {
   changed |= std::exchange(found.unverified, unverified) != unverified;
 }
 
+// In another history, every role's version is compared with the standby's. But where the WAL has told what
+// became of a role, its version from before that WAL is enough.
+Revocations Lookout::Shared::Publish() const {
+  Revocations published = found;
+  if (!found.of_other_history) return published;
+  const bool other_cluster = IsOfAnotherCluster(found.rights);
+  for (auto& [securable, holders] : published.rights) {
+    if (securable.kind != Securable::kRoleVersion || (securable.oid == kPublic && !other_cluster)) continue;
+    const bool verified = published.unverified.insert(securable.oid).second && !other_cluster;
+    if (verified && first_versions.contains(securable)) holders.rights = first_versions.at(securable).rights;
+  }
+  return published;
+}
+
+void Lookout::Shared::NoteInOtherHistory(const Securable& securable, const Holders& holders) {
+  if (securable.kind == Securable::kRoleVersion && origin &&
+      (holders.at <= *origin || !first_versions.contains(securable)))
+    first_versions[securable] = holders;
+  if (securable.kind != Securable::kObjects || holders.at == kOfEarlierHistory) return;
+  // A second fork may have brought an object back.
+  std::erase_if(found.rights, [&](const auto& entry) {
+    return entry.first.kind == Securable::kDrop && entry.first.database == securable.database &&
+           entry.second.at == kOfEarlierHistory;
+  });
+}
+
+Lsn Lookout::OwnEnd() { return other_ ? kNothingReplayed : replayable_.end().lsn; }
+
 std::shared_ptr<const Revocations> Lookout::Tend(Lsn replayed) {
+  if (other_) replayed = kNothingReplayed;
   const Instant now = Now();
   const bool moved = std::exchange(replayed_, replayed) != replayed;
   if (moved) moved_at_ = now;
   // The first round after a quiet time begins as new WAL is sent, so one sight of such WAL means nothing.
-  const bool behind = replayable_.end().lsn > replayed;
+  const bool behind = OwnEnd() > replayed;
   const bool stays_behind = std::exchange(behind_, behind) && behind;
   const bool still = now - moved_at_ > (stays_behind ? kStillWithWal : kStillWithout);
   shared_.With([&](Shared& shared) {
@@ -74,7 +107,7 @@ std::shared_ptr<const Revocations> Lookout::Tend(Lsn replayed) {
       goal_ = shared.position;
       goal_due_ = now + 1s;
     }
-    looking |= !shared.found.looked;
+    looking |= !shared.found.looked || other_;
     if (looking && !shared.look_from) begun_.Notify();
     shared.look_from = looking ? std::optional(replayed) : std::nullopt;
 
@@ -96,7 +129,8 @@ std::shared_ptr<const Revocations> Lookout::Tend(Lsn replayed) {
         ForgetUpTo(found.memberships, replayed) +
         std::erase_if(found.rights, [&](const auto& entry) { return entry.second.at <= replayed; });
     if (std::exchange(shared.changed, false) || forgotten > 0) {
-      shared.unsaved = published_ = std::make_shared<Revocations>(found);
+      published_ = std::make_shared<Revocations>(shared.Publish());
+      shared.unsaved = other_ ? std::make_shared<Revocations>(found) : published_;
       if (!looking) begun_.Notify();  // To save it.
     }
   });
@@ -104,23 +138,29 @@ std::shared_ptr<const Revocations> Lookout::Tend(Lsn replayed) {
 }
 
 void Lookout::Run(const OpenWalAhead& open, const std::stop_token& stop) {
-  const std::unique_ptr<WalAhead> wal = open(stop);
+  const std::unique_ptr<WalAhead> wal = open(other_, stop);
   Note(wal->TakeRights());
   shared_.With([](Shared& shared) {
     for (const auto& version : shared.versions) shared.found.unverified.insert(version.first);
   });
   Spell holed;
   Spell failing;
+  bool begun = false;
   while (!stop.stop_requested()) {
     const uint64_t seen = begun_.count();
     const std::optional<Lsn> from = shared_.With([](const Shared& shared) { return shared.look_from; });
     TakeReports(*wal);
     // With no receiver there is nothing to learn, and the mirror must open all the same.
     const Intervals held = from ? wal->Survey().value_or(Intervals()) : Intervals();
+    if (other_ && !held.empty() && !begun) {
+      begun = true;
+      read_ += Interval(0, held.begin()->lower());
+      shared_.With([&](Shared& shared) { shared.origin = held.begin()->lower(); });
+    }
     const bool whole = !from || Read(*wal, held, *from, stop);
     failing.Set(!whole);
     // The mirror's own spool may have what no receiver has any more.
-    const Lsn beyond = std::max(from.value_or(0), replayable_.end().lsn);
+    const Lsn beyond = std::max(from.value_or(0), OwnEnd());
     const bool has_hole = from && NextAbove(read_, ReachFrom(read_, beyond));
     holed.Set(has_hole);
     const bool at_gap = has_hole && wal->IsLost(ReachFrom(read_, beyond));
@@ -132,7 +172,7 @@ void Lookout::Run(const OpenWalAhead& open, const std::stop_token& stop) {
       if (from && (whole || failing.Over(kRepairDue)))
         shared.changed |= !std::exchange(shared.found.looked, true);
     });
-    const bool ahead = ForgetAbandoned(*wal);
+    const bool ahead = other_ || ForgetAbandoned(*wal);
     Save(*wal);
     begun_.Wait(seen, Now() + (from || ahead ? kPollInterval : kIdleInterval), stop);
   }
@@ -157,7 +197,7 @@ bool Lookout::Read(WalAhead& wal, const Intervals& held, Lsn from, const std::st
       whole &= chunk.has_value();
       if (!chunk) break;
       next_ += chunk->bytes.size();
-      Scan(*chunk);
+      if (!other_ || other_->system_id == layout_.system_id) Scan(*chunk);
       TakeReports(wal);
       read_ += Interval(chunk->start, next_);
       NoteUnbroken();
@@ -209,7 +249,8 @@ void Lookout::Save(WalAhead& wal) {
   const auto found = shared_.With([](Shared& shared) { return std::exchange(shared.unsaved, {}); });
   if (!found) return;
   RightsReport notes = found->rights;
-  if (!found->unverified.contains(kPublic)) notes.erase(kAllRoleVersions);  // A start takes it for a gap.
+  // A start takes it for a gap.
+  if (!found->unverified.contains(kPublic) && !IsOfAnotherCluster(notes)) notes.erase(kAllRoleVersions);
   for (const auto& [role, at] : found->roles) notes[{0, Securable::kAltered, role}].at = at;
   wal.Remember(notes);
 }
@@ -307,7 +348,9 @@ void Lookout::Note(RightsReport report) {
         shared.found.roles[securable.oid] = holders.at;
         continue;
       }
+      if (other_) shared.NoteInOtherHistory(securable, holders);
       Holders& known = shared.found.rights[securable];
+      holders.KeepFirstSight(known);
       if (securable.kind == Securable::kRoleVersion && holders.at > known.at)
         shared.versions[securable.oid] = shared.found.looked ? Now() : Instant();
       if (holders.at >= known.at) std::swap(known, holders);

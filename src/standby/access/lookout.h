@@ -11,8 +11,24 @@
 
 namespace pgdiode {
 
+// How much a standby has replayed of the history that some Revocations are from. Only those can make one, so a
+// standby's position is never compared with that of another history.
+class ReplayedPart {
+ public:
+  bool Includes(Lsn position) const { return position <= end_; }
+
+ private:
+  friend struct Revocations;
+  explicit ReplayedPart(Lsn end) : end_(end) {}
+
+  Lsn end_;
+};
+
 // What is known of the log that has yet to be replayed. Each entry goes once replay has reached its position.
 struct Revocations {
+  ReplayedPart Replayed(Lsn standbys) const { return ReplayedPart(of_other_history ? 0 : standbys); }
+
+  bool of_other_history = false;  // The plant has left the standby's, so replay reaches no entry.
   RightsReport rights;  // The sender's latest word on each.
   // As in CatalogChange, with the end of the last such commit. The sender cannot see a password change.
   std::map<uint32_t, Lsn> roles;
@@ -34,7 +50,9 @@ struct Revocations {
 class Lookout {
  public:
   // `replayable` is what the standby is fed from. `open` may be empty, and then nothing is ever found.
-  Lookout(const WalLayout& layout, int major_version, WalFeed& replayable, OpenWalAhead open);
+  // In an `other` history it reads all the time, and forgets nothing.
+  Lookout(const WalLayout& layout, int major_version, WalFeed& replayable, OpenWalAhead open,
+          const std::optional<OtherHistory>& other = {});
 
   // Call often. Returns a new object for every change.
   std::shared_ptr<const Revocations> Tend(Lsn replayed);
@@ -55,9 +73,17 @@ class Lookout {
     // Those that alter roles, while replay may yet get there and tell whether that is harmless.
     std::map<Lsn, std::pair<Instant, std::set<uint32_t>>> alterations;
 
+    // In another history: where the reading began, and each role's kRoleVersion as of then.
+    std::optional<Lsn> origin;
+    RightsReport first_versions;
+
     void JudgeVersions(Instant now);
+    Revocations Publish() const;
+    void NoteInOtherHistory(const Securable& securable, const Holders& holders);
   };
 
+  // Of the WAL that the standby can replay, in the history that is read.
+  Lsn OwnEnd();
   void Run(const OpenWalAhead& open, const std::stop_token& stop);
   // Returns false if some of `held` could not be had.
   bool Read(WalAhead& wal, const Intervals& held, Lsn from, const std::stop_token& stop);
@@ -75,6 +101,7 @@ class Lookout {
   const WalLayout layout_;
   const int major_version_;
   WalFeed& replayable_;
+  const std::optional<OtherHistory> other_;
   Guarded<Shared> shared_;
   Signal begun_;
 

@@ -37,7 +37,7 @@ class LookoutTest : public StandbyTest {
   }
   Lookout Begin() {
     return {config_.layout, inventory_.version / 10000, *feed_,
-            [this](const std::stop_token& /*stop*/) { return std::make_unique<Receivers>(*this); }};
+            [this](const auto& /*history*/, const auto& /*stop*/) { return std::make_unique<Receivers>(*this); }};
   }
 
   Guarded<Intervals> held_;

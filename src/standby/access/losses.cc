@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "primary/rights/rights_queries.h"
+#include "standby/access/other_cluster.h"
 #include "standby/access/setback.h"
 #include "standby/access/withdrawals.h"
 
@@ -198,6 +199,10 @@ std::map<Securable, Securable> FindRemade(const std::vector<Securable>& securabl
   return remade;
 }
 
+void ShutAllOut(const Roles& roles, Oid database, Losses& losses) {
+  for (const auto& role : roles.by_oid) losses.emplace(role.first, database);
+}
+
 }  // namespace
 
 RolesByCause FindDoubts(const Roles& roles, const RightsReport& standby, const RightsReport& plant,
@@ -271,7 +276,7 @@ Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsR
   std::vector<Change> changes;
   for (const auto& [securable, holders] : plant) {
     const auto here = standby.find(securable);
-    if (here == standby.end() || securable.kind == Securable::kAllSettings ||
+    if (here == standby.end() || securable.kind == Securable::kAllSettings || securable == kDatabaseList ||
         securable.kind == Securable::kLargeObjectOwners ||
         (securable.kind == Securable::kRoleVersion && !roles.unverified.contains(securable.oid)))
       continue;
@@ -336,11 +341,11 @@ Losses LossFinder::Settle(const Connect& connect, const Roles& roles, const Role
   return losses;
 }
 
-void LossFinder::Close(const Roles& roles, const RightsReport& plant, Lsn replayed, Losses& losses,
+void LossFinder::Close(const Roles& roles, const RightsReport& plant, ReplayedPart replayed, Losses& losses,
                        RolesByCause& doubts) {
   RightsReport dropped;
   for (const auto& [cause, objects] : dropped_) {
-    if (plant.at(cause).at > replayed) dropped.insert(objects.begin(), objects.end());
+    if (!replayed.Includes(plant.at(cause).at)) dropped.insert(objects.begin(), objects.end());
   }
   // A view that was made again is judged as if it had been replaced.
   for (const auto& [view, old] : remade_) {
@@ -356,13 +361,56 @@ void LossFinder::Close(const Roles& roles, const RightsReport& plant, Lsn replay
   std::set<Oid> databases;
   for (const Withdrawal& withdrawal : std::exchange(withdrawals_, {}))
     databases.insert(withdrawal.first.database);
-  for (const Oid database : databases) {
-    for (const auto& role : roles.by_oid) losses.emplace(role.first, database);
+  for (const Oid database : databases) ShutAllOut(roles, database, losses);
+}
+
+Result<> LossFinder::ReadWhole(Connection& session, const Connect& connect, const Roles& roles, Lsn catalogs) {
+  const auto keep = [&](Oid database, RightsReport read) {
+    std::erase_if(whole_, [&](const auto& entry) {
+      return (IsInOwnDatabase(entry.first.kind) ? entry.first.database : 0) == database;
+    });
+    whole_.merge(read);
+    whole_read_at_[database] = catalogs;
+  };
+  const auto is_due = [&](Oid database) {
+    return !whole_read_at_.contains(database) || whole_read_at_.at(database) != catalogs;
+  };
+  if (is_due(0)) keep(0, TRY(ReadSharedRights(session)));
+  std::set<Oid> entered;  // No reader gets into any other.
+  for (const auto& granted : roles.granted_in) entered.insert(granted.second.begin(), granted.second.end());
+  for (const auto& [database, name] : roles.databases) {
+    if (!is_due(database) || !entered.contains(database)) continue;
+    Result<Connection> inside = connect(name);
+    Result<RightsReport> read = inside ? ReadObjectRights(*inside, database) : Fail(inside.error());
+    whole_unread_[database].Set(!read && SetbackIn(read.error()) != Setback::kInTheWay);
+    if (read) keep(database, std::move(*read));
   }
+  return {};
 }
 
 Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, const Roles& roles,
-                                const RightsReport& plant, Lsn catalogs) {
+                                const Revocations& ahead, Lsn catalogs) {
+  if (of_other_history_ != ahead.of_other_history) *this = {};
+  of_other_history_ = ahead.of_other_history;
+  if (!IsOfAnotherCluster(ahead.rights)) return Compare(session, connect, roles, ahead.rights, ahead, catalogs);
+
+  TRY(ReadWhole(session, connect, roles, catalogs));
+  RightsReport plant = InTermsOf(whole_, ahead.rights);
+  std::erase_if(plant, [&](const auto& entry) {
+    return IsInOwnDatabase(entry.first.kind) && !whole_read_at_.contains(entry.first.database);
+  });
+  Roles all_unverified = roles;
+  all_unverified.unverified.insert(kPublic);
+  for (const auto& role : roles.by_oid) all_unverified.unverified.insert(role.first);
+  Losses losses = TRY(Compare(session, connect, all_unverified, plant, ahead, catalogs));
+  for (const auto& [database, unread] : whole_unread_) {
+    if (unread.Over(kPatience)) ShutAllOut(roles, database, losses);
+  }
+  return losses;
+}
+
+Result<Losses> LossFinder::Compare(Connection& session, const Connect& connect, const Roles& roles,
+                                   const RightsReport& plant, const Revocations& ahead, Lsn catalogs) {
   const auto unreported = [&](const auto& entry) { return !plant.contains(entry.first); };
   std::erase_if(standby_, unreported);
   std::erase_if(asked_, unreported);
@@ -418,9 +466,10 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
   }
 
   // Once replay has passed an entry, a right that it lacks may be a later grant.
-  const Lsn replayed = TRY(ParseLsn(TRY(session.QueryValue("SELECT pg_last_wal_replay_lsn()"))));
+  const ReplayedPart replayed =
+      ahead.Replayed(TRY(ParseLsn(TRY(session.QueryValue("SELECT pg_last_wal_replay_lsn()")))));
   std::erase_if(standby_, [&](const auto& entry) {
-    return plant.at(entry.first).at <= replayed && asked_.erase(entry.first) > 0;
+    return replayed.Includes(plant.at(entry.first).at) && asked_.erase(entry.first) > 0;
   });
   Losses losses = FindLosses(roles, standby_, plant);
   RolesByCause doubts;
@@ -434,8 +483,13 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
   losses.merge(Settle(connect, roles, doubts, std::move(remainders), catalogs));
   // If it cannot be known who has lost what, all may have.
   for (const auto& [database, unread] : unread_) {
-    if (!unread.Over(kPatience)) continue;
-    for (const auto& role : roles.by_oid) losses.emplace(role.first, database);
+    if (unread.Over(kPatience)) ShutAllOut(roles, database, losses);
+  }
+  if (const auto list = plant.find(kDatabaseList); list != plant.end() && ahead.of_other_history) {
+    for (const auto& database : roles.databases) {
+      if (std::ranges::find(list->second.rights, database.first, &Right::role) == list->second.rights.end())
+        ShutAllOut(roles, database.first, losses);
+    }
   }
   return losses;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "standby/access/catalog.h"
+#include "standby/access/lookout.h"
 #include "standby/access/reliance.h"
 #include "standby/process/spell.h"
 
@@ -21,7 +22,7 @@ class LossFinder {
  public:
   // `catalogs` must differ whenever the standby's have changed since the last call.
   Result<Losses> Find(Connection& session, const Connect& connect, const Roles& roles,
-                      const RightsReport& plant, Lsn catalogs);
+                      const Revocations& ahead, Lsn catalogs);
   // As of the last call.
   const Withdrawals& withdrawals() const { return withdrawals_; }
 
@@ -33,12 +34,20 @@ class LossFinder {
     std::set<Oid> roles;
   };
 
+  Result<Losses> Compare(Connection& session, const Connect& connect, const Roles& roles,
+                         const RightsReport& plant, const Revocations& ahead, Lsn catalogs);
+  Result<> ReadWhole(Connection& session, const Connect& connect, const Roles& roles, Lsn catalogs);
   Losses Settle(const Connect& connect, const Roles& roles, const RolesByCause& doubts, Remainders remainders,
                 Lsn catalogs);
-  void Close(const Roles& roles, const RightsReport& plant, Lsn replayed, Losses& losses,
+  void Close(const Roles& roles, const RightsReport& plant, ReplayedPart replayed, Losses& losses,
              RolesByCause& doubts);
 
   Withdrawals withdrawals_;
+  bool of_other_history_ = false;
+  // For a plant that is another cluster: all of the standby's rights, and `catalogs` as each database was read.
+  RightsReport whole_;
+  std::map<Oid, Lsn> whole_read_at_;
+  std::map<Oid, Spell> whole_unread_;
   std::map<Securable, RightsReport> dropped_;  // The standby's objects that an entry says are dropped.
   std::map<Securable, Lsn> lists_judged_;      // The position of each list that `dropped_` is of.
   RightsReport standby_;                       // A view that the plant has made again is under its new OID.

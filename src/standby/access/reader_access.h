@@ -4,6 +4,7 @@
 #include "standby/access/admin_session.h"
 #include "standby/access/login_guard.h"
 #include "standby/access/login_probe.h"
+#include "standby/access/revocation_watch.h"
 
 namespace pgdiode {
 
@@ -35,7 +36,7 @@ class ReaderAccess {
   const AdminSession& admin_;
   Signal& wake_;
   LoginGuard guard_;
-  Lookout lookout_;
+  RevocationWatch lookout_;
   std::shared_ptr<const Revocations> revocations_;
   std::optional<LoginProbe> probe_;
   Instant next_renewal_;

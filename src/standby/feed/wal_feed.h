@@ -14,6 +14,14 @@
 
 namespace pgdiode {
 
+// What the plant has gone on with, after it left a standby's history. Both are 0 until the plant is heard.
+struct OtherHistory {
+  uint64_t run = 0;  // The sender's.
+  uint64_t system_id = 0;
+
+  bool operator==(const OtherHistory&) const = default;
+};
+
 // Verified WAL, as one linear sequence of bytes by LSN. It is kept from the start of the segment before
 // the standby's restartpoint (or from the base copy's first segment) onwards. Safe to use from several
 // threads.
@@ -42,10 +50,12 @@ class WalFeed {
   virtual Result<> Sync() { return {}; }
   // Whether WAL that an earlier start may have had is missing, and can still come back.
   virtual bool Awaits() { return false; }
+  // Nothing, unless the plant is known to have left this history.
+  virtual std::optional<OtherHistory> PlantsOtherHistory() { return std::nullopt; }
 };
 
-// The plant's signed WAL as far as anybody has it, which may be far beyond a WalFeed, and of another history.
-// It is never replayed. For one thread.
+// The plant's signed WAL as far as anybody has it, which may be far beyond a WalFeed, or that of an
+// OtherHistory. It is never replayed. For one thread.
 class WalAhead {
  public:
   virtual ~WalAhead() = default;
@@ -66,6 +76,10 @@ class WalAhead {
   // The plant has gone back to that end. Surveys leave out what its earlier history has beyond it.
   virtual void Abandon(Lsn /*end*/) {}
 };
-using OpenWalAhead = std::function<std::unique_ptr<WalAhead>(const std::stop_token& stop)>;
+using OpenWalAhead = std::function<std::unique_ptr<WalAhead>(const std::optional<OtherHistory>& history,
+                                                             const std::stop_token& stop)>;
+
+// Before all WAL. It is the position of each entry that is left from an earlier OtherHistory.
+inline constexpr Lsn kOfEarlierHistory = 2;
 
 }  // namespace pgdiode

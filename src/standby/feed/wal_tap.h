@@ -27,6 +27,7 @@ class WalTap final : public WalFeed, public WitnessWal {
 
   Result<> Sync() override { return feed_.Sync(); }
   bool Awaits() override { return feed_.Awaits(); }
+  std::optional<OtherHistory> PlantsOtherHistory() override { return feed_.PlantsOtherHistory(); }
 
   Result<Bytes> ReadAt(Lsn from, const std::stop_token& stop) override;
   Lsn Given() override;
