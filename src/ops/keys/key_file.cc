@@ -241,6 +241,14 @@ Result<> KeyFile::CheckSuccessor(const KeyFile& next, const Path& path) const {
         "make changes from the latest receivers' file. If the keys in this one are no longer needed, move it "
         "away");
   }
+  for (const PlantKey& key : plant) {
+    const auto same = std::ranges::find(next.plant, key.id(), &PlantKey::id);
+    if (!key.ExportKey() || same->ExportKey()) continue;
+    return Fail(fmt::format("the file that would replace {} stems from an old copy. It lacks the secret of "
+                            "plant key {}, without which no vault or export of that key's time opens",
+                            path.string(), FormatKeyId(key.id())),
+                "put the latest receivers' file where you make changes, and run `pgdiode enrol` there again");
+  }
   return {};
 }
 

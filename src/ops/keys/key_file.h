@@ -65,7 +65,8 @@ struct KeyFile {
   static Result<KeyFile> Read(const Path& path);
   // Atomic. A file that is replaced keeps its owner and mode. Root gives a new one to its directory's owner.
   Result<> Write(const Path& path) const;
-  // Fails if `next`, in place of this file at `path`, would lose a key or undo a revocation.
+  // Fails if `next`, in place of this file at `path`, would lose a key or its secret for exports, or undo a
+  // revocation.
   Result<> CheckSuccessor(const KeyFile& next, const Path& path) const;
 
   // Without what `other` must not have.

@@ -115,8 +115,16 @@ Result<> KeyWatch::Reload(const std::function<void()>& changed) {
                 "put this node's file back");
   }
   const bool same_links = !keys.link || keys.link->tags() == next.link->tags();
-  if (next.states == in_force_.Get() && same_links) return {};
+  if (next.states == in_force_.Get() && same_links && keys.exports.tags() == next.exports.tags()) return {};
   TRY(Check(next.states, true));
+  // A sender forgets each secret as it moves on. On the corporate side this may be the last copy.
+  const auto is_kept = [&](KeyId tag) { return next.exports.Find(tag).has_value(); };
+  if (!keys.signer && !std::ranges::all_of(keys.exports.tags(), is_kept)) {
+    return Fail(fmt::format("{} stems from an old copy. It lacks the secret of a plant key, without which no "
+                            "vault or export of that key's time opens",
+                            keys.file.string()),
+                "put the latest file back, and do not activate a new key on the plant until you have");
+  }
   keys.Replace(next);
   changed();
   Adopt(next.states);
