@@ -75,20 +75,28 @@ bool HubMayTake(const char* role) {
 // The checks that a login with the role's password would have passed by now. PostgreSQL makes the others
 // later: LOGIN, CONNECT and the limits on connections.
 void CheckRoleForHub(Port& port) {
-  const auto refuse = [&](const char* why) {
+  // If the cause lies on the plant, the hub must not turn to a mirror that is further behind.
+  const auto refuse = [&](const char* why, bool by_plant) {
     ereport(FATAL, errcode(ERRCODE_INVALID_AUTHORIZATION_SPECIFICATION),
-            errmsg_internal("a hub may not read as \"%s\": %s", port.user_name, why));
+            errmsg_internal("a hub may not read as \"%s\": %s", port.user_name, why),
+            by_plant ? errdetail_internal(kRefusalDetailToPrint,
+                                          GetConfigOptionByName("pgdiode.state", nullptr, false),
+                                          GetXLogReplayRecPtr(nullptr), GetLatestXTime())
+                     : 0);
   };
-  if (!HubMayTake(port.user_name)) refuse("this mirror's hub.roles does not list that role");
+  if (!HubMayTake(port.user_name)) refuse("this mirror's hub.roles does not list that role", false);
   // That says nothing of the role's rights, so it is no refusal.
   if (strstr(port.hba->rawline, kClosedComment) != nullptr) {
     ereport(FATAL, errcode(ERRCODE_CANNOT_CONNECT_NOW),
             errmsg_internal("this mirror is closed to all readers"));
   }
   hba_getauthmethod(&port);
-  if (port.hba->auth_method != uaSCRAM) refuse("this mirror does not admit that role to this database");
+  if (port.hba->auth_method != uaSCRAM) {
+    refuse("this mirror does not admit that role to this database",
+           port.hba->rawline != nullptr && strstr(port.hba->rawline, kNoRightComment) != nullptr);
+  }
   // It fails if the password has expired or has been removed.
-  if (LogDetail why = nullptr; get_role_password(port.user_name, &why) == nullptr) refuse(why);
+  if (LogDetail why = nullptr; get_role_password(port.user_name, &why) == nullptr) refuse(why, true);
 }
 
 // The hub chooses among a historian's mirrors by these, and so need not run a statement in the person's

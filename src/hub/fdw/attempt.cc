@@ -167,8 +167,12 @@ void Attempt::FailLogin() {
     return Fail(Outcome::kRefused, "it is not a mirror whose configuration has hub.roles");
   // A wrong key, a role that is not admitted, and no right to connect.
   for (const char* sqlstate : {" 28P01: ", " 28000: ", " 42501: "}) {
-    if (const char* found = strstr(message, sqlstate))
-      return Fail(Outcome::kRefused, FirstLine(found + strlen(sqlstate)));
+    const char* const found = strstr(message, sqlstate);
+    if (found == nullptr) continue;
+    const bool lacks_right = refusers_.AddLogin(message);
+    Fail(Outcome::kRefused, FirstLine(found + strlen(sqlstate)));
+    if (lacks_right) KeepRefusal();
+    return;
   }
   Fail(Outcome::kUnreachable, FirstLine(message));
 }
@@ -416,11 +420,13 @@ void Attempt::TakeState(const PGresult* result) {
 
   const bool live = strcmp(answer_.state, "live") == 0;
   answer_.outcome = live ? Outcome::kAnswered : Outcome::kAnsweredStale;
-  if (const Freshness own{answer_.position, DatumGetInt64(answer_.data_from.value), history};
-      !live && (stale_from_ == kOnlyLive || own.IsBefore(*stale_from_))) {
-    answer_.freshness = New<Freshness>(own);
+  reached_ = {answer_.position, DatumGetInt64(answer_.data_from.value), history};
+  const bool is_overruled = refusers_.AreAheadOf(answer_.state, reached_);
+  if (!live && (is_overruled || stale_from_ == kOnlyLive || reached_.IsBefore(*stale_from_))) {
+    answer_.freshness = New<Freshness>(reached_);
     return Fail(Outcome::kNotLive, answer_.reason);
   }
+  if (is_overruled) return Fail(Outcome::kBehind, "it is behind a mirror that has refused this reader");
 
   const Seen& seen = question_->historian->seen;
   // A later commit at an earlier position shows that the plant has been restored. The hub's tables follow it
@@ -528,9 +534,14 @@ void Attempt::TakeError(const PGresult* result) {
       rule != nullptr && IsOneOf(rule, {"pgdiode.history"}))
     return Fail(Outcome::kIncomplete, message);
   if (answer_.sqlstate == ERRCODE_INSUFFICIENT_PRIVILEGE) {
-    if (step_ != Step::kRedefined) return FailScan(Outcome::kRefused, message);
-    question_->historian->hides_catalog = true;  // The next attempt makes the coarse check.
-    return Fail(Outcome::kInterrupted, message);
+    if (step_ == Step::kRedefined) {
+      question_->historian->hides_catalog = true;  // The next attempt makes the coarse check.
+      return Fail(Outcome::kInterrupted, message);
+    }
+    FailScan(Outcome::kRefused, message);
+    if (!Includes(Step::kState) || answer_.state == nullptr) return;
+    refusers_.Add(answer_.state, reached_);
+    return KeepRefusal();
   }
   // No such table, column or schema. If this mirror has failed so with these members, another table is meant.
   // A sibling's failure says nothing, since each replays a drop in its own time.
@@ -605,6 +616,10 @@ void Attempt::FailScan(Outcome outcome, const char* reason) {
   answer_.sqlstate = 0;
   step_ = Step::kSkipped;
   SendEnding() ? Flush() : FailAsLost();
+}
+
+void Attempt::KeepRefusal() {
+  if (refusal_ == nullptr) refusal_ = New<Answer>(answer_);
 }
 
 void Attempt::FailAsChanged(const char* how) {

@@ -7,6 +7,7 @@
 
 #include "hub/fdw/digests.h"
 #include "hub/fdw/liveness.h"
+#include "hub/fdw/mirrors_that_refused.h"
 #include "hub/fdw/question.h"
 #include "hub/fdw/row_store.h"
 
@@ -27,6 +28,11 @@ class Attempt {
   void Advance(Sockets sockets, int64 polled_at_ms);
   // Closes the connection if the attempt is running.
   void Abandon();
+
+  // Of the attempts so far. No later one is accepted from a mirror that is behind them.
+  const MirrorsThatRefused& refusers() const { return refusers_; }
+  // The first of their answers, or null.
+  const Answer* refusal() const { return refusal_; }
 
   bool running() const { return step_ != Step::kEnded; }
   const Answer& answer() const { return answer_; }
@@ -91,6 +97,7 @@ class Attempt {
   void Complete();
   void Fail(Outcome outcome, const char* reason);
   void FailScan(Outcome outcome, const char* reason);
+  void KeepRefusal();
   void FailAsChanged(const char* how);
   void FailAsLacking();
   void FailAsLost();
@@ -110,6 +117,9 @@ class Attempt {
   RecentDigests failed_members_;
   const char* changes_ = "";  // The mirror's pgdiode.changes, before the question's snapshot.
   const Freshness* stale_from_ = kOnlyLive;
+  Freshness reached_;  // Before the question's snapshot.
+  MirrorsThatRefused refusers_;
+  const Answer* refusal_ = nullptr;
   Step step_ = Step::kEnded;
   int16 events_ = 0;
   int batch_ = 0;

@@ -205,6 +205,9 @@ class Inquiry {
     const Candidate* most_telling = candidates_.data();
     int worth_asking = 0;
     for (Candidate& each : candidates_) {
+      if (each.failure.outcome == Outcome::kNotLive &&
+          attempt_.refusers().AreAheadOf(each.failure.state, *each.failure.freshness))
+        each.failure = *attempt_.refusal();
       if (each.worth_asking) {
         ++worth_asking;
         if (next == nullptr || each.Rank() < next->Rank()) next = &each;

@@ -5,6 +5,7 @@
 #include "hub/fdw/freshness.h"
 #include "hub/fdw/liveness.h"
 #include "hub/fdw/mirror_replies.h"
+#include "hub/fdw/mirrors_that_refused.h"
 #include "pgext/reader_log.h"
 #include "pgext/shared/hub_login.h"
 
@@ -47,6 +48,7 @@ struct Entry {
   const char* message = nullptr;
   const char* detail = nullptr;
   const char* hint = nullptr;
+  const char* error = "";  // libpq's whole text.
 };
 
 Entry ReadLoginError(const char* text) {
@@ -56,7 +58,8 @@ Entry ReadLoginError(const char* text) {
     return part.empty() ? nullptr : pnstrdup(part.data(), part.size());
   };
   const auto [code, message, detail, hint] = ParseLoginError(text);
-  Entry failure{nullptr, 0, pnstrdup(message.data(), message.size()), copy(detail), copy(hint)};
+  Entry failure{nullptr, 0, pnstrdup(message.data(), message.size()), copy(detail), copy(hint), pstrdup(text)};
+  if (detail.starts_with(kRefusalDetailStart)) failure.detail = nullptr;
   if (!code.empty()) failure.sqlstate = MAKE_SQLSTATE(code[0], code[1], code[2], code[3], code[4]);
   if (failure.sqlstate == ERRCODE_PROTOCOL_VIOLATION)
     failure.hint = "A route needs a mirror whose pgdiode is later than 0.5.1.";
@@ -117,6 +120,23 @@ Entry Enter(const Route& route, const MirrorAddress& mirror, const SessionReques
     if (failure.sqlstate != ERRCODE_INVALID_PASSWORD) break;
   }
   return failure;
+}
+
+bool IsOverruled(const Entry& entry, const MirrorsThatRefused& refusers) {
+  return entry.session != nullptr && refusers.AreAheadOf(entry.Parameter("pgdiode.state"), entry.Reached());
+}
+
+// A live mirror soon catches up with a sibling that has refused.
+Entry EnterNotBehind(const Route& route, const MirrorAddress& mirror, const MirrorsThatRefused& refusers) {
+  constexpr int kCatchUpMs = 2500;
+  constexpr int kBetweenTriesUs = 100'000;
+  for (const int64 deadline_ms = MonotonicMs() + kCatchUpMs;; pg_usleep(kBetweenTriesUs)) {
+    Entry entry = Enter(route, mirror, RequestOf(route));
+    if (!IsOverruled(entry, refusers)) return entry;
+    const bool live = IsOneOf(entry.Parameter("pgdiode.state"), {"live"});
+    entry.Close();
+    if (!live || MonotonicMs() > deadline_ms) return {};
+  }
 }
 
 // People spread over the mirrors, and each has their own order. So the sessions of a parallel pg_dump, which
@@ -213,17 +233,24 @@ PGconn* LogInForRoute(const Route& route) {
   Entry freshest;
   Entry younger;  // It would do, but a sibling may have more history.
   Entry failure;
+  MirrorsThatRefused refusers;
   for (const MirrorAddress* mirror : InOrderOfChoice(route.mirrors)) {
-    Entry entry = Enter(route, *mirror, RequestOf(route));
+    Entry entry = EnterNotBehind(route, *mirror, refusers);
     if (entry.session != nullptr && *entry.Parameter(kLacksHistoryParameter) != '\0') {
       entry.Close();
       entry.message = "pgdiode.history is on, and it keeps no history";
     }
     if (entry.session == nullptr) {
-      if (failure.sqlstate == 0) failure = entry;
+      if (refusers.AddLogin(entry.error) || failure.sqlstate == 0) failure = entry;
+      for (Entry* held : {&freshest, &younger}) {
+        if (IsOverruled(*held, refusers)) held->Close();
+      }
       continue;
     }
-    const bool will_do = route.audit || route.strict || IsOneOf(entry.Parameter("pgdiode.state"), {"live"});
+    // An audit mirror may lag, but one that is cut off has heard of no revocation.
+    const char* const state = entry.Parameter("pgdiode.state");
+    const bool will_do =
+        route.strict || (route.audit ? !IsOneOf(state, {"stale", "halted"}) : IsOneOf(state, {"live"}));
     if (will_do && *entry.Parameter(kLacksDaysParameter) != '\0') {
       if (younger.session == nullptr) std::swap(entry, younger);
       entry.Close();
@@ -237,6 +264,7 @@ PGconn* LogInForRoute(const Route& route) {
   }
   if (younger.session != nullptr) return freshest.Close(), younger.session;
   if (freshest.session == nullptr) RefuseRoute(route, failure);
+  if (route.audit) return freshest.session;
   ereport(WARNING, errmsg("historian \"%s\" is %s: %s", route.historian, freshest.Parameter("pgdiode.state"),
                           freshest.Parameter("pgdiode.reason")));
   return freshest.session;

@@ -53,6 +53,13 @@ inline constexpr const char* kMemberAlias = "pgdiode member";
 // The comment on that user's line of pg_hba.conf while the file admits no reader.
 inline constexpr const char* kClosedComment = " # closed";
 
+// The comment on that file's last line, which refuses whomever the plant's rights do not admit.
+inline constexpr const char* kNoRightComment = " # no right";
+// The detail of such a refusal has the mirror's state, its position and the time of its last commit.
+inline constexpr const char* kRefusalDetailStart = "The mirror's state is ";
+inline constexpr const char* kRefusalDetailToPrint = "The mirror's state is %s (%lu, %ld).";
+inline constexpr const char* kRefusalDetailToScan = "The mirror's state is %31[a-z_] (%lu, %ld).";
+
 // What a mirror lets hubs do. An entry that is all zeros is unused.
 struct HubAccess {
   static constexpr size_t kMostKeys = 16;
