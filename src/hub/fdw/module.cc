@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "hub/fdw/allowed_commands.h"
 #include "hub/fdw/assumptions.h"
 #include "hub/fdw/date_input.h"
 #include "hub/fdw/history.h"
@@ -151,27 +152,12 @@ void RefuseDump(Node* command) {
   }
 }
 
-// PostgreSQL lets any role change its own password and settings, and drop the user mappings, grants and
-// policies of its groups. On a hub, only the configuration decides those.
 void GuardConfiguration(PlannedStmt* statement, const char* text, bool read_only_tree,
                         ProcessUtilityContext context, ParamListInfo parameters,
                         QueryEnvironment* environment, DestReceiver* destination,
                         QueryCompletion* completion) {
   const Node* const command = statement->utilityStmt;
-  if (IsA(command, AlterRoleStmt) && !superuser()) {
-    ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-            errmsg("a hub takes roles and passwords only from its configuration"),
-            errhint("Run \"pgdiode password\", and give its line to the hub's operator."));
-  }
-  if (IsA(command, AlterRoleSetStmt) && !superuser()) {
-    ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-            errmsg("a hub keeps no settings of a person's own"),
-            errhint("Use SET or the connection's options, or ask the hub's operator to configure it."));
-  }
-  if ((IsA(command, DropOwnedStmt) || IsA(command, ReassignOwnedStmt)) && !superuser()) {
-    ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-            errmsg("a hub does not allow DROP OWNED or REASSIGN OWNED"));
-  }
+  RequireAllowedCommand(*command);
   RefuseDump(statement->utilityStmt);
   const auto run = [&] {
     standard_ProcessUtility(statement, text, read_only_tree, context, parameters, environment, destination,
