@@ -12,6 +12,7 @@ extern "C" {
 #include <catalog/pg_inherits.h>
 #include <catalog/pg_init_privs.h>
 #include <catalog/pg_proc.h>
+#include <catalog/pg_type.h>
 #include <executor/spi.h>
 #include <utils/rls.h>
 }
@@ -168,6 +169,17 @@ Oid ResultTypeOfDefiner(Oid function) {
   return type;
 }
 
+// No query can call one that takes or gives these types. Such are estimators, the handlers of languages and
+// indexes, and a type's input and output, and to refuse them would close tables that are open.
+bool CanShowRows(Oid function) {
+  Oid* arguments = nullptr;
+  int count = 0;
+  const Oid result = get_func_signature(function, &arguments, &count);
+  const auto is_servers_own = [](Oid type) { return type == INTERNALOID || type == CSTRINGOID; };
+  const bool is_handler = result == LANGUAGE_HANDLEROID || result == EVENT_TRIGGEROID;
+  return !is_handler && !is_servers_own(result) && std::none_of(arguments, arguments + count, is_servers_own);
+}
+
 // In the past, what is read through a view, with its owner's rights, is open if that view is.
 template <typename Entry>
 void RefuseClosedEntries(List* entries) {
@@ -196,6 +208,11 @@ void RefuseClosedFunction(Oid function) {
   RefuseIfClosed('f', function, get_func_name);
 }
 
+void RefuseClosedAtLookup(Oid function) {
+  if (StopOfThePast() != 0 && function >= FirstNormalObjectId && IsReader() && CanShowRows(function))
+    RefuseIfClosed('f', function, get_func_name);
+}
+
 // The function's owner is already the current user. So only the outermost one's caller is known.
 void RefuseClosedDefiner(FmgrHookEventType event, Oid function) {
   if (event != FHET_START) {
@@ -209,6 +226,7 @@ void RefuseClosedDefiner(FmgrHookEventType event, Oid function) {
     RefuseIfDropped('f', function);
     if (outermost_definer == 0) RefuseIfClosed('f', function, get_func_name, GetOuterUserId());
   }
+  if (result == InvalidOid) RefuseClosedAtLookup(function);
   if (result != InvalidOid && outermost_definer == 0) outermost_definer = hooked_calls + 1;
   ++hooked_calls;
 }

@@ -19,7 +19,9 @@ void DefineClosedObjects();
 void RefuseClosedRelations(List* range_table, bool report);
 void RefuseClosedRelations(List* range_table, List* permissions, bool report);
 void RefuseClosedFunction(Oid function);
-// For fmgr_hook. The planner's estimates and the indexes call functions that no executor has set up.
+// The planner's estimates and the indexes call functions that no executor has set up. The first of these is for
+// needs_fmgr_hook. The second is for fmgr_hook, which sees the functions that the first does not.
+void RefuseClosedAtLookup(Oid function);
 void RefuseClosedDefiner(FmgrHookEventType event, Oid function);
 // For the built-in functions whose first argument is a large object.
 Datum RefuseClosedLargeObject(FunctionCallInfo call, PGFunction stock);

@@ -6,6 +6,7 @@
 #include "pgext/hub_sessions.h"
 #include "pgext/overloads.h"
 #include "pgext/self_test.h"
+#include "pgext/shared/hub_login.h"
 #include "pgext/shared/shim.h"
 #include "pgext/zone_offsets.h"
 
@@ -91,6 +92,9 @@ void DefineSettings() {
   DefineCustomStringVariable("pgdiode.zone_offsets", "The rules of the time zone that it is set to.", nullptr,
                              &zone_of_offsets, "", PGC_USERSET, GUC_NO_SHOW_ALL, nullptr, nullptr,
                              ShowZoneOffsets);
+  static bool checks_calls = true;
+  DefineCustomBoolVariable(kChecksCallsSetting, "It limits what a person without a route may call.", nullptr,
+                           &checks_calls, true, PGC_INTERNAL, GUC_NO_SHOW_ALL, nullptr, nullptr, nullptr);
   DefineOverloads();
   LetClusterNameBeReloaded();
 }

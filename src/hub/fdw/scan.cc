@@ -17,6 +17,7 @@
 #include "hub/fdw/settings.h"
 #include "hub/fdw/statement.h"
 #include "hub/fdw/stub_check.h"
+#include "pgext/shared/hub_login.h"
 
 extern "C" {
 #include <access/parallel.h>
@@ -261,7 +262,10 @@ class FleetScan {
         may_have_rows &= arrays->SetParameters(i, parameters);
       if (!may_have_rows) continue;
       parameters.Set(kHistorianParameter, TEXTOID, historians[i]->name_as_text, false);
-      questions[count] = FleetTable::QuestionFor(historians[i], statement_.sql, tables_);
+      const bool checks_calls = *statement_.functions_sql != '\0' && !HasRoute(historians[i]->name);
+      questions[count] = FleetTable::QuestionFor(
+          historians[i], checks_calls ? psprintf("%s%s", kCheckedCallsComment, statement_.sql) : statement_.sql,
+          tables_);
       questions[count].is_readers = is_each();
       questions[count].has_infinite_interval = has_infinite_interval;
       questions[count++].parameters = parameters.Copy();

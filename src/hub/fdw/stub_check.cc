@@ -1,6 +1,7 @@
 #include "hub/fdw/stub_check.h"
 
 #include "hub/fdw/query_tree.h"
+#include "pgext/shared/hub_login.h"
 
 extern "C" {
 #include <optimizer/optimizer.h>
@@ -9,21 +10,15 @@ extern "C" {
 namespace pgdiode::hub {
 namespace {
 
-// Only a parsed body shows all that it calls. Each built-in function that changes a setting or runs SQL from
-// a text is VOLATILE. The languages 12 and 13 are `internal` and C.
+// A person may not name even those of these functions that a view or policy may use. A mirror of 0.6.0 would
+// run whatever a body leads to. The languages 12 and 13 are `internal` and C.
 constexpr const char* kNeedsRouteSql = R"sql(
-  WITH RECURSIVE reached (oid, called) AS (
-    SELECT oid, proname FROM pg_proc WHERE oid IN (%s)
-    UNION
-    SELECT found[1]::oid, called FROM reached JOIN pg_proc USING (oid),
-      regexp_matches(prosqlbody::text, ':(?:funcid|opfuncid|aggfnoid|winfnoid) ([0-9]+)', 'g') found
-    WHERE oid >= 16384)
-  SELECT format('only a person whose mapping has "direct = true" may call %%s, since %%s is %%s', called, proname,
-                CASE provolatile WHEN 'v' THEN 'VOLATILE'
-                     ELSE 'neither written with RETURN or BEGIN ATOMIC, nor compiled and IMMUTABLE' END)
-  FROM reached JOIN pg_proc USING (oid)
-  WHERE provolatile = 'v' 
-    OR oid >= 16384 AND prosqlbody IS NULL AND NOT (provolatile = 'i' AND prolang IN (12, 13)))sql";
+  SELECT format('only a person whose mapping has "direct = true" may call %%1$s, since %%1$s is %%2$s', proname, why)
+  FROM pg_proc, LATERAL (SELECT CASE WHEN provolatile = 'v' THEN 'VOLATILE'
+    WHEN provolatile = 'i' AND prolang IN (12, 13) THEN NULL
+    WHEN prosqlbody IS NULL THEN 'neither written with RETURN or BEGIN ATOMIC, nor compiled and IMMUTABLE'
+    WHEN current_setting('%s', true) IS NULL THEN 'on a mirror that must be upgraded to check it' END) o (why)
+  WHERE oid IN (%s) AND why IS NOT NULL)sql";
 
 // Null unless `node` calls a stub that can be sent. Any other fails with its own reason.
 const Stub* StubCalledBy(Node* node) {
@@ -120,6 +115,8 @@ const char* FunctionsBehindSql(const Stub& stub) {
                   quote_literal_cstr(stub.name));
 }
 
-const char* RouteObjectionsSql(const char* functions_sql) { return psprintf(kNeedsRouteSql, functions_sql); }
+const char* RouteObjectionsSql(const char* functions_sql) {
+  return psprintf(kNeedsRouteSql, kChecksCallsSetting, functions_sql);
+}
 
 }  // namespace pgdiode::hub

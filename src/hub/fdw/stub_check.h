@@ -13,8 +13,8 @@ void RequireStubsInPlace(Query* query, bool reads_plants);
 // A query for a mirror, of the OID of each function that a call of `stub` may find there.
 const char* FunctionsBehindSql(const Stub& stub);
 
-// A query for a mirror. It gives an objection for each function that `functions_sql` lists and that only a
-// person with a route may call, since it might change a setting or run SQL from an argument.
+// A query for a mirror, which gives an objection for each function that `functions_sql` lists and that only a
+// person with a route may name. The mirror checks what those go on to call: see pgext/checked_calls.h.
 const char* RouteObjectionsSql(const char* functions_sql);
 
 }  // namespace pgdiode::hub

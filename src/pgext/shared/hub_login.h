@@ -50,6 +50,11 @@ inline constexpr const char* kTicketParameter = "pgdiode.ticket";
 // What a hub's statements call each member of a family of tables. See member_bounds.h.
 inline constexpr const char* kMemberAlias = "pgdiode member";
 
+// It begins a statement of a person who has no route. See checked_calls.h. A mirror that heeds it has the
+// setting.
+inline constexpr const char* kCheckedCallsComment = "/* pgdiode: checked calls */";
+inline constexpr const char* kChecksCallsSetting = "pgdiode.checks_calls";
+
 // The comment on that user's line of pg_hba.conf while the file admits no reader.
 inline constexpr const char* kClosedComment = " # closed";
 

@@ -208,8 +208,8 @@ def test_code_that_cannot_be_seen_through_needs_direct(hub):
         "SELECT count(*) FROM crosstab2('SELECT user::text, 1::text, 2::text')": "crosstab2 is neither",
         "SELECT count(*) FROM readings WHERE become('b') = 'b'": "become is neither",
         "SELECT max(run('SELECT 1')) FROM readings": "run is neither",
-        "SELECT count(*) FROM readings WHERE 'SELECT 1' === id": "call runs, since run is neither",
-        "SELECT choose('b') FROM pgdiode.plants": "call choose, since set_config is VOLATILE",
+        "SELECT count(*) FROM readings WHERE 'SELECT 1' === id": "since run is neither",
+        "SELECT choose('b') FROM pgdiode.plants": "since set_config is VOLATILE",
     }
     with hub.session() as session:
         for query in queries:
