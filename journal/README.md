@@ -181,6 +181,7 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [Express reports](express-reports.md)
 - [Closing what the plant has dropped](closing-what-was-dropped.md)
 - [What the sender cannot see](what-the-sender-cannot-see.md)
+- [Rights after a fork](rights-after-a-fork.md)
 
 ## The past
 

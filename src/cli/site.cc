@@ -28,7 +28,7 @@ Result<> Show(const SiteOptions& options) {
 
 Result<> Apply(const SiteOptions& options) {
   const Fd lock = TRY(LockDirectoryOf(options.file));
-  return ApplySite(TRY(SitePlan::Load(options.file)), options);
+  return ApplySiteFile(options);
 }
 
 Result<> Render(const SiteOptions& options, const Path& out) {

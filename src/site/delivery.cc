@@ -124,7 +124,7 @@ Result<std::map<std::string, std::string>> ReadKeys(const SitePlan& plan, const 
 }
 
 Result<> SendDelivery(const SitePlan& plan, Delivery delivery) {
-  delivery.key_files = TRY(ReadKeys(plan, delivery.machine));
+  if (!delivery.refused) delivery.key_files = TRY(ReadKeys(plan, delivery.machine));
   // ssh gives these words to a shell, so all that varies goes on standard input.
   std::vector<std::string> command = plan.machines.at(delivery.machine)->remote_shell;
   command.insert(command.end(), {"pgdiode", "site", "accept"});
@@ -213,6 +213,21 @@ class Rollout {
   std::vector<std::string> behind_;
 };
 
+// `hubs` is a plan that has the machines which run one. Returns what to add to the error.
+std::string DeliverRemovals(const SitePlan& hubs, const std::string& text, const SiteOptions& options) {
+  const std::string here = FindThisMachine(hubs, options.machine).value_or("");
+  std::string missed;
+  for (const SiteService& service : hubs.shared) {
+    if (service.kind != &Kinds().hub) continue;
+    const std::string& name = service.machine->name;
+    const Result<> taken = name == here
+                               ? TakeRemovals(options, text)
+                               : SendDelivery(hubs, {.machine = name, .site_file = text, .trial = true, .refused = true});
+    if (!taken) missed += fmt::format(". Its removals have not reached {} ({})", name, taken.error().message);
+  }
+  return missed;
+}
+
 Error NothingApplied(const Error& cause) {
   return {cause.message + ". No machine has taken up the file", cause.hint, kNothingApplied};
 }
@@ -223,6 +238,7 @@ std::string Delivery::Encode() const {
   Json json = {{"machine", machine}, {"site_file", site_file}, {"key_files", key_files}, {"trial", trial}};
   json.update({{"history", past.history}, {"last_good_ms", past.last_good_ms}});
   if (force) json["force"] = true;
+  if (refused) json["refused"] = true;
   return Dump(json);
 }
 
@@ -234,13 +250,15 @@ Result<Delivery> Delivery::Decode(std::string_view text) {
                     json.at("key_files").get<std::map<std::string, std::string>>(),
                     json.at("trial").get<bool>(),
                     {json.value("history", SiteHistory()), json.value("last_good_ms", int64_t{0})},
-                    json.value("force", false)};
+                    json.value("force", false),
+                    json.value("refused", false)};
   } catch (const Json::exception&) {  // Its text could quote a key.
     return Fail("this input is not from `pgdiode site apply`");
   }
 }
 
 Result<> AcceptDelivery(const Delivery& delivery, const SiteOptions& options) {
+  if (delivery.refused) return TakeRemovals(options, delivery.site_file);
   const SitePlan plan = TRY(SitePlan::Parse(delivery.site_file, options.file));
   const AppliedRecord earlier = AppliedRecord::Load(options);  // The sender's history may replace its own.
   TRY(TryAndRecord(delivery, plan, options));
@@ -254,6 +272,19 @@ Result<> AcceptDelivery(const Delivery& delivery, const SiteOptions& options) {
   }
   TRY(StoreSiteFile(plan));
   return PutInForce(plan, delivery.machine, options);
+}
+
+Result<> ApplySiteFile(const SiteOptions& options) {
+  const std::string text = TRY(RealDisk().ReadFile(options.file, TomlFile::kMaxBytes));
+  const Result<SitePlan> plan = SitePlan::Parse(text, options.file);
+  Result<> applied = plan ? ApplySite(*plan, options) : Fail(plan.error());
+  if (applied || (plan && applied.error().code != kNothingApplied) || !RemovesSomebody(options, text))
+    return applied;
+  const Result<SitePlan> last_good = LastGoodPlan(options);
+  if (!last_good && !plan) return applied;
+  Error error = applied.error();
+  error.message += DeliverRemovals(last_good ? *last_good : *plan, text, options);
+  return Fail(error);
 }
 
 Result<> TrySite(const SitePlan& plan, const SiteOptions& options) {

@@ -17,6 +17,7 @@ struct Delivery {
   bool trial = false;                            // Only say whether it would be accepted.
   SendersPast past;
   bool force = false;  // As in SiteOptions.
+  bool refused = false;  // Take only the file's removals. It comes with `trial`, which is all that 0.6.0 sees.
 
   std::string Encode() const;
   static Result<Delivery> Decode(std::string_view text);
@@ -33,6 +34,8 @@ inline constexpr const char* kNothingApplied = "nothing applied";  // An Error::
 // Hold LockDirectoryOf() the file from then on, or two operators could lose each other's historian.
 Result<> ApplySite(const SitePlan& plan, const SiteOptions& options,
                    const std::optional<std::string>& loaded = {});
+// For `pgdiode site apply`. If no machine takes up the file, those with a hub still shut out whom it removes.
+Result<> ApplySiteFile(const SiteOptions& options);
 // The trial alone.
 Result<> TrySite(const SitePlan& plan, const SiteOptions& options);
 

@@ -5,6 +5,7 @@
 #include "base/signals.h"
 #include "base/sweep.h"
 #include "hub/node/hub_node.h"
+#include "hub/node/removals.h"
 #include "ops/node/control.h"
 #include "ops/node/data_dir.h"
 #include "ops/node/node.h"
@@ -13,6 +14,8 @@
 #include "site/balancer_addresses.h"
 #include "site/children.h"
 #include "site/confirmation.h"
+#include "site/serial.h"
+#include "site/trouble_file.h"
 
 namespace pgdiode {
 namespace {
@@ -20,9 +23,9 @@ namespace {
 constexpr const char* kLastRun = "last-run.toml";  // A later file that has run. Its people count.
 constexpr const char* kCandidate = "candidate.toml";
 constexpr const char* kRefused = "refused.toml";  // What `site apply` was last refused here.
-constexpr const char* kTrouble = "trouble";
 constexpr const char* kOwner = "a site's service";
 constexpr const char* kForceCommand = "force-reload";
+constexpr const char* kRemovalsCommand = "take-removals";
 constexpr Duration kRetry = 2s;
 constexpr Duration kServicePatience = 5 * kReloadPatience;  // A start, and then a reload, may both go back.
 constexpr std::string_view kTryCommand = "try ";            // The machine's name follows.
@@ -50,6 +53,28 @@ std::optional<std::string> TextOf(const Path& file) {
   return text ? std::optional(std::move(*text)) : std::nullopt;
 }
 
+// `in_force`, less whom the refused file `text` removes.
+Result<std::string> LessRemovals(const SiteOptions& options, const std::string& in_force,
+                                 const std::string& text) {
+  if (std::max<int64_t>(SerialOf(text), 1) < AppliedRecord::Load(options).serial)
+    return Fail("it has an old serial");
+  const std::string last_good = TRY(RealDisk().ReadFile(options.state_dir / kLastGood));
+  TRY(CheckTellsOfRemovals(text, last_good, PeoplesFile::kOfSite));
+  return WithRemovals(in_force, text, PeoplesFile::kOfSite);
+}
+
+// Has LastGoodPlan() shut out whom the refused file removes. Returns whether that is anybody new.
+Result<bool> NoteRemovals(const SiteOptions& options, const std::string& text) {
+  const std::optional<std::string> last_good = TextOf(options.state_dir / kLastGood);
+  if (!last_good) return false;
+  const std::string in_force = TextOf(options.state_dir / kLastRun).value_or(*last_good);
+  const Result<std::string> fewer = LessRemovals(options, in_force, text);
+  if (!fewer || *fewer == in_force) return false;
+  TRY(SitePlan::Parse(*last_good, options.file, *fewer));
+  TRY(WriteConfigFile(options.state_dir / kLastRun, *fewer));
+  return true;
+}
+
 // A hub's reload refuses a new SQL file or person's setting that fails, but its start leaves that out.
 Result<> CheckRestartedHub(const SitePrograms& before, const SitePrograms& after) {
   const std::string& hub = Kinds().hub.name;
@@ -60,8 +85,8 @@ Result<> CheckRestartedHub(const SitePrograms& before, const SitePrograms& after
 
 class MachineService {
  public:
-  MachineService(SiteOptions options, const Path& pgdiode)
-      : options_(std::move(options)), children_(pgdiode) {}
+  MachineService(SiteOptions options, const Path& pgdiode, TroubleFile trouble)
+      : options_(std::move(options)), children_(pgdiode), trouble_(std::move(trouble)) {}
 
   // The file may have been copied here while the service was stopped, so it counts unless it was refused.
   Result<> Start() {
@@ -69,25 +94,41 @@ class MachineService {
     const std::optional<std::string> last_good = TextOf(options_.state_dir / kLastGood);
     const std::optional<std::string> text = TextOf(options_.file);
     if (last_good && text && (IsInForce(*text) || text == TextOf(options_.state_dir / kRefused))) {
-      if (IsInForce(*text)) ShowWhetherBehind(false);
+      ShowWhetherBehind(TextOf(options_.state_dir / kLastRun).has_value() && !IsInForce(*text));
       return RunLastGood();
     }
     Result<> loaded = Reload();
     if (started_) return {};
     if (!last_good) return loaded;
-    untaken_ = text;
     return RunLastGood();
   }
 
   Result<> Reload(bool force = false) {
-    const Result<SitePlan> plan = SitePlan::Load(options_.file);
+    const Result<std::string> text = RealDisk().ReadFile(options_.file, TomlFile::kMaxBytes);
+    const Result<SitePlan> plan = text ? SitePlan::Parse(*text, options_.file) : Fail(text.error());
+    // It stays set unless the file's programs get to run.
+    untaken_ = text ? std::optional(*text) : std::nullopt;
     Result<> outcome = plan ? TakeUp(*plan, force) : Fail(plan.error());
     const bool behind = !plan || !IsInForce(plan->text);
-    if (!outcome)
+    if (!outcome && outcome.error().Text() != last_failure_)
       spdlog::error("{}{}", outcome.error().Text(), behind ? ". The last good site file stays in force" : "");
-    if (!behind) untaken_.reset();
+    last_failure_ = outcome ? "" : outcome.error().Text();
     ShowWhetherBehind(behind);
+    if (untaken_ && NoteRemovals(options_, *untaken_).value_or(false)) removals_owed_ = true;
+    if (removals_owed_ && started_) std::ignore = RunRemovals();
+    retry_at_ = Now() + kRetry;
     return outcome;
+  }
+
+  Result<> RunRemovals() {
+    ShowWhetherBehind(true);
+    const SitePlan plan = TRY(LastGoodPlan(options_));
+    TRY(Run(plan));
+    const auto unconfirmed = TRY(ConfirmPrograms(TRY(Programs(plan)), children_));
+    for (const auto& [name, why, said] : unconfirmed) {
+      if (name == Kinds().hub.name) return Fail(said);
+    }
+    return {};
   }
 
   Result<> Try(const std::string& meant) const {
@@ -109,10 +150,8 @@ class MachineService {
   void Tend() {
     children_.Tend(Now());
     if (!untaken_ || Now() < retry_at_) return;
-    if (TextOf(options_.file) == untaken_ && TryText(*untaken_)) {
-      untaken_.reset();
-      std::ignore = Reload();
-    }
+    // A later edit may be unfinished, so it waits for its own reload.
+    if (TextOf(options_.file) == untaken_) std::ignore = Reload();
     retry_at_ = Now() + kRetry;
   }
 
@@ -120,12 +159,6 @@ class MachineService {
   bool IsInForce(const std::string& text) const {
     return TextOf(options_.state_dir / kLastGood) == text &&
            TextOf(options_.state_dir / kLastRun).value_or(text) == text;
-  }
-
-  Result<> TryText(const std::string& text) const {
-    const SitePlan plan = TRY(SitePlan::Parse(text, options_.file));
-    TRY(AppliedRecord::Load(options_).Check(plan));
-    return TryPlan(plan, TRY(ThisMachine(plan, options_.machine)));
   }
 
   Result<> TryPlan(const SitePlan& plan, const std::string& machine) const {
@@ -152,6 +185,7 @@ class MachineService {
     if (!last_good) TRY(NoteApplied(options_, plan.text));  // There is none to go back to.
     if (!IsInForce(plan.text)) TRY(WriteConfigFile(options_.state_dir / kLastRun, plan.text));
     TRY(Run(plan));
+    untaken_.reset();
     Error error;
     bool go_back = false;
     for (const auto& [name, why, said] : TRY(ConfirmPrograms(programs, children_))) {
@@ -198,6 +232,7 @@ class MachineService {
     TRY(WriteFiles(programs));
     addresses_.Follow(plan, machine, options_.state_dir);
     children_.Want(programs, Now());
+    removals_owed_ = false;
     if (!std::exchange(started_, true)) sd_notify(0, "READY=1");
     for (const Listener& listener : ListenersOf(plan, machine)) own_ports_.insert(listener.address.port);
     spdlog::info("machine {} runs {} programs of the site", machine, programs.size());
@@ -217,20 +252,22 @@ class MachineService {
 
   // A status has no login, so it does not quote the file.
   void ShowWhetherBehind(bool behind) const {
-    const Path file = options_.state_dir / kTrouble;
     const Result<> shown =
-        behind ? RealDisk().ReplaceFile(file,
-                                        "this machine has not taken it up. Hint: `systemctl reload "
-                                        "pgdiode-site` tries again, and the service's log says what is wrong")
-               : RealDisk().Remove(file);
+        trouble_.Show(behind ? "this machine has not taken it up. Hint: `systemctl reload pgdiode-site` tries "
+                               "again, and the service's log says what is wrong"
+                             : "");
     if (!shown) spdlog::error("{}", shown.error().Text());
   }
 
   const SiteOptions options_;
   BalancerAddresses addresses_;
   Children children_;
+  const TroubleFile trouble_;
   bool started_ = false;
-  std::optional<std::string> untaken_;  // The file, if its trial failed at the start. An address may be late.
+  // The file, if it failed before its programs ran. An address may be late, or a disk full.
+  std::optional<std::string> untaken_;
+  std::string last_failure_;
+  bool removals_owed_ = false;  // They are noted, but the hub's file lacks them.
   Instant retry_at_;
   std::set<uint16_t> own_ports_;  // Also those of earlier plans, whose programs may not have stopped yet.
 };
@@ -267,6 +304,24 @@ Result<> NoteRefused(const SiteOptions& options, const std::string& text) {
   return RealDisk().ReplaceFile(options.state_dir / kRefused, text);
 }
 
+bool RemovesSomebody(const SiteOptions& options, const std::string& text) {
+  const ActingAs owner = ActingAs::OwnerOf(options.state_dir);
+  const std::optional<std::string> last_good = TextOf(options.state_dir / kLastGood);
+  return !last_good || LessRemovals(options, *last_good, text).value_or(*last_good) != *last_good;
+}
+
+Result<> TakeRemovals(const SiteOptions& options, const std::string& text) {
+  const std::optional<std::string> own = TextOf(options.file);
+  {
+    const ActingAs owner = ActingAs::OwnerOf(options.state_dir);
+    if (!TRY(NoteRemovals(options, text))) return {};
+  }
+  // A start must not bring them back by the file that is in place.
+  if (own && (own == text || own == TextOf(options.state_dir / kLastGood))) TRY(NoteRefused(options, *own));
+  if (DataDirInUse(options.state_dir)) TRY(SendCommand(options.state_dir, kRemovalsCommand, kServicePatience));
+  return {};
+}
+
 Result<> ReloadSite(const SiteOptions& options) {
   return SendCommand(options.state_dir, options.force ? kForceCommand : kReloadCommand, kServicePatience);
 }
@@ -299,13 +354,13 @@ Result<> RunSite(const SiteOptions& options) {
   if (error) return Fail("cannot find this program's path: " + error.message());
   const Fd lock = TRY(ClaimDataDir(options.state_dir, kOwner));
   ControlSocket control(options.state_dir);
-  MachineService service({options.file, absolute(options.state_dir), options.machine}, pgdiode);
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): there is no other thread
-  setenv(kSiteTroubleVariable, absolute(options.state_dir / kTrouble).c_str(), 1);
+  MachineService service({options.file, absolute(options.state_dir), options.machine}, pgdiode,
+                         TRY(TroubleFile::Open()));
   TRY(service.Start());
   bool restart = false;
   const auto act = [&](const std::string& command) -> Result<> {
     if (command.starts_with(kTryCommand)) return service.Try(command.substr(kTryCommand.size()));
+    if (command == kRemovalsCommand) return service.RunRemovals();
     if (command == kRestartCommand) {
       restart = true;
       return {};

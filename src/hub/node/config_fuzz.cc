@@ -27,9 +27,14 @@ groups = ['staff']
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static const Site site;
   static const std::string sample = fmt::format("{}{}", kHubSample, kOtherLogins);
-  const auto config = LoadHubConfig(site.Write("hub.toml", Spliced(sample, {data, size})));
+  static const HubConfig running = LoadHubConfig(site.Write("hub.toml", sample)).value();
+  const Path path = site.Write("hub.toml", Spliced(sample, {data, size}));
+  const auto config = LoadHubConfig(path);
   CHECK(config || size > 0);
-  if (!config) return 0;
+  if (!config) {
+    std::ignore = PeopleOfRefusedFile(running, path);
+    return 0;
+  }
   std::map<std::string, std::string> key_files;
   for (const HubHistorian& historian : config->historians) key_files[historian.name] = "key";
   const Declarations declared = Declare(*config, {}, {}, key_files);

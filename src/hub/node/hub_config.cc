@@ -14,6 +14,7 @@
 #include "base/text/quote.h"
 #include "base/text/visible_name.h"
 #include "hub/node/hub_settings.h"
+#include "hub/node/removals.h"
 #include "ops/keys/key_file.h"
 #include "ops/node/config.h"
 
@@ -153,8 +154,8 @@ Result<std::vector<SqlFile>> ReadSqlFiles(const Path& directory) {
   return files;
 }
 
-Result<HubConfig> ReadHubConfig(const Path& path, bool with_files) {
-  TomlFile file = TRY(TomlFile::Load(path));
+Result<HubConfig> ReadHubConfig(const std::string& text, const Path& path, bool with_files) {
+  TomlFile file = TRY(TomlFile::Parse(text, path));
   const ConfigValues values = ConfigValues::Read(file, HubSettingList());
   HubConfig config{.data_dir = values.File("data_dir"),
                    .status_listen = values.OptionalAddress("status_listen"),
@@ -175,12 +176,15 @@ Result<HubConfig> ReadHubConfig(const Path& path, bool with_files) {
                    .timezone = values.Text("postgres.timezone"),
                    .max_pull_mb = values.Whole("postgres.max_pull_mb"),
                    .log_readers = values.Text("log.readers"),
-                   .settings = ReadServerSettings(file, values)};
+                   .settings = ReadServerSettings(file, values),
+                   .text = text};
   CheckMappings(file, config);
   TRY(file.Finish());
   if (with_files) config.sql_files = TRY(ReadSqlFiles(config.sql_dir));
   return config;
 }
+
+Result<std::string> ReadText(const Path& path) { return RealDisk().ReadFile(path, TomlFile::kMaxBytes); }
 
 }  // namespace
 
@@ -195,9 +199,18 @@ std::vector<Endpoint> HubConfig::AllMirrors() const {
 
 bool IsHubFile(const TomlFile& file) { return file.Has("key_dir") && file.Has("postgres.listen"); }
 
-Result<HubConfig> LoadHubConfig(const Path& path) { return ReadHubConfig(path, true); }
+Result<HubConfig> LoadHubConfig(const Path& path) { return ReadHubConfig(TRY(ReadText(path)), path, true); }
 
-Result<HubConfig> LoadHubSettings(const Path& path) { return ReadHubConfig(path, false); }
+Result<HubConfig> LoadHubSettings(const Path& path) { return ReadHubConfig(TRY(ReadText(path)), path, false); }
+
+Result<People> PeopleOfRefusedFile(const HubConfig& running, const Path& path) {
+  const std::string text = TRY(ReadText(path));
+  if (const Result<HubConfig> whole = ReadHubConfig(text, path, false)) return whole->people;
+  TRY(CheckTellsOfRemovals(text, running.text, PeoplesFile::kOfHub));
+  const std::string fewer = TRY(WithRemovals(running.text, text, PeoplesFile::kOfHub));
+  const Result<HubConfig> mapped = ReadHubConfig(TRY(WithMappingsAndPasswords(fewer, text)), path, false);
+  return mapped ? mapped->people : TRY(ReadHubConfig(fewer, path, false)).people;
+}
 
 Result<> CheckReloadable(const HubConfig& running, const HubConfig& next) {
   const auto fixed = [](const HubConfig& config) {

@@ -99,8 +99,12 @@ class RunningHub final : public HubNode {
       reload_needs_utf8_ = false;
     }
     if (!outcome) {
-      if (const Result<HubConfig> meant = config ? config : LoadHubSettings(config_file))
-        Withdraw(meant->people);
+      const Result<People> meant = config ? config->people : PeopleOfRefusedFile(InForce(), config_file);
+      if (meant) {
+        Withdraw(*meant);
+      } else {
+        spdlog::warn("the refused file shuts nobody out: {}", meant.error().message);
+      }
       AskAboutRefusedReload();
     }
     WaitForLocale();
@@ -116,6 +120,11 @@ class RunningHub final : public HubNode {
   std::optional<Error> Fatal() override { return fatal_.Get(); }
 
  private:
+  HubConfig InForce() {
+    const std::lock_guard lock(mutex_);
+    return setup_.config;
+  }
+
   void WaitForLocale() {
     while (other_locale_due_ && !Fatal() && Sleep(50ms, stop_.get_token())) {
     }

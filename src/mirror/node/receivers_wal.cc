@@ -3,6 +3,7 @@
 #include "link/channel/client.h"
 #include "link/plants/health.h"
 #include "standby/access/other_cluster.h"
+#include "standby/access/withdrawals.h"
 
 namespace pgdiode {
 namespace {
@@ -68,7 +69,12 @@ void ReceiversWal::RecallOtherHistory() {
   std::erase_if(rights_, [&](const auto& entry) {
     return noted.system_id != system_id_ || (entry.first.kind == Securable::kAltered && has_versions);
   });
+  // A drop must stay later than its object's entry. 
+  RightsReport drops = DropsIn(rights_);
+  std::erase_if(rights_, [](const auto& entry) { return entry.first.kind == Securable::kDrop; });
   for (auto& entry : rights_) entry.second.at = kOfEarlierHistory;
+  for (auto& entry : drops) entry.second.at = kOfEarlierHistory + 1;
+  rights_.merge(drops);
 }
 
 void ReceiversWal::Remember(const RightsReport& found) {

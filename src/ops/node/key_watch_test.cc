@@ -63,6 +63,19 @@ class KeyChangesTest : public ::testing::Test {
   Watched mirror{site, "mirror"};
 };
 
+TEST_F(KeyChangesTest, ANodeKeepsASecretThatItsNewFileLacks) {
+  ASSERT_TRUE(Rotate() != first && EnrolIt());
+  ASSERT_EQ(mirror.Poll(), "");
+  const KeyFile whole = KeyFile::Read(mirror.config.keys.file).value();
+  KeyFile lacking = whole;
+  lacking.plant.back().exports.reset();
+  ASSERT_TRUE(lacking.Write(mirror.config.keys.file));
+  EXPECT_THAT(mirror.Poll(), HasSubstr("lacks the secret of a plant key"));
+  EXPECT_EQ(mirror.config.keys.exports.tags().size(), 2);
+  ASSERT_TRUE(whole.Write(mirror.config.keys.file));
+  EXPECT_EQ(mirror.Poll(), "");
+}
+
 TEST_F(KeyChangesTest, EveryStepOfARotationKeepsTheLogFlowingAndTheLastShutsOutTheOldKey) {
   PacketSealer sealer(*sender.config.keys.link, {1});
   PacketOpener opener(*receiver.config.keys.link);

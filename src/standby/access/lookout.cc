@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "standby/access/other_cluster.h"
+#include "standby/access/withdrawals.h"
 #include "standby/process/spell.h"
 
 namespace pgdiode {
@@ -68,6 +69,11 @@ Revocations Lookout::Shared::Publish() const {
   Revocations published = found;
   if (!found.of_other_history) return published;
   const bool other_cluster = IsOfAnotherCluster(found.rights);
+  if (!other_cluster) {
+    // What the plant has lost, and not dropped, stays open so that it can be dumped.
+    std::erase_if(published.rights, [](const auto& entry) { return TellsOfDrops(entry.first); });
+    published.rights.merge(DropsIn(found.rights));
+  }
   for (auto& [securable, holders] : published.rights) {
     if (securable.kind != Securable::kRoleVersion || (securable.oid == kPublic && !other_cluster)) continue;
     const bool verified = published.unverified.insert(securable.oid).second && !other_cluster;
@@ -76,16 +82,10 @@ Revocations Lookout::Shared::Publish() const {
   return published;
 }
 
-void Lookout::Shared::NoteInOtherHistory(const Securable& securable, const Holders& holders) {
+void Lookout::Shared::NoteFirstVersion(const Securable& securable, const Holders& holders) {
   if (securable.kind == Securable::kRoleVersion && origin &&
       (holders.at <= *origin || !first_versions.contains(securable)))
     first_versions[securable] = holders;
-  if (securable.kind != Securable::kObjects || holders.at == kOfEarlierHistory) return;
-  // A second fork may have brought an object back.
-  std::erase_if(found.rights, [&](const auto& entry) {
-    return entry.first.kind == Securable::kDrop && entry.first.database == securable.database &&
-           entry.second.at == kOfEarlierHistory;
-  });
 }
 
 Lsn Lookout::OwnEnd() { return other_ ? kNothingReplayed : replayable_.end().lsn; }
@@ -348,7 +348,7 @@ void Lookout::Note(RightsReport report) {
         shared.found.roles[securable.oid] = holders.at;
         continue;
       }
-      if (other_) shared.NoteInOtherHistory(securable, holders);
+      if (other_) shared.NoteFirstVersion(securable, holders);
       Holders& known = shared.found.rights[securable];
       holders.KeepFirstSight(known);
       if (securable.kind == Securable::kRoleVersion && holders.at > known.at)

@@ -79,7 +79,7 @@ class Lookout {
 
     void JudgeVersions(Instant now);
     Revocations Publish() const;
-    void NoteInOtherHistory(const Securable& securable, const Holders& holders);
+    void NoteFirstVersion(const Securable& securable, const Holders& holders);
   };
 
   // Of the WAL that the standby can replay, in the history that is read.

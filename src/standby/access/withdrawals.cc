@@ -74,6 +74,17 @@ bool IsDropped(const RightsReport& plant, const Securable& object, Lsn since) {
          (list != plant.end() && list->second.at > since && !list->second.rights.contains(listing));
 }
 
+RightsReport DropsIn(const RightsReport& plant) {
+  RightsReport drops;
+  for (const auto& [object, holders] : plant) {
+    if (!IsListed(object) || !IsDropped(plant, object, holders.at)) continue;
+    Holders& drop = drops[{object.database, Securable::kDrop, object.oid}];
+    drop.at = std::max(drop.at, holders.at + 1);
+    drop.rights.insert(Listing(object));
+  }
+  return drops;
+}
+
 Withdrawals CloseDropped(const Roles& roles, const RightsReport& dropped, const RightsReport& plant,
                          std::set<Securable>& redefined) {
   if (dropped.empty()) return {};

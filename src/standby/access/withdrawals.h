@@ -9,6 +9,12 @@ namespace pgdiode {
 // Whether `plant` says that the object was dropped, after the position `since`.
 bool IsDropped(const RightsReport& plant, const Securable& object, Lsn since = 0);
 
+inline bool TellsOfDrops(const Securable& entry) {
+  return entry.kind == Securable::kDrop || entry.kind == Securable::kObjects;
+}
+// An entry of the kind kDrop for each object that `plant` has an entry for, and says was dropped since.
+RightsReport DropsIn(const RightsReport& plant);
+
 // `dropped` has the standby's entries for the objects that the plant has dropped. One stays open to a role if
 // the plant has put another in its place, under the same name, from which the role gets as much. A function
 // that runs as its caller shows no row by itself, and stays open. But a policy may call it by its name, so it

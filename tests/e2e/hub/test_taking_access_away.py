@@ -217,3 +217,13 @@ def test_a_reload_does_not_install_a_certificate_that_clients_refuse(hub):
     hub.site.run([*renew, "-keyout", identity.key, "-out", identity.certificate])
     assert "install a valid certificate" in refused_reload(hub, {})
     assert logs_in(hub, "alice")
+
+
+def test_a_deleted_person_is_shut_out_though_a_mapping_still_names_them(hub):
+    mappings = [{"role": "crew", "for": ["bea"]}, {"role": "reader"}]
+    hub.reload({"person": [hub.person("alice"), hub.person("bea")], "mapping": mappings})
+    with contextlib.closing(hub.session("bea")) as bea:
+        assert "which is no [[person]]" in refused_reload(hub, {"person": [hub.person("alice")]})
+        wait_until_ended(bea)
+    assert not logs_in(hub, "bea")
+    assert hub.sql("SELECT n FROM notes") == [(1,)]

@@ -60,10 +60,12 @@ def test_a_remote_shell_that_runs_nothing_has_not_delivered(site):
 
 def test_a_start_does_not_take_a_file_that_another_machine_refused(site):
     other = {"machine.m2.address": "127.0.0.2", "machine.m2.remote_shell": ["sh", "-c", "exit 6"]}
-    site.refuses(other | site.without_bob, "No machine has taken up the file")
+    carol_for_bob = {"hub.person": [site.hub.person("alice"), site.hub.person("carol")]}
+    site.refuses(other | carol_for_bob, "No machine has taken up the file")
     site.service.stop(120)
     site.start()
-    promise(site.admits("bob"), "whether the file that was last applied is in force")
+    promise(not site.admits("carol"), "whether the file that was last applied is in force")
+    promise(not site.admits("bob"), "whether the refused file's removal counts")
 
 
 @pytest.mark.parametrize("how", ["applied", "copied"])
