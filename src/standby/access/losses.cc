@@ -17,13 +17,15 @@ constexpr size_t kMostWithdrawals = 100'000;  // Beyond this, their databases ar
 // Those of a set of rights that one role can use, whoever holds them.
 using Usable = std::set<std::pair<Right::Kind, uint32_t>>;
 
+bool IsDescription(const Right& right) {
+  return right.kind == Right::kDefinition || right.kind == Right::kParent || right.kind == Right::kViewName ||
+         right.kind == Right::kObjectName;
+}
+
 Usable UsableBy(const std::set<Oid>& reach, const std::set<Right>& rights) {
   Usable usable;
   for (const Right& right : rights) {
-    if (right.kind == Right::kDefinition || right.kind == Right::kParent || right.kind == Right::kViewName ||
-        right.kind == Right::kObjectName)
-      continue;
-    if (reach.contains(right.role)) usable.emplace(right.kind, right.part);
+    if (!IsDescription(right) && reach.contains(right.role)) usable.emplace(right.kind, right.part);
   }
   return usable;
 }
@@ -62,10 +64,29 @@ std::set<Right> WithoutDropped(std::set<Right> before, const std::set<Right>& af
 }
 
 struct Change {
-  Securable securable;
+  Oid database = 0;
+  bool at_login = false;
   std::set<Right> before;
   std::set<Right> after;
+
+  bool operator<(const Change& other) const {
+    return std::tie(database, at_login, before, after) <
+           std::tie(other.database, other.at_login, other.before, other.after);
+  }
 };
+// One command can change many thousands of tables in the same way. Each role is judged once for all of them.
+using Changes = std::map<Change, std::vector<Securable>>;
+
+void AddChange(const Securable& securable, std::set<Right> before, std::set<Right> after, Changes& changes) {
+  std::erase_if(before, IsDescription);
+  std::erase_if(after, IsDescription);
+  // A grant takes nothing away, and nor does a new membership, unless there is row security.
+  if (std::ranges::find(after, Right::kRestrict, &Right::kind) == after.end() &&
+      std::includes(after.begin(), after.end(), before.begin(), before.end()))
+    return;
+  changes[{securable.database, securable.kind == Securable::kConnect, std::move(before), std::move(after)}]
+      .push_back(securable);
+}
 
 // Whose rights each role can use, on the standby and with the plant's new memberships.
 struct Groups {
@@ -210,7 +231,7 @@ RolesByCause FindDoubts(const Roles& roles, const RightsReport& standby, const R
   RolesByCause doubts;
   std::vector<Securable> redefined;
   std::vector<Securable> detached;
-  std::vector<Change> regranted;
+  Changes regranted;
   std::set<std::pair<Oid, Oid>> reset;  // Each is a role, and a database where its settings differ.
   for (const auto& [securable, holders] : plant) {
     const auto here = standby.find(securable);
@@ -218,8 +239,7 @@ RolesByCause FindDoubts(const Roles& roles, const RightsReport& standby, const R
     if (Lacks(holders, here->second, Right::kDefinition)) redefined.push_back(securable);
     if (Lacks(holders, here->second, Right::kParent)) detached.push_back(securable);
     if (securable.kind == Securable::kRelation && !holders.GrantsTheSame(here->second))
-      regranted.push_back(
-          {{securable.database, Securable::kLent, securable.oid}, here->second.rights, holders.rights});
+      AddChange({securable.database, Securable::kLent, securable.oid}, here->second.rights, holders.rights, regranted);
     if (securable.kind != Securable::kAllSettings) continue;
     std::vector<Right> changed;
     std::ranges::set_symmetric_difference(holders.rights, here->second.rights, std::back_inserter(changed),
@@ -237,15 +257,18 @@ RolesByCause FindDoubts(const Roles& roles, const RightsReport& standby, const R
                              return plant.contains(own) && standby.contains(own) &&
                                     plant.at(own).rights != standby.at(own).rights;
                            });
-    for (const Change& change : regranted) {
-      EnterDatabase(roles, change.securable.database, before);
-      EnterDatabase(roles, change.securable.database, after);
+    for (const auto& [change, tables] : regranted) {
+      EnterDatabase(roles, change.database, before);
+      EnterDatabase(roles, change.database, after);
       const Usable had = UsableBy(before, change.before);
       Usable has = UsableBy(after, change.after);
       if (reads_all) has.emplace(Right::kUse, 0);
       if (!LosesAsOwner(had, has)) continue;
-      doubts[change.securable].insert(oid);
-      remainders[change.securable][oid] = RemainderOf(had, std::move(has));
+      const Remainder left = RemainderOf(had, std::move(has));
+      for (const Securable& table : tables) {
+        doubts[table].insert(oid);
+        remainders[table][oid] = left;
+      }
     }
   }
   for (const auto& [oid, role] : roles.by_oid) {
@@ -273,7 +296,7 @@ Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsR
   const Groups groups = FindGroups(roles, plant, Way::kAny);
   const Groups inherited = FindGroups(roles, plant, Way::kInherited);
   const bool regrouped = groups.after != groups.before;
-  std::vector<Change> changes;
+  Changes changes;
   for (const auto& [securable, holders] : plant) {
     const auto here = standby.find(securable);
     if (here == standby.end() || securable.kind == Securable::kAllSettings || securable == kDatabaseList ||
@@ -283,10 +306,9 @@ Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsR
     const std::set<Right>& before = here->second.rights;
     if (holders.GrantsTheSame(here->second) && !(regrouped && holders.RestrictsByName())) continue;
     if (securable.kind == Securable::kOutline) {
-      changes.push_back(
-          {securable, WithoutDropped(before, holders.rights, roles, securable.database), holders.rights});
+      AddChange(securable, WithoutDropped(before, holders.rights, roles, securable.database), holders.rights, changes);
     } else {
-      changes.push_back({securable, before, holders.rights});
+      AddChange(securable, before, holders.rights, changes);
     }
   }
 
@@ -295,9 +317,9 @@ Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsR
     if (!role.login || changes.empty()) continue;
     std::pair in_session(Reach(groups.before, oid), Reach(groups.after, oid));
     std::pair at_login(Reach(inherited.before, oid), Reach(inherited.after, oid));  // Too early for SET ROLE.
-    for (const Change& change : changes) {
-      const Oid database = change.securable.database;
-      auto& [before, after] = change.securable.kind == Securable::kConnect ? at_login : in_session;
+    for (const auto& [change, securables] : changes) {
+      const Oid database = change.database;
+      auto& [before, after] = change.at_login ? at_login : in_session;
       EnterDatabase(roles, database, before);
       EnterDatabase(roles, database, after);
       if (!losses.contains({oid, database}) &&

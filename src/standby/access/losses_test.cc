@@ -26,6 +26,21 @@ TEST(LossesTest, ARightCountsWhoeverPassesItOn) {
   EXPECT_EQ(Compare({Use(kAlice), Use(kBob)}, {Use(kPublic)}), Losses());
 }
 
+TEST(LossesTest, ALossAmongManyLikeGrantsIsFoundOnItsOwnTable) {
+  RightsReport standby;
+  RightsReport plant;
+  for (Oid oid = 100; oid < 200; ++oid) {
+    const Right name{Right::kObjectName, oid};
+    standby[{kDatabase, Securable::kRelation, oid}].rights = {name, Use(kBob)};
+    plant[{kDatabase, Securable::kRelation, oid}].rights = {name, Use(kAlice), Use(oid < 198 ? kBob : kAlice)};
+  }
+  EXPECT_EQ(FindLosses(SomeRoles(), standby, plant), Of(kBob));
+  Remainders remainders;
+  const RolesByCause expected = {{{kDatabase, Securable::kLent, 198}, {kBob}},
+                                 {{kDatabase, Securable::kLent, 199}, {kBob}}};
+  EXPECT_EQ(FindDoubts(SomeRoles(), standby, plant, remainders), expected);
+}
+
 TEST(LossesTest, AnOwnerHoldsWhatPgDatabaseOwnerDoesInItsOwnDatabase) {
   Roles roles = SomeRoles();
   roles.owners = {{kDatabase, kGroup}, {kDatabase + 1, kBob}};
