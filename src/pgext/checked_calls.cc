@@ -84,15 +84,16 @@ void ForEachDependency(const ObjectAddress& object, bool as_referenced, const Vi
   ScanKeyInit(&keys[1], as_referenced ? Anum_pg_depend_refobjid : Anum_pg_depend_objid, BTEqualStrategyNumber,
               F_OIDEQ, ObjectIdGetDatum(object.objectId));
   Relation catalog = table_open(DependRelationId, AccessShareLock);
-  SysScanDesc scan = systable_beginscan(catalog, as_referenced ? DependReferenceIndexId : DependDependerIndexId,
-                                        true, nullptr, keys.size(), keys.data());
+  SysScanDesc scan =
+      systable_beginscan(catalog, as_referenced ? DependReferenceIndexId : DependDependerIndexId, true,
+                         nullptr, keys.size(), keys.data());
   while (HeapTuple row = systable_getnext(scan)) visit(*reinterpret_cast<Form_pg_depend>(GETSTRUCT(row)));
   systable_endscan(scan);
   table_close(catalog, AccessShareLock);
 }
 
-// Whether a part of a relation that is in use, such as a view's query or a policy, depends on the function. It
-// may do so through other functions, operators, aggregates and domains.
+// Whether a part of a relation that is in use, such as a view's query or a policy, depends on the function.
+// It may do so through other functions, operators, aggregates and domains.
 bool ServesRelationInUse(Oid function) {
   List* catalogs = lappend_oid(NIL, ProcedureRelationId);
   List* objects = lappend_oid(NIL, function);
@@ -137,13 +138,14 @@ bool IsLent(Oid function) {
 void RefuseUncheckedCall(Oid function) {
   const char* const objection = ChecksCalls() ? Objection(function) : nullptr;
   if (objection == nullptr || IsLent(function)) return;
-  ereport(ERROR, errcode(ERRCODE_FDW_ERROR),
-          errmsg_internal("only a person whose mapping has \"direct = true\" may run this query, since %s is %s",
-                          get_func_name(function), objection));
+  ereport(
+      ERROR, errcode(ERRCODE_FDW_ERROR),
+      errmsg_internal("only a person whose mapping has \"direct = true\" may run this query, since %s is %s",
+                      get_func_name(function), objection));
 }
 
-// The planner calls an operator's function by itself, so fmgr_hook also sees those that are to be refused. But
-// it calls compiled ones too that no query can name, such as estimators.
+// The planner calls an operator's function by itself, so fmgr_hook also sees those that are to be refused.
+// But it calls compiled ones too that no query can name, such as estimators.
 bool NeedsWatchOnCalls(Oid function) {
   bool compiled = false;
   return function >= FirstNormalObjectId && ChecksCalls() && Objection(function, &compiled) != nullptr &&

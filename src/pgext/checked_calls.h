@@ -2,8 +2,8 @@
 // setting that row security trusts, or run SQL from an argument. The hub marks such a statement with
 // kCheckedCallsComment. Each function is judged as it is about to run, however the statement has reached it.
 //
-// Allowed are built-in functions that change nothing, SQL functions with a parsed body, compiled functions that
-// are IMMUTABLE, and whatever the views and policies of the statement's own tables use.
+// Allowed are built-in functions that change nothing, SQL functions with a parsed body, compiled functions
+// that are IMMUTABLE, and whatever the views and policies of the statement's own tables use.
 #pragma once
 
 #include "pgext/compat/server.h"

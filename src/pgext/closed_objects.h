@@ -19,8 +19,8 @@ void DefineClosedObjects();
 void RefuseClosedRelations(List* range_table, bool report);
 void RefuseClosedRelations(List* range_table, List* permissions, bool report);
 void RefuseClosedFunction(Oid function);
-// The planner's estimates and the indexes call functions that no executor has set up. The first of these is for
-// needs_fmgr_hook. The second is for fmgr_hook, which sees the functions that the first does not.
+// The planner's estimates and the indexes call functions that no executor has set up. The first of these is
+// for needs_fmgr_hook. The second is for fmgr_hook, which sees the functions that the first does not.
 void RefuseClosedAtLookup(Oid function);
 void RefuseClosedDefiner(FmgrHookEventType event, Oid function);
 // For the built-in functions whose first argument is a large object.

@@ -220,9 +220,10 @@ std::string DeliverRemovals(const SitePlan& hubs, const std::string& text, const
   for (const SiteService& service : hubs.shared) {
     if (service.kind != &Kinds().hub) continue;
     const std::string& name = service.machine->name;
-    const Result<> taken = name == here
-                               ? TakeRemovals(options, text)
-                               : SendDelivery(hubs, {.machine = name, .site_file = text, .trial = true, .refused = true});
+    const Result<> taken =
+        name == here
+            ? TakeRemovals(options, text)
+            : SendDelivery(hubs, {.machine = name, .site_file = text, .trial = true, .refused = true});
     if (!taken) missed += fmt::format(". Its removals have not reached {} ({})", name, taken.error().message);
   }
   return missed;

@@ -17,7 +17,8 @@ struct Delivery {
   bool trial = false;                            // Only say whether it would be accepted.
   SendersPast past;
   bool force = false;  // As in SiteOptions.
-  bool refused = false;  // Take only the file's removals. It comes with `trial`, which is all that 0.6.0 sees.
+  bool refused =
+      false;  // Take only the file's removals. It comes with `trial`, which is all that 0.6.0 sees.
 
   std::string Encode() const;
   static Result<Delivery> Decode(std::string_view text);

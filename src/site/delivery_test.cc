@@ -64,13 +64,15 @@ TEST_F(DeliveryTest, AKeyMachineFromABackupDestroysNoSecret) {
   const Path senders = home.path() / "h1.sender.key";
   const ScratchDirectory restored;
   const auto rotate_and_enrol = [&](const Path& directory) {
-    return RotatePlantKey(senders) && Enrol(home.path() / "h1.enrolment", directory) && ActivatePlantKey(senders);
+    return RotatePlantKey(senders) && Enrol(home.path() / "h1.enrolment", directory) &&
+           ActivatePlantKey(senders);
   };
   ASSERT_TRUE(RealDisk().ReplaceFile(restored.path() / "h1.receiver.key", home.Read("h1.receiver.key")));
   ASSERT_TRUE(rotate_and_enrol(home.path()));
   ASSERT_EQ(Deliver(text, home.Read(kKey)), "");
   ASSERT_TRUE(rotate_and_enrol(restored.path()));
-  EXPECT_THAT(Deliver(text, RealDisk().ReadFile(restored.path() / kKey).value()), HasSubstr("lacks the secret"));
+  EXPECT_THAT(Deliver(text, RealDisk().ReadFile(restored.path() / kKey).value()),
+              HasSubstr("lacks the secret"));
   EXPECT_EQ(HeldKey(), home.Read(kKey));
   // The hint's way out.
   ASSERT_TRUE(Enrol(home.path() / "h1.enrolment", home.path()));

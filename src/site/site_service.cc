@@ -252,10 +252,10 @@ class MachineService {
 
   // A status has no login, so it does not quote the file.
   void ShowWhetherBehind(bool behind) const {
-    const Result<> shown =
-        trouble_.Show(behind ? "this machine has not taken it up. Hint: `systemctl reload pgdiode-site` tries "
-                               "again, and the service's log says what is wrong"
-                             : "");
+    const Result<> shown = trouble_.Show(
+        behind ? "this machine has not taken it up. Hint: `systemctl reload pgdiode-site` tries "
+                 "again, and the service's log says what is wrong"
+               : "");
     if (!shown) spdlog::error("{}", shown.error().Text());
   }
 
@@ -318,7 +318,8 @@ Result<> TakeRemovals(const SiteOptions& options, const std::string& text) {
   }
   // A start must not bring them back by the file that is in place.
   if (own && (own == text || own == TextOf(options.state_dir / kLastGood))) TRY(NoteRefused(options, *own));
-  if (DataDirInUse(options.state_dir)) TRY(SendCommand(options.state_dir, kRemovalsCommand, kServicePatience));
+  if (DataDirInUse(options.state_dir))
+    TRY(SendCommand(options.state_dir, kRemovalsCommand, kServicePatience));
   return {};
 }
 

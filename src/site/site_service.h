@@ -30,8 +30,8 @@ Result<> NoteRefused(const SiteOptions& options, const std::string& text);
 // Whether the refused file `text` shuts anybody out of the hubs who is in the last good one. True if this
 // machine has none.
 bool RemovesSomebody(const SiteOptions& options, const std::string& text);
-// Shuts them out on this machine, and takes nothing else from that file. It does nothing if the file has an old
-// serial, or a slip may be why it lacks them.
+// Shuts them out on this machine, and takes nothing else from that file. It does nothing if the file has an
+// old serial, or a slip may be why it lacks them.
 Result<> TakeRemovals(const SiteOptions& options, const std::string& text);
 // Has the running service read the file again. Succeeds once each of its programs has confirmed that.
 Result<> ReloadSite(const SiteOptions& options);

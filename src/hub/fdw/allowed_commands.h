@@ -1,5 +1,5 @@
-// PostgreSQL lets any role leave things behind, such as its own password, settings and default privileges. On a
-// hub, only the configuration decides what lasts.
+// PostgreSQL lets any role leave things behind, such as its own password, settings and default privileges. On
+// a hub, only the configuration decides what lasts.
 #pragma once
 
 #include "hub/fdw/server.h"

@@ -58,7 +58,8 @@ Entry ReadLoginError(const char* text) {
     return part.empty() ? nullptr : pnstrdup(part.data(), part.size());
   };
   const auto [code, message, detail, hint] = ParseLoginError(text);
-  Entry failure{nullptr, 0, pnstrdup(message.data(), message.size()), copy(detail), copy(hint), pstrdup(text)};
+  Entry failure{nullptr,      0,          pnstrdup(message.data(), message.size()),
+                copy(detail), copy(hint), pstrdup(text)};
   if (detail.starts_with(kRefusalDetailStart)) failure.detail = nullptr;
   if (!code.empty()) failure.sqlstate = MAKE_SQLSTATE(code[0], code[1], code[2], code[3], code[4]);
   if (failure.sqlstate == ERRCODE_PROTOCOL_VIOLATION)
@@ -197,17 +198,30 @@ int Weight(const Entry& failure) {
   return failure.sqlstate == ERRCODE_PROTOCOL_VIOLATION ? 2 : 3;
 }
 
+// A server of the past takes today's rights from its mirror.
+bool AdmitsToday(Route route, const MirrorAddress& mirror, const MirrorsThatRefused& refusers) {
+  route.moment_options = nullptr;
+  Entry entry = EnterNotBehind(route, mirror, refusers);
+  const bool admits = entry.session != nullptr;
+  entry.Close();
+  return admits;
+}
+
 // Everybody asks the mirrors in the same order, and so shares one server even if several keep a vault.
 PGconn* LogInToThePast(const Route& route) {
   Entry failure;
+  MirrorsThatRefused refusers;
+  bool refused = false;
   for (const bool unhealthy : {false, true}) {
     for (const MirrorAddress* mirror : Each<MirrorAddress>(route.mirrors)) {
       if (IsUnhealthy(*mirror) != unhealthy) continue;
+      if (refused && !AdmitsToday(route, *mirror, refusers)) continue;
       // The server keeps its place while this session lasts.
       Entry asking = Enter(route, *mirror, {kMomentSession, route.moment_options});
       const Entry entry = asking.session == nullptr
                               ? asking
                               : EnterServerOfThePast(route, *mirror, asking.Parameter(kTicketParameter));
+      refused |= refusers.AddLogin(asking.error);
       asking.Close();
       if (entry.session != nullptr) return entry.session;
       if (entry.sqlstate == ERRCODE_INVALID_DATETIME_FORMAT) RefuseRoute(route, entry);

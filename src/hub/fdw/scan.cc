@@ -264,8 +264,8 @@ class FleetScan {
       parameters.Set(kHistorianParameter, TEXTOID, historians[i]->name_as_text, false);
       const bool checks_calls = *statement_.functions_sql != '\0' && !HasRoute(historians[i]->name);
       questions[count] = FleetTable::QuestionFor(
-          historians[i], checks_calls ? psprintf("%s%s", kCheckedCallsComment, statement_.sql) : statement_.sql,
-          tables_);
+          historians[i],
+          checks_calls ? psprintf("%s%s", kCheckedCallsComment, statement_.sql) : statement_.sql, tables_);
       questions[count].is_readers = is_each();
       questions[count].has_infinite_interval = has_infinite_interval;
       questions[count++].parameters = parameters.Copy();

@@ -201,7 +201,9 @@ bool IsHubFile(const TomlFile& file) { return file.Has("key_dir") && file.Has("p
 
 Result<HubConfig> LoadHubConfig(const Path& path) { return ReadHubConfig(TRY(ReadText(path)), path, true); }
 
-Result<HubConfig> LoadHubSettings(const Path& path) { return ReadHubConfig(TRY(ReadText(path)), path, false); }
+Result<HubConfig> LoadHubSettings(const Path& path) {
+  return ReadHubConfig(TRY(ReadText(path)), path, false);
+}
 
 Result<People> PeopleOfRefusedFile(const HubConfig& running, const Path& path) {
   const std::string text = TRY(ReadText(path));

@@ -67,8 +67,8 @@ bool IsHubFile(const TomlFile& file);
 Result<HubConfig> LoadHubConfig(const Path& path);
 // Reads none of the files that it names. That is enough to shut people out.
 Result<HubConfig> LoadHubSettings(const Path& path);
-// The people of a file that a reload has refused. If the file has a mistake, they are those of `running`, less
-// whom it removes. Fails if a slip may be why it lacks somebody.
+// The people of a file that a reload has refused. If the file has a mistake, they are those of `running`,
+// less whom it removes. Fails if a slip may be why it lacks somebody.
 Result<People> PeopleOfRefusedFile(const HubConfig& running, const Path& path);
 
 // Fails if `next` differs from `running` in what changes only at a start.

@@ -16,7 +16,8 @@ namespace pgdiode {
 namespace {
 
 Result<toml::table> Parse(const std::string& text) {
-  TRY(TomlFile::Parse(text, "the file", /*secret=*/true));  // So the parser neither throws nor runs out of stack.
+  TRY(TomlFile::Parse(text, "the file",
+                      /*secret=*/true));  // So the parser neither throws nor runs out of stack.
   return toml::parse(text);
 }
 
@@ -100,7 +101,8 @@ std::vector<Value> ValuesOf(const toml::table& file) {
         next.emplace_back(node.as_table(), value);
       } else if (node.is_array_of_tables() && !node.as_array()->front().as_table()->is_inline()) {
         for (const toml::node& each : *node.as_array()) {
-          const std::string name = value.path + Word(*each.as_table(), "name") + Word(*each.as_table(), "role");
+          const std::string name =
+              value.path + Word(*each.as_table(), "name") + Word(*each.as_table(), "role");
           next.emplace_back(each.as_table(), Value{0, name, name, key.str() == "person"});
         }
       } else {
@@ -126,7 +128,8 @@ bool MayBeCutShort(const toml::table& refused, const toml::table& earlier) {
 }
 
 // Only a table, or a list of tables, could hold people.
-bool HasUnknownTable(const toml::table& table, const toml::table& earlier, const std::set<std::string>& known) {
+bool HasUnknownTable(const toml::table& table, const toml::table& earlier,
+                     const std::set<std::string>& known) {
   return std::ranges::any_of(table, [&](const auto& entry) {
     const auto& [key, node] = entry;
     return (node.is_table() || node.is_array_of_tables()) && !earlier.contains(key) &&
@@ -136,7 +139,8 @@ bool HasUnknownTable(const toml::table& table, const toml::table& earlier, const
 
 // Whether people's tables are all well-shaped, and have only their own keys.
 bool HasOnlyKnownKeys(toml::table& hub) {
-  for (const auto& [key, settings] : {std::pair{"person", &PersonSettingList()}, {"group", &GroupSettingList()}}) {
+  for (const auto& [key, settings] :
+       {std::pair{"person", &PersonSettingList()}, {"group", &GroupSettingList()}}) {
     const toml::array* const all = hub[key].as_array();
     if (hub.contains(key) && (all == nullptr || all->size() != TablesOf(hub, key).size())) return false;
     for (const toml::table* table : TablesOf(hub, key)) {
@@ -154,7 +158,8 @@ bool HasOnlyKnownKeys(toml::table& hub) {
 bool HasStrayPerson(const toml::table& file, PeoplesFile kind) {
   const std::string top = kind == PeoplesFile::kOfHub ? "." : ".hub.";
   return std::ranges::any_of(ValuesOf(file), [&](const Value& value) {
-    const bool of_people = value.path.find(".person") != std::string::npos || value.path.ends_with(".password");
+    const bool of_people =
+        value.path.find(".person") != std::string::npos || value.path.ends_with(".password");
     return of_people && !value.path.starts_with(top + "person");
   });
 }
@@ -166,8 +171,9 @@ Result<> CheckTellsOfRemovals(const std::string& refused, const std::string& ear
   toml::table before = TRY(Parse(earlier));
   toml::table* const hub = HubIn(file, kind);
   if (hub == nullptr || MayBeCutShort(file, before)) return Fail("it may have been cut short");
-  const std::set<std::string> of_hub = {"person",   "group",    "mapping", "historian", "family", "ldap", "log",
-                                        "kerberos", "postgres", "tls",     "client_certificates"};
+  const std::set<std::string> of_hub = {
+      "person",   "group",    "mapping", "historian",          "family", "ldap", "log",
+      "kerberos", "postgres", "tls",     "client_certificates"};
   const std::set<std::string> of_site = {"machine", "historian",    "receiver", "mirror",
                                          "hub",     "audit_mirror", "balancer", "fleet"};
   const toml::table* const hub_before = HubIn(before, kind);
@@ -209,7 +215,8 @@ Result<std::string> WithRemovals(const std::string& in_force, const std::string&
     if (kept == nullptr || !kept->contains("ldap_filter")) changed |= group->erase("ldap_filter") > 0;
     if (kept != nullptr) continue;
     for (toml::table* person : TablesOf(*hub, "person"))
-      changed |= EraseWords(*person, "groups", [&](const std::string& name) { return name == Word(*group, "name"); });
+      changed |= EraseWords(*person, "groups",
+                            [&](const std::string& name) { return name == Word(*group, "name"); });
   }
   return changed ? TextOf(file) : in_force;
 }
@@ -230,7 +237,8 @@ Result<std::string> WithMappingsAndPasswords(const std::string& in_force, const 
                [&](const std::string& name) { return is_new("person", name) || is_new("group", name); });
     EraseWords(*mapping, "historians", [&](const std::string& name) { return is_new("historian", name); });
   }
-  if (const toml::array* const mappings = next["mapping"].as_array()) hub.insert_or_assign("mapping", *mappings);
+  if (const toml::array* const mappings = next["mapping"].as_array())
+    hub.insert_or_assign("mapping", *mappings);
   return TextOf(hub);
 }
 

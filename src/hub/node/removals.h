@@ -18,8 +18,8 @@ Result<> CheckTellsOfRemovals(const std::string& refused, const std::string& ear
 // nobody in. If there is nothing to take out, it is the very text of `in_force`.
 Result<std::string> WithRemovals(const std::string& in_force, const std::string& refused, PeoplesFile kind);
 
-// A hub's file `in_force`, with the mappings of `refused` and its passwords for the same people. So it may let
-// somebody in, and may be wrong.
+// A hub's file `in_force`, with the mappings of `refused` and its passwords for the same people. So it may
+// let somebody in, and may be wrong.
 Result<std::string> WithMappingsAndPasswords(const std::string& in_force, const std::string& refused);
 
 }  // namespace pgdiode

@@ -23,7 +23,8 @@ class RemovalsTest : public testing::Test {
     if (!people) return people.error().message;
     people_ = *people;
     std::string names;
-    for (const Person& person : people->listed) names += person.login == LoginMethod::kNone ? "" : person.name;
+    for (const Person& person : people->listed)
+      names += person.login == LoginMethod::kNone ? "" : person.name;
     return names;
   }
 
@@ -56,7 +57,8 @@ TEST_F(RemovalsTest, SoDoAMembershipAndAMapping) {
 }
 
 TEST_F(RemovalsTest, TheLastPersonOfAFileCanBeRemoved) {
-  const std::string head = Replaced(Replaced(kHubSample, kBob, ""), "for = ['crew']", "for = ['crew', 'bob']");
+  const std::string head =
+      Replaced(Replaced(kHubSample, kBob, ""), "for = ['crew']", "for = ['crew', 'bob']");
   EXPECT_EQ(Admitted(head, head + kBob), "alice");
 }
 

@@ -69,12 +69,19 @@ void ReceiversWal::RecallOtherHistory() {
   std::erase_if(rights_, [&](const auto& entry) {
     return noted.system_id != system_id_ || (entry.first.kind == Securable::kAltered && has_versions);
   });
-  // A drop must stay later than its object's entry. 
+  // A drop must stay later than its object's entry.
   RightsReport drops = DropsIn(rights_);
   std::erase_if(rights_, [](const auto& entry) { return entry.first.kind == Securable::kDrop; });
   for (auto& entry : rights_) entry.second.at = kOfEarlierHistory;
   for (auto& entry : drops) entry.second.at = kOfEarlierHistory + 1;
   rights_.merge(drops);
+}
+
+// A sender may go on giving an entry the position that it had before the fork. That must not outrank later
+// ones.
+void ReceiversWal::FitToOtherHistory(RightsReport& report, Lsn end) const {
+  for (auto& entry : report) entry.second.at = std::min(entry.second.at, end);
+  if (of_other_cluster_) MarkFirstSight(report);
 }
 
 void ReceiversWal::Remember(const RightsReport& found) {
@@ -89,7 +96,10 @@ void ReceiversWal::Remember(const RightsReport& found) {
 
 std::vector<RightsReport> ReceiversWal::TakeExpressReports(Lsn replayed) {
   std::vector<RightsReport> reports = express_.Fetch(replayed);
-  if (of_other_cluster_) std::ranges::for_each(reports, MarkFirstSight);
+  if (!other_ || reports.empty()) return reports;
+  const std::optional<HeardBeacon> heard = sources_.outlook(Now()).heard;
+  const Lsn end = heard && heard->beacon.plant ? heard->beacon.plant->flushed : kOfEarlierHistory;
+  for (RightsReport& report : reports) FitToOtherHistory(report, end);
   return reports;
 }
 
@@ -157,12 +167,7 @@ std::optional<WalFeed::Chunk> ReceiversWal::ReadFrom(Lsn from) {
   if (!taken) return std::nullopt;
   auto& [chunk, notes] = *taken;
   if (std::optional<RightsReport> report = assembler_.Add(notes.rights)) {
-    if (of_other_cluster_) MarkFirstSight(*report);
-    for (auto& [securable, holders] : *report) {
-      // A sender of 0.6.0 goes on giving a role's version the position that it had before a fork.
-      if (other_ && securable.kind == Securable::kRoleVersion)
-        holders.at = std::min(holders.at, chunk.start + chunk.bytes.size());
-    }
+    if (other_) FitToOtherHistory(*report, chunk.start + chunk.bytes.size());
     report->merge(rights_);
     rights_ = std::move(*report);
   }

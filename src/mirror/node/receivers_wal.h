@@ -30,6 +30,7 @@ class ReceiversWal final : public WalAhead {
 
  private:
   void RecallOtherHistory();
+  void FitToOtherHistory(RightsReport& report, Lsn end) const;
   // False if the disk refused.
   bool Save();
   // The latest beacon, if it is fresh, tells of this cluster's primary, and has no rival.

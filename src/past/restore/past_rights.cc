@@ -16,13 +16,15 @@ bool HoldsWithGroups(const std::string& name, const RoleDefinitions& before, con
     const std::string role = std::move(next.back());
     next.pop_back();
     if (!seen.insert(role).second) continue;
-    if (!before.contains(role) || !after.contains(role) || !holds(before.at(role), after.at(role))) return false;
+    if (!before.contains(role) || !after.contains(role) || !holds(before.at(role), after.at(role)))
+      return false;
     for (const auto& [group, membership] : before.at(role).member_of) next.push_back(group);
   }
   return true;
 }
 
-// Whether the role could still log in `then` with the password, and had each membership, that it had `earlier`.
+// Whether the role could still log in `then` with the password, and had each membership, that it had
+// `earlier`.
 bool KeptItsAccount(const std::string& name, const RoleDefinitions& earlier, const RoleDefinitions& then) {
   const auto is_kept = [&](const RoleDefinition& before, const RoleDefinition& after) {
     return std::ranges::all_of(before.member_of, [&](const auto& group) {

@@ -294,7 +294,8 @@ Result<> DataDirectory::WriteReaders(const Admissions& admissions, const Refusal
   for (const auto& [role, names] : databases)
     text += fmt::format("hostssl {} {} all scram-sha-256\n", fmt::join(names, ","), role);
   bulletin_->PostClosed(closed);
-  return bulletin_->PostFile("pg_hba.conf", text + fmt::format("host all all all reject{}\n", kNoRightComment));
+  return bulletin_->PostFile("pg_hba.conf",
+                             text + fmt::format("host all all all reject{}\n", kNoRightComment));
 }
 
 Result<> DataDirectory::WritePlantSettings(const SettingValues& settings) const {

@@ -246,7 +246,8 @@ Result<> LoginGuard::ChooseAnew(Connection& session, Lsn replayed, const Shared&
     CatalogChange change;
     const auto renewals = TRY(FindRenewals(session, ahead_->role_updates));
     for (const auto& [role, at] : ahead_->roles) {
-      if (!ahead_->Replayed(replayed).Includes(at) && !renewals.contains({at, role})) change.roles.insert(role);
+      if (!ahead_->Replayed(replayed).Includes(at) && !renewals.contains({at, role}))
+        change.roles.insert(role);
     }
     if (ahead_->unreported) {
       for (const auto& membership : ahead_->memberships) change.memberships.insert(membership.first);

@@ -11,8 +11,8 @@
 
 namespace pgdiode {
 
-// How much a standby has replayed of the history that some Revocations are from. Only those can make one, so a
-// standby's position is never compared with that of another history.
+// How much a standby has replayed of the history that some Revocations are from. Only those can make one, so
+// a standby's position is never compared with that of another history.
 class ReplayedPart {
  public:
   bool Includes(Lsn position) const { return position <= end_; }
@@ -29,7 +29,7 @@ struct Revocations {
   ReplayedPart Replayed(Lsn standbys) const { return ReplayedPart(of_other_history ? 0 : standbys); }
 
   bool of_other_history = false;  // The plant has left the standby's, so replay reaches no entry.
-  RightsReport rights;  // The sender's latest word on each.
+  RightsReport rights;            // The sender's latest word on each.
   // As in CatalogChange, with the end of the last such commit. The sender cannot see a password change.
   std::map<uint32_t, Lsn> roles;
   UpdatesByCommit role_updates;         // They can show that such a commit took nothing away.

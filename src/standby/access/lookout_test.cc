@@ -36,8 +36,9 @@ class LookoutTest : public StandbyTest {
     return HashOid(std::stoul(plant_.Sql(fmt::format("SELECT '{}'::regrole::oid", name))));
   }
   Lookout Begin() {
-    return {config_.layout, inventory_.version / 10000, *feed_,
-            [this](const auto& /*history*/, const auto& /*stop*/) { return std::make_unique<Receivers>(*this); }};
+    return {
+        config_.layout, inventory_.version / 10000, *feed_,
+        [this](const auto& /*history*/, const auto& /*stop*/) { return std::make_unique<Receivers>(*this); }};
   }
 
   Guarded<Intervals> held_;

@@ -239,7 +239,8 @@ RolesByCause FindDoubts(const Roles& roles, const RightsReport& standby, const R
     if (Lacks(holders, here->second, Right::kDefinition)) redefined.push_back(securable);
     if (Lacks(holders, here->second, Right::kParent)) detached.push_back(securable);
     if (securable.kind == Securable::kRelation && !holders.GrantsTheSame(here->second))
-      AddChange({securable.database, Securable::kLent, securable.oid}, here->second.rights, holders.rights, regranted);
+      AddChange({securable.database, Securable::kLent, securable.oid}, here->second.rights, holders.rights,
+                regranted);
     if (securable.kind != Securable::kAllSettings) continue;
     std::vector<Right> changed;
     std::ranges::set_symmetric_difference(holders.rights, here->second.rights, std::back_inserter(changed),
@@ -306,7 +307,8 @@ Losses FindLosses(const Roles& roles, const RightsReport& standby, const RightsR
     const std::set<Right>& before = here->second.rights;
     if (holders.GrantsTheSame(here->second) && !(regrouped && holders.RestrictsByName())) continue;
     if (securable.kind == Securable::kOutline) {
-      AddChange(securable, WithoutDropped(before, holders.rights, roles, securable.database), holders.rights, changes);
+      AddChange(securable, WithoutDropped(before, holders.rights, roles, securable.database), holders.rights,
+                changes);
     } else {
       AddChange(securable, before, holders.rights, changes);
     }
@@ -386,7 +388,8 @@ void LossFinder::Close(const Roles& roles, const RightsReport& plant, ReplayedPa
   for (const Oid database : databases) ShutAllOut(roles, database, losses);
 }
 
-Result<> LossFinder::ReadWhole(Connection& session, const Connect& connect, const Roles& roles, Lsn catalogs) {
+Result<> LossFinder::ReadWhole(Connection& session, const Connect& connect, const Roles& roles,
+                               Lsn catalogs) {
   const auto keep = [&](Oid database, RightsReport read) {
     std::erase_if(whole_, [&](const auto& entry) {
       return (IsInOwnDatabase(entry.first.kind) ? entry.first.database : 0) == database;
@@ -414,7 +417,8 @@ Result<Losses> LossFinder::Find(Connection& session, const Connect& connect, con
                                 const Revocations& ahead, Lsn catalogs) {
   if (of_other_history_ != ahead.of_other_history) *this = {};
   of_other_history_ = ahead.of_other_history;
-  if (!IsOfAnotherCluster(ahead.rights)) return Compare(session, connect, roles, ahead.rights, ahead, catalogs);
+  if (!IsOfAnotherCluster(ahead.rights))
+    return Compare(session, connect, roles, ahead.rights, ahead, catalogs);
 
   TRY(ReadWhole(session, connect, roles, catalogs));
   RightsReport plant = InTermsOf(whole_, ahead.rights);

@@ -44,7 +44,8 @@ class LossFinder {
 
   Withdrawals withdrawals_;
   bool of_other_history_ = false;
-  // For a plant that is another cluster: all of the standby's rights, and `catalogs` as each database was read.
+  // For a plant that is another cluster: all of the standby's rights, and `catalogs` as each database was
+  // read.
   RightsReport whole_;
   std::map<Oid, Lsn> whole_read_at_;
   std::map<Oid, Spell> whole_unread_;

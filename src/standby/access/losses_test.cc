@@ -32,7 +32,8 @@ TEST(LossesTest, ALossAmongManyLikeGrantsIsFoundOnItsOwnTable) {
   for (Oid oid = 100; oid < 200; ++oid) {
     const Right name{Right::kObjectName, oid};
     standby[{kDatabase, Securable::kRelation, oid}].rights = {name, Use(kBob)};
-    plant[{kDatabase, Securable::kRelation, oid}].rights = {name, Use(kAlice), Use(oid < 198 ? kBob : kAlice)};
+    plant[{kDatabase, Securable::kRelation, oid}].rights = {name, Use(kAlice),
+                                                            Use(oid < 198 ? kBob : kAlice)};
   }
   EXPECT_EQ(FindLosses(SomeRoles(), standby, plant), Of(kBob));
   Remainders remainders;

@@ -1,6 +1,6 @@
-// Makes the rights of another database cluster, as after a major upgrade, comparable with a standby's. The two
-// share only names. Their OIDs may differ, and so may the hashes of definitions and the versions of roles. No
-// I/O.
+// Makes the rights of another database cluster, as after a major upgrade, comparable with a standby's. The
+// two share only names. Their OIDs may differ, and so may the hashes of definitions and the versions of
+// roles. No I/O.
 #pragma once
 
 #include "pgformat/rights.h"

@@ -5,8 +5,8 @@
 namespace pgdiode {
 
 // Keeps a Lookout on the plant's present history. That is the standby's own until the plant leaves it, by a
-// fork or for another cluster. From then on it is the sender's latest run, since only a run is known to be one
-// history.
+// fork or for another cluster. From then on it is the sender's latest run, since only a run is known to be
+// one history.
 class RevocationWatch {
  public:
   // As for Lookout.

@@ -28,7 +28,9 @@ def test_a_stale_sibling_overrules_no_refusal(create_plant):
 
     def take_away(statement):
         h.primary.sql(statement)
-        wait_for(lambda: ask(live, "TABLE prices", user="crew", password="crew")[1], "the live mirror to refuse")
+        wait_for(
+            lambda: ask(live, "TABLE prices", user="crew", password="crew")[1], "the live mirror to refuse"
+        )
         wait_until_live(live)
 
     def bea(**login):

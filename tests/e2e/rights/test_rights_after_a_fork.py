@@ -29,7 +29,9 @@ GRANT SELECT ON dear TO loyal;
 ALTER TABLE prices ENABLE ROW LEVEL SECURITY;
 CREATE POLICY own ON prices TO restricted USING (price > 0);
 CREATE POLICY others ON prices TO staff, revoked, dropped, rekeyed, loyal USING (true)""".format(
-    readers=";".join(f"CREATE USER {name} PASSWORD '{name}' IN ROLE pgdiode_readers" for name in [*_LOSSES, "loyal"])
+    readers=";".join(
+        f"CREATE USER {name} PASSWORD '{name}' IN ROLE pgdiode_readers" for name in [*_LOSSES, "loyal"]
+    )
 )
 _PRICE = "SELECT price FROM prices"
 _ALL = "SELECT min(price) FROM (TABLE prices UNION TABLE dear UNION SELECT highest()) p"
@@ -43,8 +45,10 @@ def fail_over(lab, standby):
     noise(h, 40)
     h.primary.sql("CREATE TABLE lost AS SELECT 1")
     wait_for_row(h.mirrors[0], commit(h))
+    h.sender.stop()
     h.primary.kill()
     standby.promote()
+    h.sender.start()
 
 
 def restore_a_dump(primary):
