@@ -20,7 +20,7 @@ extern "C" {
 namespace pgdiode {
 namespace {
 
-int hooked_calls = 0;    // Those that are running.
+int watched_calls = 0;   // Those that are running.
 int outermost_lent = 0;  // The place among them of the first that only a view or policy may call, from 1 on.
 
 // The last few of those functions that this statement has met.
@@ -154,11 +154,11 @@ bool NeedsWatchOnCalls(Oid function) {
 
 void WatchCalls(FmgrHookEventType event, Oid function) {
   if (event != FHET_START) {
-    if (hooked_calls-- == outermost_lent) outermost_lent = 0;
+    if (watched_calls-- == outermost_lent) outermost_lent = 0;
     return;
   }
-  if (ChecksCalls() && Objection(function) != nullptr) outermost_lent = hooked_calls + 1;
-  ++hooked_calls;
+  if (ChecksCalls() && Objection(function) != nullptr) outermost_lent = watched_calls + 1;
+  ++watched_calls;
 }
 
 }  // namespace pgdiode
