@@ -350,7 +350,7 @@ void Lookout::Note(RightsReport report) {
       }
       if (other_) shared.NoteFirstVersion(securable, holders);
       Holders& known = shared.found.rights[securable];
-      holders.KeepFirstSight(known);
+      KeepFirstSight(known, holders);
       if (securable.kind == Securable::kRoleVersion && holders.at > known.at)
         shared.versions[securable.oid] = shared.found.looked ? Now() : Instant();
       if (holders.at >= known.at) std::swap(known, holders);

@@ -20,25 +20,27 @@ bool IsLocal(const Securable& securable, const Right& right) {
          right.kind == Right::kPermit || right.kind == Right::kRestrict;
 }
 
-uint32_t DigestOfLocalParts(const Securable& securable, const Holders& holders) {
-  Bytes parts;
+// For each role, a mark with the digest of its local parts. Every entry has one for kPublic.
+std::set<Right> MarksOf(const Securable& securable, const Holders& holders) {
+  std::map<Oid, Bytes> parts = {{kPublic, {}}};
   for (const Right& right : holders.rights) {
     if (!IsLocal(securable, right)) continue;
-    ByteWriter out(parts);
+    ByteWriter out(parts[right.role]);
     out.U8(right.kind);
     out.U32(right.part);
-    out.U32(right.role);
   }
-  return Crc32c(parts);
+  std::set<Right> marks;
+  for (const auto& [role, bytes] : parts) marks.insert({Right::kFirstSeen, Crc32c(bytes), role});
+  return marks;
 }
 
-// Takes the standby's local parts, if it has as many of each kind for each role.
-void AdoptLocalParts(const Securable& securable, const Holders& standby, Holders& plant) {
-  const auto is_local = [&](const Right& right) { return IsLocal(securable, right); };
+// Takes the standby's local parts for a role, if it has as many of each kind.
+void AdoptLocalParts(const Securable& securable, Oid role, const Holders& standby, Holders& plant) {
+  const auto is_local = [&](const Right& right) { return right.role == role && IsLocal(securable, right); };
   const auto outline = [&](const Holders& holders) {
-    std::multiset<std::pair<Right::Kind, Oid>> held;
+    std::multiset<Right::Kind> held;
     for (const Right& right : holders.rights) {
-      if (is_local(right)) held.emplace(right.kind, right.role);
+      if (is_local(right)) held.insert(right.kind);
     }
     return held;
   };
@@ -90,9 +92,11 @@ class Translator {
       for (const Right& right : holders.rights) {
         if (right.kind != Right::kFirstSeen) translated.rights.insert(Translate(securable, right));
       }
-      const bool as_at_first = holders.Find(Right::kFirstSeen) == DigestOfLocalParts(securable, holders);
-      if (as_at_first && !made_again_.contains(securable) && standby_.contains(*own))
-        AdoptLocalParts(*own, standby_.at(*own), translated);
+      if (made_again_.contains(securable) || !standby_.contains(*own)) continue;
+      for (const Right& mark : MarksOf(securable, holders)) {
+        if (holders.rights.contains(mark))
+          AdoptLocalParts(*own, Role(mark.role), standby_.at(*own), translated);
+      }
     }
     return result;
   }
@@ -202,8 +206,14 @@ class Translator {
 }  // namespace
 
 void MarkFirstSight(RightsReport& report) {
-  for (auto& [securable, holders] : report)
-    holders.rights.insert({Right::kFirstSeen, DigestOfLocalParts(securable, holders)});
+  for (auto& [securable, holders] : report) holders.rights.merge(MarksOf(securable, holders));
+}
+
+void KeepFirstSight(const Holders& first, Holders& later) {
+  const auto is_mark = [](const Right& right) { return right.kind == Right::kFirstSeen; };
+  if (!first.Find(Right::kFirstSeen)) return;
+  std::erase_if(later.rights, is_mark);
+  std::ranges::copy_if(first.rights, std::inserter(later.rights, later.rights.end()), is_mark);
 }
 
 RightsReport InTermsOf(const RightsReport& standby, const RightsReport& plant) {

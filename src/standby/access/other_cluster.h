@@ -9,6 +9,8 @@ namespace pgdiode {
 
 // Gives each entry a Right::kFirstSeen, so that a later change to what cannot be compared still shows.
 void MarkFirstSight(RightsReport& report);
+// Puts the marks of an earlier entry, if it has any, in place of a later one's.
+void KeepFirstSight(const Holders& first, Holders& later);
 inline bool IsOfAnotherCluster(const RightsReport& report) {
   return !report.empty() && report.begin()->second.Find(Right::kFirstSeen);
 }

@@ -26,7 +26,8 @@ CREATE VIEW unread AS SELECT choose('own');
 CREATE FUNCTION by_name(s text) RETURNS int STABLE RETURN (SELECT max(mw) FROM loads WHERE choose(s) <> '');
 CREATE DOMAIN site_name AS text CHECK (choose(VALUE) <> '');
 CREATE FUNCTION by_domain(s site_name) RETURNS int STABLE RETURN (SELECT max(mw) FROM loads WHERE site = s);
-CREATE FUNCTION step(state text, s text) RETURNS text STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN choose(s); END $$;
+CREATE FUNCTION step(state text, s text) RETURNS text STABLE LANGUAGE plpgsql
+  AS $$ BEGIN RETURN choose(s); END $$;
 CREATE AGGREGATE last_site(text) (SFUNC = step, STYPE = text);
 CREATE FUNCTION by_aggregate(s text) RETURNS int STABLE
   RETURN (SELECT max(mw) FROM loads WHERE (SELECT last_site(x) FROM unnest(ARRAY[s]) x) <> '');

@@ -55,8 +55,8 @@ def restore_a_dump(primary):
     """Into a new cluster, in which the roles and tables have other OIDs."""
     data, port = primary.home / "data", str(primary.port)
     files = {name: (data / name).read_text() for name in ("pg_hba.conf", "postgresql.conf")}
-    local = "local all postgres trust\n" + files["pg_hba.conf"]
-    (data / "pg_hba.conf").write_text(local)
+    trusting = "host all postgres all trust\n" + files["pg_hba.conf"]
+    (data / "pg_hba.conf").write_text(trusting)
     plant.reload(primary)
     login = ["-d", primary.dsn]
     dump = primary.home / "dump.sql"
