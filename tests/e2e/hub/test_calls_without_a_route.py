@@ -16,7 +16,8 @@ CREATE FUNCTION is_own(s text) RETURNS bool STABLE RETURN s = own_site();
 ALTER TABLE loads ENABLE ROW LEVEL SECURITY; CREATE POLICY of_site ON loads USING (is_own(site));
 ALTER ROLE reader SET app.site = 'own';
 CREATE FUNCTION doubled(n int) RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN 2 * n; END $$;
-CREATE VIEW timed AS SELECT doubled(mw) AS mw FROM loads WHERE clock_timestamp() > '2001-01-01';
+CREATE VIEW timed AS SELECT doubled(mw) AS mw
+  FROM loads WHERE mw = 1 AND clock_timestamp() > '2001-01-01';
 CREATE FUNCTION plus_one(n int) RETURNS int IMMUTABLE RETURN n + 1;
 CREATE FUNCTION highest() RETURNS int STABLE RETURN (SELECT max(mw) FROM timed);
 
