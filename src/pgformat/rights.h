@@ -143,13 +143,6 @@ struct Holders {
     }
   }
 
-  void KeepFirstSight(const Holders& first) {
-    const auto seen = first.Find(Right::kFirstSeen);
-    if (!seen) return;
-    std::erase_if(rights, [](const Right& right) { return right.kind == Right::kFirstSeen; });
-    rights.insert({Right::kFirstSeen, *seen});
-  }
-
   bool operator==(const Holders&) const = default;
 };
 
