@@ -18,6 +18,7 @@ Checklist JudgeTogether(const std::vector<Path>& files, const std::vector<Checku
   std::map<std::string, Path> claimed;
   std::vector<Path> unstarted;  // Senders that run already may each have a process, and a rate, of their own.
   std::vector<SpaceNeed> needs;
+  std::vector<Path> senders;  // Whose plants have answered.
   for (size_t i = 0; i < files.size(); ++i) {
     for (const std::string& claim : checkups[i].claims) {
       const Path& first = claimed.emplace(claim, files[i]).first->second;
@@ -27,6 +28,7 @@ Checklist JudgeTogether(const std::vector<Path>& files, const std::vector<Checku
                  "give each node its own"});
     }
     if (!checkups[i].running) unstarted.push_back(files[i]);
+    if (checkups[i].inventory.version != 0) senders.push_back(files[i]);
     if (checkups[i].space) needs.push_back(*checkups[i].space);
   }
   if (Result<> agreed = CheckAgreement(unstarted); !agreed) {
@@ -34,6 +36,7 @@ Checklist JudgeTogether(const std::vector<Path>& files, const std::vector<Checku
     found.Expect(agreed, "config");
   }
   found.Add(JudgeSpace(needs));
+  found.Add(CheckFibres(senders));
   return found;
 }
 

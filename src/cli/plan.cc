@@ -14,6 +14,7 @@ struct Options {
   Path wal_dir;
   double wal_mb_per_s = 0;
   double commits_per_s = 0;
+  std::vector<double> beside_mb_per_s;
   double rate_mbit = 0;
   double loss_percent = 100 * link.loss;
   double burst_ms = 1000 * Seconds(link.burst);
@@ -35,6 +36,8 @@ Result<> Measure(const Path& wal_dir, Demand& demand) {
              FormatSeconds(Seconds(sample.span)));
   demand.wal_bytes_per_second = std::clamp(bytes / Seconds(sample.span), kLeastWalMb * 1e6, kMostWalMb * 1e6);
   demand.commit_bytes = bytes / static_cast<double>(sample.frames);
+  demand.heartbeats_counted = true;
+  demand.padding_bytes_per_second = static_cast<double>(sample.padding_bytes) / Seconds(sample.span);
   demand.packing = bytes / static_cast<double>(sample.packed_bytes);
   return {};
 }
@@ -45,7 +48,11 @@ Result<> Plan(const Options& options) {
   if (options.wal_mb_per_s > 0) demand.wal_bytes_per_second = options.wal_mb_per_s * 1e6;
   if (demand.wal_bytes_per_second == 0)
     return Fail("the plant's load is unknown", "give --wal-dir or --wal-mb-per-s");
-  if (options.commits_per_s > 0) demand.commit_bytes = demand.wal_bytes_per_second / options.commits_per_s;
+  if (options.commits_per_s > 0) {
+    demand.commit_bytes = demand.wal_bytes_per_second / options.commits_per_s;
+    demand.heartbeats_counted = false;
+  }
+  for (const double rate : options.beside_mb_per_s) demand.beside.push_back(rate * 1e6);
   demand.replay_bytes_per_second = options.replay_mb_per_s * 1e6;
   demand.database_bytes = options.database_gb * 1e9;
   if (options.copy_hours >= 0) demand.copy_interval = FromSeconds(options.copy_hours * 3600);
@@ -71,8 +78,11 @@ Action DeclarePlan(CLI::App& app) {
   AddNumber(app, "--commits-per-s", o->commits_per_s, 0.001, 1e6,
             "The primary's commits. The default is one for each 2 kB of WAL")
       ->default_str("");
-  AddNumber(app, "--rate-mbit", o->rate_mbit, kLeastMbit, kMostMbit,
-            "This historian's part of link.rate_mbit")
+  AddNumber(app, "--beside-mb-per-s", o->beside_mb_per_s, kLeastWalMb, kMostWalMb,
+            "The WAL of each other historian on the fibre, with commas between")
+      ->delimiter(',')
+      ->default_str("");
+  AddNumber(app, "--rate-mbit", o->rate_mbit, kLeastMbit, kMostMbit, "As link.rate_mbit")
       ->required()
       ->default_str("");
   AddNumber(app, "--loss-percent", o->loss_percent, 0, 100 * kMostLoss, "As link.loss_percent");

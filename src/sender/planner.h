@@ -93,13 +93,15 @@ class Planner {
   Waves Cheapest(uint32_t symbols_needed) const { return CheapestOf(symbols_needed, kMaxWaves); }
   // For a blend of that many symbols. The last wave is a spare.
   Waves BlendWaves(uint32_t symbols_needed) const;
-  // The bytes a second on the wire of one strand, for a log that fills so many bytes of symbols a second.
-  double BlendCost(double symbol_bytes_per_second) const;
+  // What to allow on the wire for one strand, if the log fills so many bytes of symbols a second.
+  double BlendAllowance(double symbol_bytes_per_second) const;
   Duration gap() const { return gap_; }  // Between waves.
   // Waves that span no more than this meet one burst at most.
   Duration one_burst_span() const { return (kMaxWaves - 1) * gap_ + gap_ / 3; }
   // The least time between frames, on average. Tiny frames are costly to protect, so it grows with the load.
   Duration frame_interval() const { return frame_interval_; }
+  // What that is when three waves would take this part of the link.
+  Duration FrameIntervalAt(double threefold) const;
 
  private:
   // Six waves span 1.6 s on the standard link, and its bursts are at least 2 s apart. More would save under
@@ -114,6 +116,7 @@ class Planner {
 
   uint32_t Enough(uint32_t needed, double failure_chance) const;
   Waves CheapestOf(uint32_t needed, uint32_t max_waves) const;
+  double BlendCost(double symbol_bytes_per_second) const;
   double Cost(uint32_t waves) const;
   uint32_t MostLiveWaves() const;
   double RoomBeside(uint32_t waves) const;

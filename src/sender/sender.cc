@@ -310,8 +310,8 @@ void Sender::Maintain(Instant now) {
   log_.unrepaired().NoteOldest(OldestUnrepaired(now));
   HastenLastRepairs(now);
   JudgeQuota(now);
-  const Error behind{"it falls behind the log, so a cut can leave a gap", "raise link.rate_mbit"};
-  troubles_.Set("repair", transmitter_.repair_falls_behind() && board_.Get().plant ? behind.Text() : "");
+  troubles_.Set("repair",
+                transmitter_.repair_falls_behind() && board_.Get().plant ? kRepairFallsBehind.Text() : "");
   if (spool_->damage() > 0)
     troubles_.Set("spool", "it has lost frames to a damaged disk since the sender started");
   const Error outrun{

@@ -13,6 +13,10 @@
 
 namespace pgdiode {
 
+// For a beacon, so in few words.
+inline const Error kRepairFallsBehind{"it falls behind the log, so a cut can leave a gap",
+                                      "raise link.rate_mbit"};
+
 // One historian's end of the link. It makes blocks of its frames, beacons and repair, and lends them to its
 // Dispatcher, which runs on the link's thread. Each call first takes in what has become of them, so that
 // thread has no books to keep and nobody to wake. Thread-safe.

@@ -264,6 +264,7 @@ class Preparation {
     std::vector<Path> all = others_;
     all.push_back(draft);
     checkup.found.Expect(CheckSharing(all), "config");
+    if (checkup.found.Count(Finding::kFailure) == 0) checkup.found.Add(CheckFibres(all));
     fmt::print("{}\n", checkup.found.Text());
     if (checkup.found.Count(Finding::kFailure) > 0) {
       return Fail("the check has failed, so no sender was set up", MendHint());

@@ -25,6 +25,7 @@ def test_before_the_first_start(create_lab):
     report = check(sender, 0)
     assert '"pgdiode" will be made at the first start' in report
     assert re.search(r"unknown +far side", report)
+    assert re.search(r"ok +link +the plant writes", report)
     sender.config_file.chmod(0o644)
     assert "holds a password, and all users can read it" in check(sender, 0)
     assert "nothing has been heard of the sender" in check(receiver, 0)
@@ -53,6 +54,26 @@ def test_before_the_first_start(create_lab):
     for cure in ("ALTER ROLE pgdiode REPLICATION", "set max_slot_wal_keep_size", "raise max_wal_senders"):
         assert cure in report
     assert "there is no role pgdiode_readers" in report
+
+
+def test_a_fibre_is_judged_by_what_all_its_plants_write(create_lab):
+    lab = create_lab(historians=2, shared_link=True, link_mbit=1, receivers=1, mirrors=0)
+    senders = [historian.sender for historian in lab.historians]
+    for sender in senders:
+        sender.site.hand_over(sender.home)
+        sender.run("check")
+    # The server writes by itself, so a slow client cannot make a sample empty.
+    writing = """DO $$ BEGIN LOOP
+        PERFORM pg_logical_emit_message(true, 'load', repeat('x', 200000)); COMMIT; PERFORM pg_sleep(0.02);
+        END LOOP; END $$"""
+    with lab.historians[1].primary.connect() as plant:
+        plant.pgconn.send_query(writing.encode())
+        other = senders[1].home / senders[1].config_file.name
+        report = senders[0].run("check", f"--config={other}", check=False).stdout
+        plant.cancel()
+        while plant.pgconn.get_result():
+            pass
+    assert re.search(r"WARNING +link +2 plants write .* can leave a gap", report), report
 
 
 def test_while_all_runs(start_lab):

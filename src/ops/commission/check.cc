@@ -134,8 +134,9 @@ void NeedSpace(const NodeConfig& config, uint64_t bytes, Checkup& checkup) {
   const Path place = Existing(config.data_dir);
   struct statvfs disk {};
   if (statvfs(place.c_str(), &disk) != 0) return;  // CheckDataDir() has said why.
+  const uint64_t used = BytesIn(config.data_dir);
   checkup.space = {config.data_dir, Stat(place).st_dev, uint64_t{disk.f_bavail} * disk.f_frsize,
-                   bytes - std::min(bytes, BytesIn(config.data_dir))};
+                   bytes - std::min(bytes, used), used};
 }
 
 void CheckPort(const char* key, const std::optional<Endpoint>& address, Checkup& checkup) {

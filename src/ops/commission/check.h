@@ -21,6 +21,9 @@ struct Checkup {
 
 Checkup CheckNode(const Path& config_file);
 
+// Measures the plants of these senders for a second, and judges each fibre by all that it must carry.
+Checklist CheckFibres(const std::vector<Path>& sender_files);
+
 // The parts that depend on the role. Each adds to `checkup`.
 void CheckSender(const SenderConfig& config, Checkup& checkup);
 void CheckReceiver(const ReceiverConfig& config, Checkup& checkup);

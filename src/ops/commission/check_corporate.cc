@@ -244,8 +244,11 @@ void CheckReceiver(const ReceiverConfig& config, Checkup& checkup) {
   neighbours.AskReceivers("peer", config.peers, !config.link, found);
   const ReceiverSettings& settings = config.settings;
   const SpaceNeed space = checkup.space.value_or(SpaceNeed{});
-  const uint64_t most =
-      settings.loan.Quota(settings.quota, UINT64_MAX, settings.quota - space.growth_bytes, space.free_bytes);
+  const uint64_t most = settings.loan.Quota(settings.quota, UINT64_MAX, space.used_bytes, space.free_bytes);
+  if (const auto heard = neighbours.beacon(); heard && checkup.space) {
+    const uint64_t senders = heard->beacon.limits.spool_quota_bytes;
+    checkup.space->repair_bytes = senders - std::min(senders, space.used_bytes);
+  }
   found.Add(JudgeBeacon(neighbours.beacon(), most, neighbours.began()));
 }
 

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <deque>
+#include <numeric>
 
 #include "link/spool/space_limit.h"
 #include "sender/copy_schedule.h"
@@ -22,8 +23,8 @@ constexpr Duration kEnd = 90s;
 // Frames are full from this rate on, so a faster log behaves as this one would on a link that is as much
 // slower.
 constexpr double kFastestLog = 25e6;
-constexpr double kHeartbeatSeconds = 1;  // The sender commits this often itself.
-constexpr double kFloodSeconds = 0.5;    // The time constant with which page images fall off.
+constexpr double kHeartbeats = 1;      // The sender commits this often a second itself.
+constexpr double kFloodSeconds = 0.5;  // The time constant with which page images fall off.
 // Blends that are shared come apart only as other taps leave the hole. The simulator takes 1.1 to 1.6 times
 // the outage.
 constexpr double kSharedHealing = 2;
@@ -49,17 +50,64 @@ struct FrameSize {
 };
 
 // When the plant writes `surge` times its usual WAL.
-FrameSize NextFrame(const Planner& planner, const Demand& demand, double surge) {
+FrameSize NextFrame(const Planner& planner, Duration interval, const Demand& demand, double surge = 1) {
   const FrameLimits& limits = planner.limits();
   constexpr double kOverhead = Frame::kHeaderSize + kSignatureSize;
   const double room = limits.target_symbols * limits.symbol_size - kOverhead - 1;
   const double rate = LogRate(demand) * surge;
-  const double between_commits =
-      std::min(demand.commit_bytes / demand.wal_bytes_per_second, kHeartbeatSeconds);
-  const double seconds = std::min(std::max(Seconds(planner.frame_interval()), between_commits), room / rate);
+  const double commits = demand.wal_bytes_per_second / demand.commit_bytes;
+  const double frames = std::max(kHeartbeats, commits + (demand.heartbeats_counted ? 0 : kHeartbeats));
+  const double seconds = std::min(std::max(Seconds(interval), 1 / frames), room / rate);
   const double bytes = kOverhead + rate * seconds;
   return {seconds, static_cast<uint32_t>(std::ceil(bytes / limits.symbol_size)),
           std::min<size_t>(limits.symbol_size, static_cast<size_t>(bytes))};
+}
+
+std::vector<Demand> WholeFibre(Demand demand) {
+  const std::vector<double> others = std::exchange(demand.beside, {});
+  std::vector<Demand> fibre{demand};
+  for (const double rate : others) fibre.emplace_back(demand).wal_bytes_per_second = rate;
+  return fibre;
+}
+
+// Of steady logs, whose frames are as far apart as the planner cuts them when one wave takes `load` of the
+// link.
+LogCost CostAt(const Planner& planner, std::span<const Demand> logs, const LinkBudget& link, double load) {
+  LogCost cost;
+  for (const Demand& demand : logs) {
+    const FrameSize size = NextFrame(planner, planner.FrameIntervalAt(3 * load), demand);
+    const double wave =
+        static_cast<double>(planner.WireBytes(size.symbols, size.symbol_bytes)) / size.seconds;
+    cost += {.wave = wave,
+             .burst_wave = link.burst > 0s ? wave : 0,
+             .blend = planner.BlendAllowance(size.symbols * planner.limits().symbol_size / size.seconds)};
+  }
+  return cost;
+}
+
+// Longer frames cost less, so there is one load at which the logs cost just that.
+double SettledLoad(const Planner& planner, std::span<const Demand> logs, const LinkBudget& link) {
+  double low = 0;
+  double high = 1;
+  while (high - low > 1e-3) {
+    const double load = std::midpoint(low, high);
+    (CostAt(planner, logs, link, load).wave > load * link.bytes_per_second ? low : high) = load;
+  }
+  return high;
+}
+
+// For logs that get at least their blend.
+Repair RepairBeside(const LogCost& cost, double log_bytes_per_second, const LinkBudget& link) {
+  const Extras extras = AffordableExtras(cost, link.bytes_per_second);
+  if (extras.strands >= Extras::kUsualStrands) return Repair::kAmple;
+  const bool has_room = cost.needed() <= kSustainableLoad * link.bytes_per_second &&
+                        link.bytes_per_second >= kRoomyLink * log_bytes_per_second;
+  return extras.third_wave || has_room ? Repair::kShared : Repair::kTight;
+}
+
+double LogRate(std::span<const Demand> logs) {
+  return std::accumulate(logs.begin(), logs.end(), 0.0,
+                         [](double sum, const Demand& demand) { return sum + LogRate(demand); });
 }
 
 // A steady log and one checkpoint, through the real planner and a queue that is served in the transmitter's
@@ -103,7 +151,7 @@ class Rehearsal {
     const double since = Seconds(next_cut_ - Instant(kCheckpoint));
     const double flood =
         since < 0 ? 0 : demand_.checkpoint_seconds / kFloodSeconds * std::exp(-since / kFloodSeconds);
-    const FrameSize size = NextFrame(planner_, demand_, 1 + flood);
+    const FrameSize size = NextFrame(planner_, planner_.frame_interval(), demand_, 1 + flood);
     frames_.push_back({next_cut_ - std::min(planner_.frame_interval(), FromSeconds(size.seconds)) / 2, size});
     const size_t wire_bytes = planner_.WireBytes(size.symbols, size.symbol_bytes);
     backlog_ += wire_bytes;
@@ -150,7 +198,7 @@ class Rehearsal {
     if (written >= Instant(kSettled)) lag_.worst = std::max(lag_.worst, rebuilt - written);
   }
 
-  const Demand demand_;
+  const Demand& demand_;
   const LinkBudget link_;
   Planner planner_;
   Instant now_;
@@ -163,12 +211,21 @@ class Rehearsal {
   LagForecast lag_;
 };
 
+// On a shared fibre, a log has the part of the link that its needs are of all the logs'.
 std::optional<LagForecast> Rehearse(Demand demand, LinkBudget link, Duration length) {
+  const double whole_link = link.bytes_per_second;
+  if (const std::vector<Demand> fibre = WholeFibre(demand); fibre.size() > 1) {
+    link.historians = fibre.size();
+    const Planner planner(link, kAmpleQuota);
+    const double load = SettledLoad(planner, fibre, link);
+    link.bytes_per_second *= CostAt(planner, std::span(fibre).first(1), link, load).needed() /
+                             CostAt(planner, fibre, link, load).needed();
+  }
   const double slowed = std::max(1.0, LogRate(demand) / kFastestLog);
   demand.wal_bytes_per_second /= slowed;
   link.bytes_per_second /= slowed;
   auto lag = Rehearsal(demand, link).Run(length);
-  if (lag) lag->cost = lag->cost * slowed;
+  if (lag) lag->cost = lag->cost * (whole_link / link.bytes_per_second);
   return lag;
 }
 
@@ -198,29 +255,42 @@ std::optional<LagForecast> ForecastLag(const Demand& demand, const LinkBudget& l
 
 double SpooledRate(const Demand& demand, const LinkBudget& link) {
   const Planner planner(link, kAmpleQuota);
-  const FrameSize size = NextFrame(planner, demand, 1);
+  const FrameSize size = NextFrame(planner, planner.frame_interval(), demand);
   return size.symbols * planner.limits().symbol_size / size.seconds;
 }
 
 Repair ForecastRepair(const Demand& demand, const LinkBudget& link) {
-  const auto lag = Rehearse(demand, link, kCheckpoint);
-  if (!lag) return Repair::kOverrun;
-  if (!lag->affords_blend) return Repair::kStarved;
-  const Extras extras = AffordableExtras(lag->cost, link.bytes_per_second);
-  if (extras.strands >= Extras::kUsualStrands) return Repair::kAmple;
-  const bool has_room = lag->cost.needed() <= kSustainableLoad * link.bytes_per_second &&
-                        link.bytes_per_second >= kRoomyLink * LogRate(demand);
-  return extras.third_wave || has_room ? Repair::kShared : Repair::kTight;
+  return ForecastRepair(WholeFibre(demand), link);
+}
+
+// A lone log can make room for its blend by slower waves. Several do so only once the busiest is short.
+Repair ForecastRepair(const std::vector<Demand>& fibre, LinkBudget link) {
+  if (fibre.size() == 1) {
+    const auto lag = Rehearse(fibre.front(), link, kCheckpoint);
+    if (!lag) return Repair::kOverrun;
+    return lag->affords_blend ? RepairBeside(lag->cost, LogRate(fibre), link) : Repair::kStarved;
+  }
+  link.historians = std::max(link.historians, fibre.size());
+  const Planner planner(link, kAmpleQuota);
+  const LogCost cost = CostAt(planner, fibre, link, SettledLoad(planner, fibre, link));
+  const double room = kSustainableLoad * link.bytes_per_second;
+  const uint32_t full = planner.limits().target_symbols;
+  if (cost.wave * planner.Cheapest(full).symbols() / planner.Enough(full) > room) return Repair::kOverrun;
+  return cost.needed() <= room ? RepairBeside(cost, LogRate(fibre), link) : Repair::kStarved;
+}
+
+std::map<Repair, double> LeastRates(const Demand& demand, const LinkBudget& link) {
+  return LeastRates(WholeFibre(demand), link);
 }
 
 // From the top down, since a faster link can leave less to spare: the planner then spends it on lag.
-std::map<Repair, double> LeastRates(const Demand& demand, LinkBudget link) {
+std::map<Repair, double> LeastRates(const std::vector<Demand>& fibre, LinkBudget link) {
   std::map<Repair, double> least;
   Repair worst = Repair::kAmple;
-  for (link.bytes_per_second =
-           std::clamp(kAmpleLink * LogRate(demand), kAmpleLink * kMbit, kMostMbit * kMbit);
+  const double ample = kAmpleLink * std::max(LogRate(fibre), static_cast<double>(fibre.size()) * kMbit);
+  for (link.bytes_per_second = std::min(ample, kMostMbit * kMbit);
        link.bytes_per_second >= kLeastMbit * kMbit; link.bytes_per_second /= 1.05) {
-    worst = std::min(worst, ForecastRepair(demand, link));
+    worst = std::min(worst, ForecastRepair(fibre, link));
     if (worst == Repair::kOverrun) break;
     for (const Repair level : {Repair::kStarved, Repair::kShared, Repair::kAmple}) {
       if (worst >= level) least[level] = link.bytes_per_second;

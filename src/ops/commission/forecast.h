@@ -14,8 +14,12 @@ inline constexpr double kMirrorWorkingBytes = 6e9;
 // The defaults are those of a historian, as the lab measures them.
 struct Demand {
   double wal_bytes_per_second = 0;
-  double packing = 7;             // Bytes of WAL for each in a frame.
-  double commit_bytes = 2048;     // Of WAL. Each commit takes whole symbols, unless they crowd.
+  double packing = 7;                   // Bytes of WAL for each in a frame.
+  double commit_bytes = 2048;           // Of WAL. Each commit takes whole symbols, unless they crowd.
+  bool heartbeats_counted = false;      // Among those commits. The sender makes one a second.
+  double padding_bytes_per_second = 0;  // After switches of segments. It fills a slot, but not the link.
+  std::vector<double>
+      beside;  // The WAL of the fibre's other historians, which are taken to be alike otherwise.
   double checkpoint_seconds = 3;  // A checkpoint's page images come to this much of the usual WAL.
   double replay_bytes_per_second = 200e6;
   double database_bytes = 0;
@@ -29,9 +33,9 @@ struct Demand {
 
 // The link's part of a commit's lag.
 struct LagForecast {
-  Waves waves;      // Of a usual frame.
-  double load = 0;  // The part of the link that live frames take.
-  LogCost cost;
+  Waves waves;                 // Of a usual frame.
+  double load = 0;             // The part of the link that live frames take.
+  LogCost cost;                // Of all the fibre's logs.
   bool affords_blend = false;  // As in Planner.
   Duration usual{};
   Duration in_burst{};
@@ -54,8 +58,12 @@ enum class Repair {
 };
 Repair ForecastRepair(const Demand& demand, const LinkBudget& link);
 
+// The same for all the historians of a fibre.
+Repair ForecastRepair(const std::vector<Demand>& fibre, LinkBudget link);
+
 // For each level that a sender can reach, the rate from which on it does, to within 5%.
-std::map<Repair, double> LeastRates(const Demand& demand, LinkBudget link);
+std::map<Repair, double> LeastRates(const Demand& demand, const LinkBudget& link);
+std::map<Repair, double> LeastRates(const std::vector<Demand>& fibre, LinkBudget link);
 
 struct DiskForecast {
   uint64_t sender_quota = 0;

@@ -70,7 +70,8 @@ std::string DiskSection(const Demand& demand, const LinkBudget& link, const Disk
                                         ? FormatBytes(2 * demand.database_bytes + kMirrorWorkingBytes)
                                         : "twice the database, " + FormatBytes(kMirrorWorkingBytes))) +
          Line("max_slot_wal_keep_size",
-              FormatBytes(demand.wal_bytes_per_second * 3600) + " for each hour that the sender may be down");
+              FormatBytes((demand.wal_bytes_per_second + demand.padding_bytes_per_second) * 3600) +
+                  " for each hour that the sender may be down");
 }
 
 std::string CopySection(const Demand& demand, const LinkBudget& link) {
@@ -118,8 +119,11 @@ std::string LinkSection(const Demand& demand, const LinkBudget& link) {
                           ? fmt::format("{:.0f} Mbit/s or more", std::ceil(rates.at(level) / kMbit))
                           : "more than a sender can send");
   };
-  return "The link that this log needs\n" + least("To keep up", Repair::kStarved) +
-         least("To heal under this load", Repair::kShared) + least("To heal at full speed", Repair::kAmple);
+  const std::string title = demand.beside.empty()
+                                ? "The link that this log needs by itself\n"
+                                : fmt::format("The link that all {} logs need\n", demand.beside.size() + 1);
+  return title + least("To keep up", Repair::kStarved) + least("To heal under this load", Repair::kShared) +
+         least("To heal at full speed", Repair::kAmple);
 }
 
 }  // namespace

@@ -56,6 +56,16 @@ TEST(Forecast, ALinkThatIsTooSlowIsCalledSo) {
   EXPECT_THAT(report, HasSubstr("an outage may not heal"));
 }
 
+TEST(Forecast, ASharedFibreIsJudgedByAllItsLogs) {
+  Demand busiest{.wal_bytes_per_second = 15.4e6};
+  EXPECT_THAT(ForecastReport(busiest, {150 * kMbit}), HasSubstr("Longest that heals"));
+  for (int rank = 2; rank <= 14; ++rank) busiest.beside.push_back(busiest.wal_bytes_per_second / rank);
+  EXPECT_THAT(ForecastReport(busiest, {150 * kMbit}), HasSubstr("an outage may not heal"));
+  // The manual's six times their packed WAL.
+  EXPECT_LE(LeastRates(busiest, {}).at(Repair::kShared), 344 * kMbit);
+  EXPECT_EQ(ForecastRepair(busiest, {800 * kMbit}), Repair::kAmple);
+}
+
 TEST(Forecast, AVaultHoldsItsWindowAndAllWalSinceTheNewestCopy) {
   Demand demand{.wal_bytes_per_second = 7e6, .database_bytes = 1e11, .past = 35 * 24h};
   EXPECT_DOUBLE_EQ(ForecastVault(demand).wal_bytes, 35 * 86400e6);

@@ -1,5 +1,6 @@
 #include "ops/commission/verdicts.h"
 
+#include <cmath>
 #include <map>
 
 #include "base/units.h"
@@ -72,13 +73,23 @@ Checklist JudgeSpace(const std::vector<SpaceNeed>& needs) {
   Checklist found;
   for (const auto& [id, sharers] : by_file_system) {
     uint64_t growth = 0;
-    for (const SpaceNeed& need : sharers) growth += need.growth_bytes;
+    uint64_t for_repair = 0;
+    for (const SpaceNeed& need : sharers) {
+      growth += std::max(need.growth_bytes, need.repair_bytes);
+      for_repair += need.repair_bytes;
+    }
     const std::string facts =
         fmt::format("{}{} may grow by {}, and the disk has {} free", sharers[0].directory,
                     sharers.size() > 1 ? fmt::format(" and {} more", sharers.size() - 1) : "", Size(growth),
                     Size(sharers[0].free_bytes));
     if (growth <= sharers[0].free_bytes) {
       found.Ok("space", facts);
+    } else if (for_repair > sharers[0].free_bytes) {
+      found.Add(
+          Finding::kFailure, "space",
+          {facts + ". Each receiver must hold its sender's quota, or an outage can leave a gap",
+           "free some space or move data_dir. Or lower the sender's spool.quota_mb, and accept that only "
+           "shorter outages heal"});
     } else {
       found.Add(
           Finding::kWarning, "space",
@@ -86,6 +97,35 @@ Checklist JudgeSpace(const std::vector<SpaceNeed>& needs) {
            "free some space, move data_dir, or lower a spool.quota_mb. `pgdiode plan` gives the sizes"});
     }
   }
+  return found;
+}
+
+Checklist JudgeFibre(const std::string& address, const std::vector<Demand>& demands, const LinkBudget& link) {
+  Checklist found;
+  if (demands.size() < link.historians) {
+    found.Add(Finding::kUnknown, "link",
+              {fmt::format("{} of the plants that send to {} did not say how much they write",
+                           link.historians - demands.size(), address),
+               "run this again once they answer"});
+  }
+  if (demands.empty()) return found;
+  double wal = 0;
+  for (const Demand& demand : demands) wal += demand.wal_bytes_per_second;
+  const std::string facts =
+      fmt::format("{} {} of WAL a second. If that packs {:.0f} times, the {:.0f} Mbit/s to {}",
+                  demands.size() == 1 ? "the plant writes" : fmt::format("{} plants write", demands.size()),
+                  FormatBytes(wal), demands.front().packing, link.bytes_per_second / kMbit, address);
+  if (ForecastRepair(demands, link) >= Repair::kTight) {
+    found.Ok("link", facts + " have room for its repair");
+    return found;
+  }
+  const std::map<Repair, double> rates = LeastRates(demands, link);
+  const double needed = rates.contains(Repair::kShared) ? rates.at(Repair::kShared) / kMbit : kMostMbit;
+  found.Add(Finding::kWarning, "link",
+            {facts + " have no room for its repair, so a cut can leave a gap",
+             fmt::format("raise link.rate_mbit to {:.0f}, or move a historian to another fibre. `pgdiode "
+                         "plan --wal-dir` measures the packing",
+                         std::ceil(needed))});
   return found;
 }
 
@@ -110,7 +150,7 @@ Checklist JudgeBeacon(const std::optional<HeardBeacon>& heard, std::optional<uin
   if (const auto trouble = ClockTrouble(*heard)) found.Add(Finding::kFailure, "clock", *trouble);
   if (const auto trouble = PlantsTrouble(*heard)) found.Add(Finding::kFailure, "plant", *trouble);
   if (const auto trouble = quota ? QuotaTrouble(beacon.limits.spool_quota_bytes, *quota) : std::nullopt)
-    found.Add(Finding::kWarning, "quota", *trouble);
+    found.Add(Finding::kFailure, "quota", *trouble);
   found.Add(Finding::kUnknown, "plant",
             {"the primary's settings and the sender's disk can be checked only on the plant side"});
   return found;

@@ -3,8 +3,8 @@
 
 #include "link/plants/beacon_tracker.h"
 #include "ops/commission/checklist.h"
+#include "ops/commission/forecast.h"
 #include "ops/commission/route.h"
-#include "sender/planner.h"
 
 namespace pgdiode {
 
@@ -18,8 +18,13 @@ struct SpaceNeed {
   uint64_t file_system = 0;
   uint64_t free_bytes = 0;
   uint64_t growth_bytes = 0;
+  uint64_t used_bytes = 0;
+  uint64_t repair_bytes = 0;  // The growth that a receiver needs in order to use its sender's repair.
 };
 Checklist JudgeSpace(const std::vector<SpaceNeed>& needs);
+
+// Of the fibre to `address`, by the loads of those of its historians that could be measured.
+Checklist JudgeFibre(const std::string& address, const std::vector<Demand>& demands, const LinkBudget& link);
 
 // Of the plant's latest word. `quota` is a receiver's.
 Checklist JudgeBeacon(const std::optional<HeardBeacon>& heard, std::optional<uint64_t> quota, Instant now);

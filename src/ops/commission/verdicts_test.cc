@@ -46,6 +46,22 @@ TEST(JudgeSpace, NodesOnOneDiskAreAddedUp) {
   EXPECT_THAT(found.Text(), HasSubstr("ok       space       /b may grow by 60 B"));
 }
 
+TEST(JudgeSpace, ReceiversThatCannotAllHoldTheirSendersQuotasFail) {
+  const SpaceNeed one{.directory = "/a", .free_bytes = 100, .growth_bytes = 10, .repair_bytes = 60};
+  EXPECT_EQ(JudgeSpace({one}).Count(Finding::kOk), 1);
+  EXPECT_THAT(JudgeSpace({one, one}).Text(),
+              HasSubstr("FAILED   space       /a and 1 more may grow by 120 B"));
+}
+
+TEST(JudgeFibre, LoadsThatEachFitAreAddedUp) {
+  const std::vector<Demand> loads(6, {.wal_bytes_per_second = 7e6});
+  EXPECT_EQ(JudgeFibre("a", {loads[0]}, {.bytes_per_second = 12.5e6}).Count(Finding::kOk), 1);
+  EXPECT_THAT(JudgeFibre("a", loads, {.bytes_per_second = 12.5e6, .historians = 6}).Text(),
+              testing::ContainsRegex("WARNING +link +6 plants write 42 MB .* can leave a gap"));
+  EXPECT_EQ(JudgeFibre("a", loads, {.bytes_per_second = 40e6, .historians = 6}).Count(Finding::kOk), 1);
+  EXPECT_EQ(JudgeFibre("a", loads, {.bytes_per_second = 40e6, .historians = 7}).Count(Finding::kUnknown), 1);
+}
+
 TEST(JudgeBeacon, SilenceIsUnknownAndNotAFailure) {
   const HeardBeacon old{.beacon = {.silence_limit = 1s}};
   for (const auto& heard : {std::optional<HeardBeacon>(), std::optional(old)}) {
@@ -62,6 +78,7 @@ TEST(JudgeBeacon, NamesTheClockTheQuotaAndTheSendersTroubleAsText) {
       .rough_skew = -30s};
   const std::string text = JudgeBeacon(heard, 32 << 20, Instant()).Text();
   EXPECT_THAT(text, HasSubstr("the plant's clock is behind ours by 30 s"));
+  EXPECT_THAT(text, HasSubstr("FAILED   quota"));
   EXPECT_THAT(text, HasSubstr("set spool.quota_mb to 64 or more"));
   EXPECT_THAT(text, HasSubstr("the sender says: disk\\u000a\\u001b[2Jfull\n"));
 }

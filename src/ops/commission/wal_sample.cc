@@ -60,7 +60,8 @@ Result<std::vector<Segment>> NewestSegments(Disk& disk, const Path& directory) {
 
 struct Commit {
   Lsn end = 0;
-  uint64_t time = 0;  // In microseconds.
+  uint64_t time = 0;           // In microseconds.
+  uint64_t padding_bytes = 0;  // Before it.
 };
 
 // As far as `wal` is whole. The newest segment ends in zeros, or in what it held before.
@@ -68,14 +69,17 @@ std::vector<Commit> FindCommits(const PageHeader& first, ByteView wal) {
   std::vector<Commit> commits;
   RecordScanner scanner(first.layout, first.address);
   scanner.Gather(kLongestCommit);
+  uint64_t padding_bytes = 0;
   (void)scanner.Feed(wal, [&](const WalRecord& record) {
+    const RecordHeader header{.info = record.info, .rmid = record.rmid};
+    if (header.SwitchesSegment()) padding_bytes += record.end - record.start - record.total_length;
     DecodedRecord decoded;
-    if (!RecordHeader{.info = record.info, .rmid = record.rmid}.Commits() ||
-        !decoded.Decode(scanner.bytes(), {}) || decoded.main_data().size() < sizeof(uint64_t))
+    if (!header.Commits() || !decoded.Decode(scanner.bytes(), {}) ||
+        decoded.main_data().size() < sizeof(uint64_t))
       return;
     const auto time = LoadNative<uint64_t>(decoded.main_data(), 0);
     if (commits.empty() || time >= commits.back().time + kFrameIntervalUs)
-      commits.push_back({record.end, time});
+      commits.push_back({record.end, time, padding_bytes});
   });
   return commits;
 }
@@ -95,7 +99,9 @@ Result<WalSample> SampleWal(Disk& disk, const Path& directory) {
     return Fail(fmt::format("the newest WAL in {} has too few commits to go by", directory.string()),
                 "try again once the plant has written for some minutes");
   }
-  WalSample sample{.bytes = commits.back().end - commits.front().end,
+  const uint64_t padding_bytes = commits.back().padding_bytes - commits.front().padding_bytes;
+  WalSample sample{.bytes = commits.back().end - commits.front().end - padding_bytes,
+                   .padding_bytes = padding_bytes,
                    .span = FromSeconds(static_cast<double>(commits.back().time - commits.front().time) / 1e6),
                    .frames = commits.size() - 1};
   Lsn at = commits.front().end;

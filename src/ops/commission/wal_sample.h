@@ -11,6 +11,8 @@ struct WalSample {
 
   // From the first commit to the last.
   uint64_t bytes = 0;
+  uint64_t padding_bytes =
+      0;  // Besides. A switch, as by archive_timeout, fills the rest of its segment with zeros.
   Duration span{};
   // As a sender would cut and pack them.
   uint64_t frames = 0;

@@ -55,3 +55,29 @@ def test_the_spool_is_within_a_factor_of_two_of_the_forecast(start_lab, tmp_path
     assert "too few commits" in plan(f"--wal-dir={archive}").stderr
     assert "holds no WAL segments" in plan(f"--wal-dir={tmp_path}").stderr
     assert "give --wal-dir or --wal-mb-per-s" in plan().stderr
+
+
+def test_the_padding_after_a_switch_is_not_taken_for_wal_that_packs(create_lab):
+    primary = create_lab(
+        receivers=1, mirrors=0, primary_settings={"wal_keep_size": "256MB"}
+    ).historian.primary
+    plant = primary.connect()
+    plant.execute(SCHEMA)
+
+    def packing(switches):
+        plant.execute("TRUNCATE samples")
+        (before,) = plant.execute("SELECT pg_walfile_name(pg_switch_wal())").fetchone()
+        for commit in range(30):
+            plant.execute(INSERT, [500])
+            if switches and commit % 10 == 5:
+                plant.execute("SELECT pg_switch_wal()")
+        archive = primary.home / f"archive-{switches}"
+        archive.mkdir()
+        for file in (primary.data_dir / "pg_wal").glob("0*"):
+            if file.name[:24] > before:
+                (archive / file.name).hardlink_to(file)
+        return float(re.search(r"Packing +([\d.]+)", plan(f"--wal-dir={archive}").stdout)[1])
+
+    padded, plain = packing(switches=True), packing(switches=False)
+    print(f"it packs {padded} times with padding, and {plain} without")
+    assert 0.5 < padded / plain < 1.5
