@@ -10,16 +10,32 @@ using enum FleetPlan::Fault;
 
 // The sizes and times that users have been given. They are written out, so that a change to `pgdiode plan`
 // cannot make the test easier.
-constexpr double kSpoolOverOutage = 4.8;
-constexpr double kHealingOverOutage = 2;
+struct Sizes {
+  double spool_over_outage;
+  double healing_over_outage;
+};
+constexpr Sizes kHealsUnderLoad{4.8, 2};
+constexpr Sizes kHealsAtFullSpeed{3.1, 1};
+constexpr double kFullSpeedLink = 14;  // Times the log.
 constexpr Duration kLongestRest = 2s;
 constexpr int kGapsInABlend = 9;
-constexpr Duration kSetBack = 3s;  // A sender's start puts its repair back by this much.
+constexpr Duration kSetBack = 3s;  // A sender's start counts as this much more outage.
 
 constexpr double kFloodOverLog = 40;  // How fast a flood is written.
+constexpr double kFloodCost = 6;      // On the link, for each of its bytes,
+constexpr double kLogsOwnCost = 4.5;  // beside this much for the steady logs.
 constexpr Duration kStep = 5ms;
 
 double Sum(const std::vector<double>& rates) { return std::accumulate(rates.begin(), rates.end(), 0.0); }
+
+Sizes SizesOf(const FleetPlan& plan) {
+  return plan.link_over_log >= kFullSpeedLink ? kHealsAtFullSpeed : kHealsUnderLoad;
+}
+
+// For how long a spool holds its log.
+Duration SpoolLife(const FleetPlan& plan) {
+  return FromSeconds(SizesOf(plan).spool_over_outage * Seconds(plan.sized_outage));
+}
 
 FleetPlan::Episode DrawEpisode(Dice& dice, const FleetPlan& plan) {
   const Duration span = plan.sized_outage * OneOf(dice, {1, 2, 5, 10}) / 10;
@@ -45,13 +61,20 @@ FleetPlan FleetPlan::FromSeed(uint64_t seed) {
     plan.rates.push_back(by_rank ? 1 / static_cast<double>(rank) : rank == 1 ? 1 : 0.04);
   const double scale = std::max(200e3, 40e3 * static_cast<double>(historians)) / Sum(plan.rates);
   for (double& rate : plan.rates) rate *= scale;
-  plan.link_over_log = OneOf(dice, {6.0, 6.0, 8.0, 14.0});
+  plan.link_over_log = OneOf(dice, {6.0, 6.0, 8.0, kFullSpeedLink});
   plan.sized_outage = OneOf<Duration>(dice, {10s, 15s});
   plan.copy_seconds = OneOf(dice, {1.0, 5.0, 10.0});
   plan.cut_in_first_copy = dice.Percent(40) ? UpTo(dice, 4s) : 0s;
   plan.spare = historians == 1 && dice.Percent(60);
-  plan.calm = FromSeconds(kSpoolOverOutage * Seconds(plan.sized_outage));  // The spools fill.
+  plan.calm = SpoolLife(plan);
   for (uint64_t left = 1 + dice.Below(2); left > 0; --left) plan.episodes.push_back(DrawEpisode(dice, plan));
+  // The manual gives no time for an outage after a flood, so a flood meets only the last. It is of up to two
+  // spools, and a slot holds eight.
+  if (Episode& last = plan.episodes.back(); dice.Percent(35)) {
+    last.push_back(
+        {kFlood, UpTo(dice, last.back().after + last.back().length), UpTo(dice, 2 * SpoolLife(plan))});
+    std::ranges::sort(last, {}, &Blow::after);
+  }
   return plan;
 }
 
@@ -91,7 +114,7 @@ Plan Fleet::PlanOf(size_t index) const {
   const FrameLimits limits = Planner(plan.Budget(), 0).limits();
   plan.sender_quota = plan.receiver_quota =
       std::max(uint64_t{16} * limits.segment_symbols * limits.symbol_size,
-               static_cast<uint64_t>(kSpoolOverOutage * rate * Seconds(plan_.sized_outage)));
+               static_cast<uint64_t>(rate * Seconds(SpoolLife(plan_))));
   plan.layout.segment_bytes = rate > 1e6 ? 1 << 20 : 256 << 10;
   plan.slot_limit = 8 * plan.sender_quota;
   return plan;
@@ -135,6 +158,9 @@ void Fleet::Check() {
     const MirrorHost::Serving* mirror = historian.simulation.site.mirrors[0]->current();
     if (mirror && mirror->health.state == State::kHalted)
       world.Violation("the mirror has halted: {}", mirror->health.reason);
+    if (Sender* sender = historian.working().sender();
+        !flooded_ && sender && sender->transmitter().repair_falls_behind())
+      world.Violation("its repair falls behind");
     if (!world.violation.empty()) violation_ = fmt::format("historian {}: {}", index + 1, world.violation);
   }
 }
@@ -163,6 +189,7 @@ void Fleet::Strike(const Blow& blow) {
     if (blow.fault == kReceiverRestart) site.receivers[0]->Kill(blow.length);
     if (blow.fault == kSenderRestart || blow.fault == kTakeover) historian.working().Kill(blow.length);
   }
+  flooded_ |= blow.fault == kFlood;
   if (blow.fault == kFlood) historians_.front().flood_bytes = historians_.front().rate * Seconds(blow.length);
 }
 
@@ -220,7 +247,7 @@ void Fleet::Calm() {
 std::string Fleet::Run() {
   const Duration fixed = kLongestRest + kGapsInABlend * Planner(PlanOf(0).Budget(), 0).gap();
   const auto time_to_heal = [&](Duration outage) {
-    return FromSeconds(kHealingOverOutage * Seconds(outage)) + fixed;
+    return FromSeconds(SizesOf(plan_).healing_over_outage * Seconds(outage)) + fixed;
   };
   // A copy and its round of repair, with their parity, in what is left by two waves of the log and its blend.
   const Duration copying =
@@ -234,16 +261,23 @@ std::string Fleet::Run() {
   for (const FleetPlan::Episode& episode : plan_.episodes) {
     const Instant began = scheduler_.now();
     Duration span{};
+    Duration flooding{};
     for (const Blow& blow : episode) {
       RunFor(began + blow.after - scheduler_.now());
       Strike(blow);
-      span = std::max(span, blow.after + blow.length);
+      span = std::max(span, blow.after + (blow.fault == kFlood ? 0s : blow.length));
+      // It crosses as frames, as blends and in a backfill's rounds, the last of them an outage after the
+      // first.
+      if (blow.fault == kFlood)
+        flooding = time_to_heal(plan_.sized_outage) +
+                   FromSeconds(kFloodCost * Seconds(blow.length) * plan_.rates.front() / Sum(plan_.rates) /
+                               (plan_.link_over_log - kLogsOwnCost));
       if (blow.fault == kSenderRestart || blow.fault == kTakeover) set_back += kSetBack;
     }
     RunFor(began + span - scheduler_.now());
     if (!violation_.empty()) break;
     healing.push_back(
-        Heal(time_to_heal(span) + set_back, fmt::format("an outage of {:.1f} s", Seconds(span))));
+        Heal(time_to_heal(span + set_back) + flooding, fmt::format("an outage of {:.1f} s", Seconds(span))));
     RunFor(UpTo(dice_, 10s));
   }
   return violation_.empty() ? too_slow_ : violation_;

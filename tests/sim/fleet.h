@@ -14,8 +14,8 @@ struct FleetPlan {
   enum class Fault { kCut, kReceiverRestart, kSenderRestart, kTakeover, kFlood };
   struct Blow {
     Fault fault = Fault::kCut;
-    Duration after{};  // From the start of its episode.
-    Duration length{};
+    Duration after{};   // From the start of its episode.
+    Duration length{};  // For a flood, of the busiest historian's usual log.
   };
   // Blows that together last no longer than the sized outage. The next episode begins once all has healed.
   using Episode = std::vector<Blow>;
@@ -79,6 +79,7 @@ class Fleet {
   std::optional<SharedLink> link_;
   std::deque<Historian> historians_;
   bool measuring_ = false;
+  bool flooded_ = false;
   std::string violation_;
   std::string too_slow_;  // The run goes on after that.
   Process outside_{"fleet"};
