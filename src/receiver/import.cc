@@ -7,6 +7,7 @@ constexpr Duration kStepInterval = 100ms;
 // In this time peers notice the export and tell of their mirrors, and any mirror that wants it asks.
 constexpr Duration kQuiet = 2s;
 constexpr Duration kMirrorPatience = 10min;  // With one that runs and reads nothing, as while replay waits.
+constexpr Duration kVaultPatience = 30s;     // It looks for late WAL between its snapshots.
 constexpr int kMostReaders = 16;  // More fetches of one position are those of a mirror that cannot use it.
 
 Error StillMissing(Lsn from, Lsn to) {
@@ -50,6 +51,10 @@ Result<std::vector<Frame>> Import::Read(const FetchRequest& request) {
     if (!contains(taken_[request.run], wal)) fresh.push_back(frame);
     taken_[request.run].add(wal);
   }
+  // The import's own reads are the only ones that scout.
+  if (!request.scouting)
+    receiver_.NoteImportRead(
+        Intervals(Interval(frames->front().header().start, frames->back().header().end)));
   receiver_.CountImported(fresh.size());
   on_new_(fresh);
   return frames;
@@ -57,9 +62,13 @@ Result<std::vector<Frame>> Import::Read(const FetchRequest& request) {
 
 // The receiver vouches for a run only on a signed frame, and forgets that unless the run is on offer.
 Result<> Import::Begin(Instant now) {
+  const std::vector<MirrorPlace> mirrors = receiver_.Mirrors(wal_, now);
+  for_vault_ = !mirrors.empty() && std::ranges::all_of(mirrors, [&](const MirrorPlace& mirror) {
+    return mirror.position >= wal_.upper();
+  });
   source_.Offer(offer_.runs);
   for (const RunSummary& run : offer_.runs)
-    receiver_.Vouch(TRY(source_.Read({run.run, run.held.begin()->lower()})));
+    receiver_.Vouch(TRY(source_.Read({.run = run.run, .from = run.held.begin()->lower(), .scouting = true})));
   receiver_.NoteImport(wal_, now);
   if (NextToStore()) TRY(receiver_.MakeRoomForImport(offer_.bytes, now));
   return {};
@@ -70,7 +79,10 @@ std::optional<FetchRequest> Import::NextToStore() const {
   for (const RunSummary& run : offer_.runs) {
     const Intervals lacking = run.held - receiver_.spool().Held(run.run);
     if (!lacking.empty() && (!next || lacking.begin()->lower() < next->from))
-      next = {run.run, lacking.begin()->lower(), lacking.begin()->upper()};
+      next = {.run = run.run,
+              .from = lacking.begin()->lower(),
+              .until = lacking.begin()->upper(),
+              .scouting = true};
   }
   return next;
 }
@@ -117,9 +129,22 @@ std::optional<Import::Obstacle> Import::FindObstacle(const std::vector<MirrorPla
     return Obstacle{NotKept(fmt::format("peer {} has not answered, so its mirrors may still need it", *peer),
                             "import it again once that peer is running")};
   }
-  if (!mirrors.empty()) return std::nullopt;
+  if (!mirrors.empty()) return for_vault_ ? FindUnread() : std::nullopt;
   return Obstacle{
       NotKept("no mirror is known to have read it", "import it again once the mirrors are running")};
+}
+
+// No vault tells a receiver what it needs.
+std::optional<Import::Obstacle> Import::FindUnread() {
+  Intervals unread = AllWal(offer_.runs) - receiver_.NoteImportRead({});
+  unread -= HeldLog(receiver_.spool().Runs(), offer_.runs.front().facts.system_id);
+  if (unread.empty()) return std::nullopt;
+  const std::string from = FormatLsn(unread.begin()->lower());
+  return Obstacle{NotKept(
+      fmt::format("no mirror needs it, no vault has read the WAL from {} to {}", from,
+                  FormatLsn(unread.rbegin()->upper())),
+      "if `pgdiode past` shows that a vault lacks that WAL, start its mirror, and go on with --from " +
+          from)};
 }
 
 Result<bool> Import::Step(Instant now) {
@@ -141,7 +166,8 @@ Result<bool> Import::Step(Instant now) {
   const bool stored = !NextToStore();
   const std::optional<Obstacle> obstacle = FindObstacle(mirrors, stored);
   if (stored && !obstacle) return true;
-  if (now - advanced_at_ < (obstacle && obstacle->may_pass ? kMirrorPatience : kQuiet)) return false;
+  const Duration quiet = for_vault_ && !stored ? kVaultPatience : kQuiet;
+  if (now - advanced_at_ < (obstacle && obstacle->may_pass ? kMirrorPatience : quiet)) return false;
   if (obstacle) return Fail(obstacle->error);
   return true;
 }

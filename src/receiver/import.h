@@ -14,7 +14,8 @@ class Import {
   Import(Receiver& receiver, ImportRequest offer, FrameReader read, OnFrames on_new, Instant now);
 
   // Call again after pause(), until it fails or returns true. True means that the receiver keeps all of the
-  // WAL or that every mirror has taken it, and that no gap is left at its end.
+  // WAL or that every mirror has taken it, and that no gap is left at its end. If all mirrors were beyond the
+  // export already, it is for a vault, and somebody must have read all that is not kept.
   Result<bool> Step(Instant now);
   Duration pause() const;
 
@@ -32,6 +33,7 @@ class Import {
   std::optional<FetchRequest> NextToStore() const;
   Result<bool> StoreNext(Instant now);
   std::optional<Obstacle> FindObstacle(const std::vector<MirrorPlace>& mirrors, bool stored);
+  std::optional<Obstacle> FindUnread();
 
   Receiver& receiver_;
   const ImportRequest offer_;
@@ -44,6 +46,7 @@ class Import {
   std::map<RunId, Intervals> taken_;
   std::map<std::pair<RunId, Lsn>, int> times_read_;
 
+  bool for_vault_ = false;
   std::atomic<bool> was_read_ = false;  // Since the last step.
   enum class Phase { kNew, kStoring, kServing } phase_ = Phase::kNew;
   Lsn positions_ = 0;  // The highest sum of the mirrors' positions, each taken up to the export's end.

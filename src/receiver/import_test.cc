@@ -179,6 +179,21 @@ TEST_F(ImportTest, ItFailsIfNobodyTakesWhatIsNotKept) {
   EXPECT_THAT(Run(gap).error().message, StartsWith("no mirror is known to have read it"));
 }
 
+TEST_F(ImportTest, WalThatAllMirrorsHavePassedIsSafeOnlyOnceAVaultHasReadIt) {
+  running.front().position = log.position;
+  running.front().Ask(*this);
+  EXPECT_THAT(Run(gap).error().message, StartsWith("no mirror needs it, no vault has read the WAL from"));
+
+  Lsn vault = kGapStart;
+  const Instant busy_until = now + 10s;
+  EXPECT_TRUE(Run(gap, [&] {
+    Spool::Cursor cursor;
+    if (now > busy_until && vault < gap_end)
+      vault = receiver->Fetch({kMedia, vault}, cursor)->back().header().end;
+  }));
+  EXPECT_EQ(vault, gap_end);
+}
+
 TEST_F(ImportTest, AGapBeforeOrAfterTheExportIsNamed) {
   const Lsn second = gap[1].header().start;
   EXPECT_EQ(Run({gap.begin() + 1, gap.end()}).error().message,

@@ -91,6 +91,8 @@ class Receiver {
   Result<bool> MakeRoomForImport(uint64_t bytes, Instant now, bool of_copy = false);
   void Vouch(std::span<const Frame> frames);
   void CountImported(size_t frames);
+  // Adds to the WAL that imports have handed out since this receiver started, and returns all of that.
+  Intervals NoteImportRead(const Intervals& wal);
   std::vector<MirrorPlace> Mirrors(const Interval& wal, Instant now) const;  // As KnownMirrors::For().
   std::vector<RunId> HeardRuns() const;                                      // As in BeaconTracker.
   // All the WAL of the plant's present history that a mirror can get here, now or once it has been repaired.
@@ -227,6 +229,7 @@ class Receiver {
   CopyTakers takers_;
   std::set<RunId> importing_;
   Interval imported_;  // The WAL of the latest import.
+  Intervals read_from_imports_;
 };
 
 }  // namespace pgdiode

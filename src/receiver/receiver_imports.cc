@@ -30,6 +30,11 @@ void Receiver::NoteImport(const Interval& wal, Instant now) {
   imported_ = wal;
 }
 
+Intervals Receiver::NoteImportRead(const Intervals& wal) {
+  const std::lock_guard lock(mutex_);
+  return read_from_imports_ += wal;
+}
+
 void Receiver::BeginCopyImport(const std::vector<RunId>& passes, Lsn log_start, Instant now) {
   retention_.NoteImportedCopy(passes);
   NoteImport(Interval(log_start, log_start + 1), now);
