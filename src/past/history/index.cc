@@ -35,7 +35,8 @@ std::vector<Entry> EntriesOf(const Slice& slice) {
       if (file.role != role) continue;
       entries.push_back({slice.from, slice.to, role == Role::kRows ? Entry::Kind::kRows : Entry::Kind::kAdded,
                          file.table, file.bytes, file.rows, Brief(slice.moment), file.rewrites,
-                         Padded<sizeof entry.sha256>(file.sha256), slice.dropped ? 1U : 0U});
+                         Padded<sizeof entry.sha256>(file.sha256), slice.dropped ? 1U : 0U,
+                         file.unescaped ? 1U : 0U});
     }
   }
   return entries;

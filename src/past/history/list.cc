@@ -83,6 +83,7 @@ Slice ReadSlice(const Json& json, uint32_t last_table) {
                            file.value("rewrites", size_t{0})});
     slice.files.back().age = file.value("age_days", int64_t{0});
     slice.files.back().recurs = file.value("recurs", false);
+    slice.files.back().unescaped = file.value("unescaped", false);
     Require(slice.files.back().age >= 0 && slice.files.back().age < kLastTime);
   }
   slice.dropped = json.value("dropped", false);
@@ -180,6 +181,7 @@ std::string List::Put(const Slice& slice, const ShownFiles& shown) {
                      {"rewrites", file.rewrites}});
     if (file.age > 0) files.back()["age_days"] = file.age;
     if (file.recurs) files.back()["recurs"] = true;
+    if (file.unescaped) files.back()["unescaped"] = true;
     const ShownFile* const copy = shown.contains(file.sha256) ? &shown.at(file.sha256) : ShownFor(file);
     if (copy != nullptr && file.role <= RowFile::Role::kLate)
       files.back()["shown"] = {

@@ -51,6 +51,7 @@ struct RowFile {
   size_t rewrites = 0;        // How many of List::rewrites() there had been when its rows were read.
   int64_t age = 0;            // Of removed rows: how many days old their day was then.
   bool recurs = false;        // Other days have lost rows at that age too.
+  bool unescaped = false;     // It is known that all its text could be UTF-8, so none has its bytes escaped.
 
   bool visible() const { return role <= Role::kAdded; }
   bool operator==(const RowFile&) const = default;

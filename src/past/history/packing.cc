@@ -154,15 +154,16 @@ Result<uint64_t> PackStep(Connection& session, const Series& series, Shelf& shel
   TRY(shelf.Begin(series));
   shelf.set_money_digits(
       static_cast<int>(TRY(ParseInteger(TRY(session.QueryValue("SELECT scale(0::money::numeric)"))))));
+  ChangedDays changed{Days()};
+  if (table && !series.small())
+    changed = TRY(FindChangedDays(*table, shelf.list(), ReadPageMap(shelf), wal, moment, stop));
   const TableIdentity last = shelf.list().table().value_or(TableIdentity());
   if (table && (table->identity().columns != last.columns || table->identity().generation != last.generation))
-    TRY(shelf.Put(table->identity(), TRY(table->FindRewrites(shelf.list()))));
+    TRY(shelf.Put(table->identity(), TRY(table->FindRewrites(shelf.list(), changed.days))));
   Step step = StepPlan(series, shelf.list(), moment, breaks_off).step();
   step.table = table ? std::optional(table->identity()) : std::nullopt;
   uint64_t rows = 0;
-  ChangedDays changed{Days()};
   if (!series.small()) {
-    if (table) changed = TRY(FindChangedDays(*table, shelf.list(), ReadPageMap(shelf), wal, moment, stop));
     if (const auto& last = shelf.list().step(); last && IsOfAnEarlierRelease(*last))
       TRY(Reviser(shelf, {moment}, stop).BringBackEarlyRetentions());
     SlicePacker packer(table, series, shelf, moment, progress, stop);

@@ -222,9 +222,9 @@ Result<std::optional<PlantTable>> PlantTable::Find(Connection& session, const Se
 }
 
 // See pgext/history/rewritten.h.
-Result<std::string> PlantTable::Ask(std::string_view word, int32_t attnum) {
+Result<std::string> PlantTable::Ask(std::string_view word, int32_t attnum, std::string_view more) {
   return session_->QueryValue("SELECT set_config('pgdiode.history_column', $1, true)",
-                              {fmt::format("{} {} {}", word, identity_.oid, attnum)});
+                              {fmt::format("{} {} {}{}", word, identity_.oid, attnum, more)});
 }
 
 Result<> PlantTable::DescribeColumns() {
@@ -449,12 +449,16 @@ Result<bool> PlantTable::HasRows(Micros from, Micros to) {
              fmt::format("SELECT EXISTS (SELECT FROM {} WHERE {})", source_, Between(from, to)))) == "t";
 }
 
-Result<std::vector<Rewrite>> PlantTable::FindRewrites(const List& list) {
+Result<std::vector<Rewrite>> PlantTable::FindRewrites(const List& list, const std::optional<Days>& changed) {
   std::vector<Rewrite> rewrites;
   if (!list.table() || !list.step() || list.slices().empty()) return rewrites;
   const TableIdentity& last = *list.table();
   const bool same = last.generation == identity_.generation;
   const bool unbroken = identity_.seen.Continues(list.table_seen());
+  const int64_t closed_days = list.step()->closed_until / list.day();
+  std::string days = changed ? "" : fmt::format(" 0 {}", closed_days - 1);
+  for (const int64_t day : changed.value_or(Days()))
+    days += day < closed_days ? fmt::format(" {0} {0}", day) : "";
   List after = list;
   after.Put(identity_, {});
   for (const List::KnownColumn& known : after.columns()) {
@@ -466,7 +470,8 @@ Result<std::vector<Rewrite>> PlantTable::FindRewrites(const List& list) {
     const bool is_new = before == last.columns.end();
     if (same && !is_new && before->version == column->version && before->definition == column->definition)
       continue;
-    const Result<std::string> rewritten = Ask(unbroken ? "rewritten" : "rewritten-broken", column->attnum);
+    const Result<std::string> rewritten =
+        Ask(unbroken ? "rewritten" : "rewritten-broken", column->attnum, days);
     if (!rewritten && MayPass(rewritten.error())) return Fail(rewritten.error());
     if (rewritten != "no")
       rewrites.push_back({known.id, identity_.seen.time, TypeInRewrites(is_new ? *column : *before),
@@ -598,6 +603,7 @@ Result<std::vector<RowFile>> PlantTable::Read(std::span<const Reading> readings,
       }
       written.push_back(TRY(draft->Finish()));
       written.back().table = identity_.generation;
+      written.back().unescaped = !text_may_be_invalid_ && untranslatable_.empty();
     }
     if (!TRY(stream.Next()).empty()) return miscounted();
     return written;

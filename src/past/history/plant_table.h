@@ -55,8 +55,8 @@ class PlantTable {
   // Whether a column that was added has, throughout that slice, got other values than it was added with.
   Result<bool> IsFilled(const Reading& slice, const TableColumn& added);
   // The columns whose older days may not mean what they do today, new ones included. The server must have the
-  // mirror's settings of history.
-  Result<std::vector<Rewrite>> FindRewrites(const List& list);
+  // mirror's settings of history. `changed` is as in ChangedDays.
+  Result<std::vector<Rewrite>> FindRewrites(const List& list, const std::optional<Days>& changed);
   // Fails if its times are whole numbers, and only another unit makes sense of them.
   Result<> CheckTimeUnit(Micros now);
 
@@ -88,7 +88,7 @@ class PlantTable {
 
   Result<> TakeMembers(const Rows& members);
   Result<> FindOrder(const std::optional<TableIdentity>& known);
-  Result<std::string> Ask(std::string_view word, int32_t attnum);
+  Result<std::string> Ask(std::string_view word, int32_t attnum, std::string_view more = "");
   Result<> DescribeColumns();
   Shape ShapeOfColumns() const;
   std::string Literal(Micros time) const;

@@ -328,6 +328,7 @@ Result<RowFile> RowMatcher::Extract(const RowFile& file, const RowMatch& match, 
   part.role = file.role;
   part.table = file.table;
   part.rewrites = file.rewrites;
+  part.unescaped = file.unescaped;
   return part;
 }
 

@@ -1,5 +1,6 @@
 #include "pgext/history/bounds.h"
 
+#include <cmath>
 #include <optional>
 
 #include "pgext/shared/history_values.h"
@@ -8,6 +9,7 @@ extern "C" {
 #include <optimizer/clauses.h>
 #include <utils/array.h>
 #include <utils/date.h>
+#include <utils/numeric.h>
 #include <utils/typcache.h>
 #include <utils/uuid.h>
 }
@@ -17,9 +19,18 @@ namespace {
 
 bool IsWhole(Oid type) { return type == INT2OID || type == INT4OID || type == INT8OID; }
 bool IsTime(Oid type) { return type == DATEOID || type == TIMESTAMPOID || type == TIMESTAMPTZOID; }
+bool IsFractional(Oid type) { return type == NUMERICOID || type == FLOAT8OID; }
 bool IsString(Oid type) { return type == TEXTOID || type == UUIDOID; }
 
 Oid ComparedType(Oid type) { return getBaseType(type) == VARCHAROID ? TEXTOID : getBaseType(type); }
+
+// PostgreSQL casts a whole number to compare it with a numeric or a float8, as extract() gives.
+Node* Uncast(Node* side) {
+  constexpr std::array<Oid, 6> kCasts{F_NUMERIC_INT2, F_NUMERIC_INT4, F_NUMERIC_INT8,
+                                      F_FLOAT8_INT2,  F_FLOAT8_INT4,  F_FLOAT8_INT8};
+  const bool is_cast = IsA(side, FuncExpr) && std::ranges::count(kCasts, As<FuncExpr>(side)->funcid) > 0;
+  return Unlabelled(is_cast ? As(linitial(As<FuncExpr>(side)->args)) : side);
+}
 
 int StrategyOf(Oid comparison, Oid type) {
   return get_op_opfamily_strategy(comparison, lookup_type_cache(type, TYPECACHE_BTREE_OPFAMILY)->btree_opf);
@@ -51,6 +62,38 @@ struct Around {
   bool exact = false;
 };
 
+// By how much the session's local times repeat or leap within two days of that time.
+int64 LeapAround(int64 micros) {
+  constexpr pg_time_t kNear = pg_time_t{2} * SECS_PER_DAY;
+  int64 seconds = 0;
+  for (pg_time_t from = micros / USECS_PER_SEC - kNear;;) {
+    std::array<long, 2> offsets{};  // NOLINT(google-runtime-int)
+    int is_summer = 0;
+    pg_time_t next = 0;
+    const int found = pg_next_dst_boundary(&from, offsets.data(), &is_summer, &next, &offsets[1], &is_summer,
+                                           session_timezone);
+    if (found < 0) return USECS_PER_DAY;
+    if (found == 0 || next > micros / USECS_PER_SEC + kNear) return seconds * USECS_PER_SEC;
+    seconds += std::abs(offsets[1] - offsets[0]);
+    from = next;
+  }
+}
+
+// The whole numbers next to a numeric or a float8. If it lies between two, `low` is the greater.
+Around WholeNumbersAt(Datum value, Oid type) {
+  constexpr int64 kMostExact = int64{1} << 53;
+  const auto rounded = [&](PGFunction of_numeric, PGFunction of_float) {
+    return DatumGetFloat8(type == FLOAT8OID ? DirectFunctionCall1(of_float, value)
+                                            : DirectFunctionCall1(numeric_float8_no_overflow,
+                                                                  DirectFunctionCall1(of_numeric, value)));
+  };
+  const double above = rounded(numeric_ceil, dceil);
+  const double below = rounded(numeric_floor, dfloor);
+  if (std::isnan(above) || above >= static_cast<double>(kMostExact)) return {kMostExact - 1, INT64_MAX};
+  if (below <= static_cast<double>(-kMostExact)) return {INT64_MIN, 1 - kMostExact};
+  return {static_cast<int64>(above), static_cast<int64>(below), above == below};
+}
+
 // The values of a time column that stand for a time of another type.
 Around Converted(Datum value, Oid type, Oid column) {
   constexpr int64 kNearDays = 700'000;  // No conversion overflows.
@@ -60,10 +103,7 @@ Around Converted(Datum value, Oid type, Oid column) {
   if (column == TIMESTAMPTZOID) value = DirectFunctionCall1(timestamp_timestamptz, value);
   if (type == TIMESTAMPTZOID) value = DirectFunctionCall1(timestamptz_timestamp, value);
   const int64 micros = InFiles(value, TIMESTAMPOID);
-  // Local times repeat and leap, by a day at most.
-  long offset = 0;  // NOLINT(google-runtime-int)
-  const int64 slack =
-      type == TIMESTAMPTZOID && !pg_get_timezone_offset(session_timezone, &offset) ? USECS_PER_DAY : 0;
+  const int64 slack = type == TIMESTAMPTZOID ? LeapAround(micros) : 0;
   if (column != DATEOID) return {micros - slack, micros + slack, slack == 0};
   const auto day_of = [](int64 time) { return time / USECS_PER_DAY - (time % USECS_PER_DAY < 0 ? 1 : 0); };
   return {day_of(micros - slack), day_of(micros + slack), slack == 0 && micros % USECS_PER_DAY == 0};
@@ -126,16 +166,16 @@ Expr* AsBound(PlannerInfo* root, const RelOptInfo& rel, Expr* clause) {
     CommuteOpExpr(As<OpExpr>(clause));
   }
   const auto [op, collation, sides] = PartsOf(clause);
-  Node* const column = Unlabelled(As(linitial(sides)));
+  Node* const column = Uncast(As(linitial(sides)));
   Node* const value = As(ValueOfBound(clause));
   if (!IsA(column, Var) || !is_ours(column) || is_ours(value) || contain_volatile_functions(value) ||
       contain_subplans(value) || op >= FirstNormalObjectId)
     return nullptr;
   const Oid type = ComparedType(exprType(column));
   const Oid other = TypeOfValue(op);
-  const bool alike = (IsWhole(type) && IsWhole(other)) || (IsTime(type) && IsTime(other)) ||
-                     (IsString(type) && type == other);
-  const int strategy = alike ? StrategyOf(op, type) : 0;
+  const bool alike = (IsWhole(type) && (IsWhole(other) || IsFractional(other))) ||
+                     (IsTime(type) && IsTime(other)) || (IsString(type) && type == other);
+  const int strategy = alike ? StrategyOf(op, IsFractional(other) ? other : type) : 0;
   if (strategy == 0 || (strategy != BTEqualStrategyNumber && (IsString(type) || !IsA(clause, OpExpr))))
     return nullptr;
   const bool by_bytes =
@@ -144,31 +184,66 @@ Expr* AsBound(PlannerInfo* root, const RelOptInfo& rel, Expr* clause) {
   return by_bytes ? clause : nullptr;
 }
 
-const Var& ColumnOfBound(const Expr* clause) {
-  return *As<Var>(Unlabelled(As(linitial(PartsOf(clause).sides))));
-}
+const Var& ColumnOfBound(const Expr* clause) { return *As<Var>(Uncast(As(linitial(PartsOf(clause).sides)))); }
 
 Expr* ValueOfBound(const Expr* clause) { return As<Expr>(lsecond(PartsOf(clause).sides)); }
 
-List* Bound::Describe(const Expr* clause) {
-  const Var& column = ColumnOfBound(clause);
-  return list_make4_oid(static_cast<Oid>(column.varattno), ComparedType(column.vartype), PartsOf(clause).op,
-                        IsA(clause, OpExpr) ? 0U : 1U);
+PlannedBounds PlanBounds(PlannerInfo* root, const RelOptInfo& rel, const List* clauses) {
+  check_stack_depth();
+  PlannedBounds planned{};
+  const auto add = [](PlannedBounds& to, void* description, void* value) {
+    to = {lappend(to.descriptions, description), lappend(to.values, value)};
+  };
+  for (Expr* clause : Items<Expr>(clauses)) {
+    if (const Expr* const bound = AsBound(root, rel, clause)) {
+      const Var& column = ColumnOfBound(bound);
+      add(planned,
+          list_make4_oid(static_cast<Oid>(column.varattno), ComparedType(column.vartype), PartsOf(bound).op,
+                         IsA(bound, OpExpr) ? 0U : 1U),
+          ValueOfBound(bound));
+    } else if (is_orclause(clause)) {
+      PlannedBounds arms{};
+      for (Expr* arm : Items<Expr>(As<BoolExpr>(clause)->args)) {
+        const PlannedBounds own = PlanBounds(root, rel, make_ands_implicit(arm));
+        add(arms, own.descriptions, own.values);
+      }
+      if (!list_member_ptr(arms.descriptions, NIL)) add(planned, arms.descriptions, arms.values);
+    }
+  }
+  return planned;
 }
 
-Bound Bound::Prepare(const List* description, ExprState* expression) {
-  const Oid type = lsecond_oid(description);
-  const Oid comparison = lthird_oid(description);
-  return {static_cast<AttrNumber>(linitial_oid(description)),
-          type,
-          TypeOfValue(comparison),
-          comparison,
-          StrategyOf(comparison, type),
-          lfourth_oid(description) != 0,
-          expression};
+std::span<Bound> PrepareBounds(const PlannedBounds& planned, PlanState* parent) {
+  const auto bounds = Allocate<Bound>(list_length(planned.descriptions));
+  for (size_t i = 0; i < bounds.size(); ++i) {
+    List* const description = Items<List>(planned.descriptions)[i];
+    Node* const value = Items(planned.values)[i];
+    if (IsA(description, List)) {
+      bounds[i] = {.column = -1, .arms = Allocate<std::span<Bound>>(list_length(description))};
+      for (size_t arm = 0; arm < bounds[i].arms.size(); ++arm)
+        bounds[i].arms[arm] =
+            PrepareBounds({Items<List>(description)[arm], Items<List>(As<List>(value))[arm]}, parent);
+      continue;
+    }
+    const Oid type = lsecond_oid(description);
+    const Oid comparison = lthird_oid(description);
+    const Oid other = TypeOfValue(comparison);
+    bounds[i] = {static_cast<AttrNumber>(linitial_oid(description)),
+                 type,
+                 other,
+                 comparison,
+                 StrategyOf(comparison, IsFractional(other) ? other : type),
+                 lfourth_oid(description) != 0,
+                 ExecInitExpr(As<Expr>(value), parent)};
+  }
+  return bounds;
 }
 
 void Bound::Evaluate(ExprContext* context) {
+  for (const std::span<Bound> arm : arms) {
+    for (Bound& bound : arm) bound.Evaluate(context);
+  }
+  if (!arms.empty()) return;
   value.value = ExecEvalExpr(expression, context, &value.isnull);
   const std::span<Datum> values = ValuesOf(*this);
   listed = strategy == BTEqualStrategyNumber || values.empty();
@@ -182,6 +257,8 @@ void Bound::Evaluate(ExprContext* context) {
       const auto bytes = BytesInFiles(values[i], column_type);
       strings[i] = bytes.value_or("");
       around.exact = bytes.has_value();
+    } else if (IsFractional(value_type)) {
+      around = WholeNumbersAt(values[i], value_type);
     } else if (IsWhole(column_type) || column_type == value_type) {
       const int64 number = InFiles(values[i], value_type);
       around = {number, number, IsWhole(column_type) || number != kTooLateTimestamp};
@@ -242,6 +319,8 @@ bool MayTouch(const Table& table, std::span<const Bound> bounds, int64 from, int
   int64 least = from == 0 ? INT64_MIN : table.ValueAt(from);
   int64 greatest = to > HistoryIndex::kYear2100 ? INT64_MAX : table.ValueAt(to) - 1;
   for (const Bound& bound : bounds) {
+    const auto may_touch = [&](std::span<const Bound> arm) { return MayTouch(table, arm, from, to); };
+    if (!bound.arms.empty() && std::ranges::none_of(bound.arms, may_touch)) return false;
     if (bound.column != table.time) continue;
     if (!bound.MayHoldIn(least, greatest)) return false;
     least = std::max(least, bound.low);

@@ -21,9 +21,6 @@ const Var& ColumnOfBound(const Expr* clause);
 Expr* ValueOfBound(const Expr* clause);
 
 struct Bound {
-  // For Bound::Prepare(), since a plan can hold only nodes.
-  static List* Describe(const Expr* clause);
-  static Bound Prepare(const List* description, ExprState* expression);
   // Call at the start of each scan. What it keeps is in the current memory context.
   void Evaluate(ExprContext* context);
 
@@ -42,6 +39,8 @@ struct Bound {
   int strategy;
   bool any;  // The value is an array.
   ExprState* expression;
+  // An OR has only these, and the column -1. It passes over slices, and not over rows.
+  std::span<std::span<Bound>> arms;
 
   NullableDatum value;
   int64 low;  // As files have their numbers. Both ends are included.
@@ -50,6 +49,14 @@ struct Bound {
   std::span<int64> numbers;
   std::span<std::string_view> strings;
 };
+
+// Bounds as a plan holds them, which is only as nodes. An OR has a list for each of its arms in both.
+struct PlannedBounds {
+  List* descriptions;
+  List* values;
+};
+PlannedBounds PlanBounds(PlannerInfo* root, const RelOptInfo& rel, const List* clauses);
+std::span<Bound> PrepareBounds(const PlannedBounds& planned, PlanState* parent);
 
 // Whether rows of those times can meet all the bounds. The first and the last slice have no outer end.
 bool MayTouch(const Table& table, std::span<const Bound> bounds, int64 from, int64 to);

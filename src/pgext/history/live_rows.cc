@@ -40,6 +40,7 @@ const char* ColumnSql(const Table& table, AttrNumber number, Oid base) {
 void AppendBounds(const Table& table, std::span<const Bound> bounds, StringInfo sql, std::span<Oid> types,
                   std::span<Datum> values) {
   for (size_t i = types.size() - bounds.size(); const Bound& bound : bounds) {
+    if (!bound.arms.empty()) continue;
     types[i] = bound.any ? get_array_type(bound.value_type) : bound.value_type;
     values[i] = bound.value.value;
     appendStringInfo(sql, " AND %s OPERATOR(pg_catalog.%s) %s($%zu)",

@@ -24,13 +24,8 @@ Plan* MakePlan(PlannerInfo* root, RelOptInfo* rel, CustomPath* path, List* targe
   plan->flags = path->flags;
   plan->scan.plan.targetlist = targets;
   plan->scan.plan.qual = extract_actual_clauses(clauses, false);
-  List* bounds = NIL;
-  for (Expr* clause : Items<Expr>(plan->scan.plan.qual)) {
-    const Expr* const bound = AsBound(root, *rel, clause);
-    if (bound == nullptr) continue;
-    plan->custom_exprs = lappend(plan->custom_exprs, ValueOfBound(bound));
-    bounds = lappend(bounds, Bound::Describe(bound));
-  }
+  const PlannedBounds bounds = PlanBounds(root, *rel, plan->scan.plan.qual);
+  plan->custom_exprs = bounds.values;
   List* columns = NIL;
   List* const uses = list_concat_copy(path->path.pathtarget->exprs, plan->scan.plan.qual);
   for (Var* var : Items<Var>(pull_var_clause(As(uses), PVC_RECURSE_PLACEHOLDERS))) {
@@ -45,7 +40,7 @@ Plan* MakePlan(PlannerInfo* root, RelOptInfo* rel, CustomPath* path, List* targe
         plan->custom_scan_tlist,
         makeTargetEntry(As<Expr>(var), static_cast<AttrNumber>(list_length(columns)), nullptr, false));
   }
-  plan->custom_private = list_make3(linitial(path->custom_private), columns, bounds);
+  plan->custom_private = list_make3(linitial(path->custom_private), columns, bounds.descriptions);
   return &plan->scan.plan;
 }
 

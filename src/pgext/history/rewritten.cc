@@ -1,5 +1,6 @@
 #include "pgext/history/rewritten.h"
 
+#include "pgext/history/changed_days.h"
 #include "pgext/history/comparison.h"
 #include "pgext/history/definition.h"
 #include "pgext/history/live_rows.h"
@@ -76,25 +77,31 @@ bool HasLostColumn(const Table& table) {
 }
 
 // Whether the plant has closed rows, and all of them have what the catalog gives for rows from before it.
-bool HasItsMissingValue(const Table& table, AttrNumber column, Snapshot snapshot) {
+// Only a row that has been written since the keeper's last step can have anything else.
+bool HasItsMissingValue(const Table& table, AttrNumber column, Snapshot snapshot, const DaySet& written) {
   const NullableDatum missing = MissingValueOf(table.relid, column);
-  const Const* const cut = table.ConstantAt(table.index().cut);
-  const std::array types{cut->consttype, get_atttype(table.relid, column)};
-  const std::array values{cut->constvalue, missing.value};
-  const auto has_row = [&](const char* condition) {
-    const char* const sql =
-        psprintf("SELECT FROM %s WHERE %s::%s OPERATOR(pg_catalog.<) $1 AND %s LIMIT 1", TableSql(table),
-                 ColumnSql(table, table.time), format_type_be_qualified(table.time_type), condition);
+  const HistoryIndex& index = table.index();
+  const auto has_row = [&](int64 from, int64 to, const char* condition) {
+    const Const* const end = table.ConstantAt(std::min(to, index.cut));
+    const std::array types{end->consttype, end->consttype, get_atttype(table.relid, column)};
+    const std::array values{table.ConstantAt(from)->constvalue, end->constvalue, missing.value};
+    const char* const sql = psprintf(
+        from == 0 ? "SELECT FROM %1$s WHERE (%2$s OPERATOR(pg_catalog.<) $2 OR %2$s IS NULL) AND %3$s LIMIT 1"
+                  : "SELECT FROM %1$s WHERE %2$s OPERATOR(pg_catalog.>=) $1 AND %2$s OPERATOR(pg_catalog.<) "
+                    "$2 AND %3$s LIMIT 1",
+        TableSql(table), ColumnSql(table, table.time, table.time_type), condition);
     bool found = false;
-    LiveQuery{sql, std::span(types).first(missing.isnull ? 1 : 2), values, snapshot}.ForEachRow(
+    LiveQuery{sql, std::span(types).first(missing.isnull ? 2 : 3), values, snapshot}.ForEachRow(
         table, [&](TupleTableSlot&) { found = true; });
     return found;
   };
   // Not every type has an equality.
-  return has_row("true") &&
-         !has_row(psprintf(missing.isnull ? "pg_catalog.num_nonnulls(%s) OPERATOR(pg_catalog.>) 0"
-                                          : "pg_catalog.record_image_ne(ROW(%s), ROW($2))",
-                           ColumnSql(table, column)));
+  const char* const differs = psprintf(missing.isnull ? "pg_catalog.num_nonnulls(%s) OPERATOR(pg_catalog.>) 0"
+                                                      : "pg_catalog.record_image_ne(ROW(%s), ROW($3))",
+                                       ColumnSql(table, column));
+  return has_row(1, index.cut, "true") && std::ranges::none_of(written.runs(), [&](DaySet::Run run) {
+           return has_row(run.first * index.day, (run.last + 1) * index.day, differs);
+         });
 }
 
 // All closed rows that the plant has must agree, and one must tell. Drafts count only while no closed day has
@@ -135,13 +142,18 @@ bool InScratchMemory(const auto& work) {
   return result;
 }
 
-bool IsRewrittenUnseen(const Table& table, AttrNumber column, Snapshot snapshot) {
+// The keeper knows which closed days have been `written` since its last step. A scan gives null.
+bool IsRewrittenUnseen(const Table& table, AttrNumber column, Snapshot snapshot,
+                       const DaySet* written = nullptr) {
   const Suspicion suspicion = SuspicionOf(table, column);
   if (suspicion == Suspicion::kNone || suspicion == Suspicion::kRedefined)
     return suspicion != Suspicion::kNone;
   if (suspicion == Suspicion::kNew) {
-    return !EntriesBefore(table, table.index().cut).empty() &&
-           (HasLostColumn(table) || !HasItsMissingValue(table, column, snapshot));
+    if (EntriesBefore(table, table.index().cut).empty()) return false;
+    return HasLostColumn(table) ||
+           !HasItsMissingValue(
+               table, column, snapshot,
+               written != nullptr ? *written : FindChangedDays(table, ReadPageDays(table)).gained);
   }
   struct Proof {
     HistoryIndex::Hash head;
@@ -186,7 +198,12 @@ const char* AnswerKeeper() {
   const std::string_view word(keepers_question, strcspn(keepers_question, " "));
   char* rest = keepers_question + word.size();
   const auto relation = static_cast<Oid>(strtoul(rest, &rest, 10));
-  const auto column = static_cast<AttrNumber>(strtoul(rest, nullptr, 10));
+  const auto column = static_cast<AttrNumber>(strtoul(rest, &rest, 10));
+  DaySet written{};
+  for (char* last = nullptr; std::exchange(last, rest) != rest && *rest != 0;) {
+    const auto first = static_cast<int64>(strtoul(rest, &rest, 10));
+    written.Add({first, static_cast<int64>(strtoul(rest, &rest, 10))});
+  }
   LockRelationOid(relation, AccessShareLock);
   if (word == "definition") return DefinitionOf(relation, column);
   if (word == "missing") return TextOfMissingValue(relation, column);
@@ -195,8 +212,9 @@ const char* AnswerKeeper() {
   const Table& table =
       TableIn(tables.Load(relation, word == "rewritten" ? Viewer::kKeeper : Viewer::kKeeperAfterBreak));
   Snapshot snapshot = GetActiveSnapshot();
-  return IsRewrittenUnseen(table, column, snapshot) || WasFilledUnseen(table, column, snapshot) ? "yes"
-                                                                                                : "no";
+  return IsRewrittenUnseen(table, column, snapshot, &written) || WasFilledUnseen(table, column, snapshot)
+             ? "yes"
+             : "no";
 }
 
 }  // namespace

@@ -19,7 +19,9 @@ void RefuseRewritten(const Table& table, AttrNumber column, std::span<const Boun
 //
 //   definition        See definition.h.
 //   missing           A letter and the text of MissingValueOf(), or nothing for null.
-//   rewritten         "yes" or "no", since the keeper last saw the table.
+//   rewritten         "yes" or "no", since the keeper last saw the table. The first and the last number of
+//   each
+//                     run of closed days that may have changed follow the attnum.
 //   rewritten-broken  The same, if a gap or a fork has come since.
 void DefineColumnSetting();
 

@@ -31,11 +31,7 @@ class FileScan {
     outputs_ = Allocate<Output>(list_length(columns_));
     for (int i = 0; Output & output : outputs_)
       output.column = static_cast<AttrNumber>(list_nth_int(columns_, i++));
-    const auto descriptions = Items<List>(As<List>(lthird(plan.custom_private)));
-    bounds_ = Allocate<Bound>(descriptions.size());
-    for (size_t i = 0; i < bounds_.size(); ++i)
-      bounds_[i] =
-          Bound::Prepare(descriptions[i], ExecInitExpr(Items<Expr>(plan.custom_exprs)[i], &node_.ss.ps));
+    bounds_ = PrepareBounds({As<List>(lthird(plan.custom_private)), plan.custom_exprs}, &node_.ss.ps);
     doubts_ = Allocate<Doubt>(outputs_.size() + 1);
     size_t doubted = 0;
     if (MayBeRewritten(*table_, table_->time)) doubts_[doubted++].column = table_->time;

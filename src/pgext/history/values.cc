@@ -46,6 +46,9 @@ void Converter::Prepare(const Table& table, AttrNumber column, const OpenFile& f
   table_ = &table;
   column_ = column;
   context_ = context;
+  // A default is listed only if it can be UTF-8.
+  may_be_escaped_ =
+      GetDatabaseEncoding() != PG_UTF8 && file.entry().unescaped == 0 && file.FieldOf(column) != nullptr;
   if (const parquet::Field* const field = file.FieldOf(column)) return PrepareFor(*field, file.entry());
   // The plant may or may not have copied the values of the column that had this name.
   if (file.HasNameOf(column)) Fail("was another column");
@@ -211,7 +214,7 @@ Datum Converter::Stored(const parquet::Value& value) {
       const bool in_utf8 = GetDatabaseEncoding() == PG_UTF8;
       if (in_utf8 && IsPlainText(field_.type_oid))
         return PointerGetDatum(cstring_to_text_with_len(value.bytes.data(), size));
-      if (!in_utf8 && MayBeEscaped(value.bytes)) Fail("has a value that could not be kept in UTF-8");
+      if (may_be_escaped_ && MayBeEscaped(value.bytes)) Fail("has a value that could not be kept in UTF-8");
       if (field_.type_oid == MONEYOID) return Int64GetDatum(MoneyInText(value.bytes));
       return Parsed(pg_any_to_server(pnstrdup(value.bytes.data(), size), size, PG_UTF8));
     }

@@ -38,6 +38,7 @@ class Converter {
   uint64 rewrites_;
   bool converts_;  // By an operator's expression.
   bool verbatim_;
+  bool may_be_escaped_;
   FmgrInfo input_;  // For a type that is kept as its text.
   Oid input_parameter_;
   Oid output_of_money_;  // Set if that type has money within it.

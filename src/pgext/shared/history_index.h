@@ -71,8 +71,9 @@ struct HistoryIndex {
     Moment moment;
     uint64_t rewrites;  // How many there had been when its rows were read.
     Hash sha256;
-    uint64_t dropped;  // 1 if the plant's retention has taken all the slice's rows.
-    uint64_t unseen;   // 0 in the file. A plan sets it in its copy: see pgext/history/moments.h.
+    uint32_t dropped;    // 1 if the plant's retention has taken all the slice's rows.
+    uint32_t unescaped;  // 1 if no text of its file has its bytes escaped.
+    uint64_t unseen;     // 0 in the file. A plan sets it in its copy: see pgext/history/moments.h.
   };
 
   // The slice that ends after this has all later times too, as the one from 0 has all earlier ones.

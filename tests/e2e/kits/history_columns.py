@@ -57,14 +57,14 @@ class Cases:
             rows = [self.rows(day) for day in range(-KEEPS, 1)]
             self.both(case, ";".join([SCHEMA.format(generated=generated), *rows, VALUES]))
 
-    def start(self):
+    def start(self, database="postgres"):
         rules = {"time": "ts", "keys": "tag", "plant_keeps_days": KEEPS}
         tables = {case: rules | {"table": f"{case}.r"} for case in self.names}
         self.lab.start()
         self.lab.wait_until_ready()
         self.days.store(self.mirror)
         self.mirror.stop()
-        self.mirror.configure(toml.flatten({"history": {"database": "postgres", "tables": tables}}))
+        self.mirror.configure(toml.flatten({"history": {"database": database, "tables": tables}}))
         self.mirror.start()
         self.days.pack(self.mirror)
 

@@ -186,6 +186,46 @@ def check_the_manuals_backup(cases):
     assert {path.name for path in cases.directory.glob("_records/_*")} == {"_lock"}
 
 
+def test_no_query_fails_for_a_backslash_or_for_a_day_that_its_conditions_leave_out(create_lab):
+    cases = Cases(create_lab, [])
+    at = cases.days.time
+    cases.h.primary.sql("CREATE DATABASE win ENCODING 'WIN1252' LOCALE 'C' TEMPLATE template0")
+    with cases.h.primary.connect(dbname="win", options="-ctimezone=Europe/London") as plant:
+        times = {
+            "zoned": "ts",
+            "locals": "ts AT TIME ZONE 'UTC'",
+            "millis": "(extract(epoch FROM ts) * 1000)::int8",
+        }
+        for case, time in times.items():
+            plant.execute(
+                rf"""CREATE SCHEMA {case}; CREATE TABLE {case}.r AS SELECT 1 tag, {time} ts, 'D:\2027' file
+                    FROM generate_series({at(-KEEPS)}, {at(0)}, '6 h') ts;
+                    GRANT USAGE ON SCHEMA {case} TO reader;
+                    GRANT SELECT ON {case}.r TO reader; GRANT CONNECT ON DATABASE win TO reader"""
+            )
+        cases.names = list(times)
+        cases.start("win")
+        history(cases.mirror, "expire", f"--before={cases.days.date(-6)}")
+        cases.h.sync(PATIENCE)
+        epoch = f"extract(epoch FROM {at(-6)}) * 1000"
+        with cases.mirror.connect(
+            dbname="win", options="-cpgdiode.history=on -ctimezone=Europe/London"
+        ) as reader:
+            for rows in (
+                f"zoned.r WHERE ts BETWEEN {at(-6)} AND {at(-5.5)} "
+                f"OR tag = 1 AND (ts = {at(-5)} OR ts > {at(0)})",
+                f"locals.r WHERE ts >= {at(-5.8)}",
+                f"millis.r WHERE ts >= {epoch}",
+                f"millis.r WHERE ts > {epoch} - 0.5 AND ts < {epoch} + 0.5",
+                f"millis.r WHERE ts >= ({epoch})::float8 AND tag < 'NaN'::numeric AND tag > -1e30",
+            ):
+                query = f"SELECT count(*), max(file) FROM {rows}"
+                assert reader.execute(query).fetchall() == plant.execute(query).fetchall(), query
+            for rows in f"zoned.r WHERE ts > {at(-5)} OR tag = 1", f"millis.r WHERE ts > {epoch} - 1.5":
+                with pytest.raises(psycopg.Error, match="has been expired"):
+                    reader.execute(f"SELECT FROM {rows}")
+
+
 def test_values_come_back_exactly_or_fail_and_other_programs_get_numbers(create_lab):
     cases = Cases(create_lab, ["odd"])
     columns = {
