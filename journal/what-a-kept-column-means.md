@@ -30,7 +30,7 @@ Only the chosen options were built, so the others' outcomes are reasoned.
 ## What remains
 
 - A `USING` that changes no row which the plant still has cannot be seen.
-- A wrong column that 0.6.0 listed across a fork stays wrong in the days that the plant has dropped. Its list has no verdict to undo.
+- If 0.6.0 took one column for another across a fork, that column now awaits a decision, but no decision can give it its neighbour's values. What 0.6.0 missed of labels, fields and formulas stays wrong in the days that the plant has dropped, since nothing recorded them.
 - A moment of another history is placed by two plants' clocks. If the abandoned primary's clock was ahead, a halted mirror can use a step from within that difference.
 - The columns of a hypertable or of a pattern's tables are not compared.
 

@@ -135,6 +135,29 @@ TEST(OutlineTest, ASiblingsTablesAreForgottenOnlyOnceAllHaveAnswered) {
   EXPECT_EQ(TablesOfSiblings("other", {keeping("a")}, "damaged"), TablesOfSiblings("other", {}, ""));
 }
 
+TEST(ListTest, AnAttnumCountsOnlyWithinOneUnbrokenHistory) {
+  const auto table = [](const char* second, const char* third) {
+    return TableIdentity{16'400, {1}, {"ts"}, {{1, "ts"}, {2, second}, {3, third}}};
+  };
+  List list;
+  list.Begin(Readings());
+  // As 0.6.0 listed a rename, and then a move by pg_dump.
+  list.Put(Step{{1, 100}, 0, 0, table("kv", "amps")});
+  list.Put(Step{{1, 200}, 0, 0, table("volts", "amps")});
+  list.Put(table("volts", "watts"), {});
+  list.Put(Step{{2, 50}, 0, 0, table("volts", "watts")});
+  EXPECT_THAT(list.renamed_at_a_break(), ElementsAre(2));
+  EXPECT_EQ(list.GenerationOf(16'400, {2, 60}), 16'400);
+
+  TableIdentity moved = table("watts", "volts");
+  moved.seen = {3, 60};
+  moved.generation = list.GenerationOf(moved.oid, moved.seen);
+  list.Put(Step{moved.seen, 0, 0, moved});
+  ASSERT_EQ(list.columns().size(), 6);
+  EXPECT_EQ(std::pair(list.columns()[4].id, list.columns()[5].id), std::pair(2U, 1U));
+  EXPECT_THAT(list.renamed_at_a_break(), ElementsAre(2));
+}
+
 TEST(ListTest, EveryChangedByteIsNoticedAndATornLineIsNot) {
   List list;
   std::string text = list.Begin(Readings());

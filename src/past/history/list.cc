@@ -366,11 +366,14 @@ void List::Apply(const Json& entry) {
     start_ = {TimeAt(start, "lacks_until_us"), TimeAt(start, "unvouched_until_us"), start.at("settled")};
   } else if (entry.contains("step")) {
     const Json& step = entry["step"];
+    const std::optional<Step> before = step_;
     step_ = {ReadMoment(step.at("moment")), TimeAt(step, "closed_until_us"),
              TimeAt(step, "drafted_until_us")};
     if (!first_step_) first_step_ = step_;
     if (const Json& table = step.at("table"); !table.is_null())
       Follow(step_->table.emplace(ReadTable(table)));
+    if (before && before->table && before->moment.period != step_->moment.period)
+      NoteRenamesSince(*before->table);
   } else if (entry.contains("alter")) {
     Follow(ReadTable(entry["alter"].at("table")));
     for (const Json& each : entry["alter"].at("rewrites"))
@@ -418,6 +421,15 @@ void List::Follow(const TableIdentity& table) {
   }
   table_ = table;
   table_seen_ = table.seen.lsn == 0 && step_ ? step_->moment : table.seen;
+}
+
+// Only in the lines of 0.6.0 does a generation outlast a break.
+void List::NoteRenamesSince(const TableIdentity& earlier) {
+  for (const KnownColumn& known : columns_) {
+    const auto then = std::ranges::find(earlier.columns, known.column.attnum, &TableColumn::attnum);
+    if (known.table == earlier.generation && then != earlier.columns.end() && then->name != known.column.name)
+      renamed_at_a_break_.insert(known.id);
+  }
 }
 
 void List::Drop(const Slice& slice) {

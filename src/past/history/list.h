@@ -203,6 +203,10 @@ class List {
   };
   const std::vector<KnownColumn>& columns() const { return columns_; }
 
+  // The ids of the columns whose attnums had other names before a gap or a fork. 0.6.0 took those for
+  // renamed, though they may be other columns.
+  const std::set<uint32_t>& renamed_at_a_break() const { return renamed_at_a_break_; }
+
   // Null if the table no longer has it.
   const KnownColumn* ColumnOf(const Rewrite& rewrite) const;
   const std::vector<Rewrite>& rewrites() const { return rewrites_; }
@@ -234,6 +238,7 @@ class List {
   void Drop(const Slice& slice);
   bool MayHave(const Slice& slice, const RowFile& file, const Rewrite& rewrite) const;
   void Follow(const TableIdentity& table);
+  void NoteRenamesSince(const TableIdentity& earlier);
 
   uint64_t size_ = 0;
   std::string head_;
@@ -249,6 +254,7 @@ class List {
   std::optional<TableIdentity> table_;
   Moment table_seen_;
   std::vector<KnownColumn> columns_;
+  std::set<uint32_t> renamed_at_a_break_;
   std::vector<Rewrite> rewrites_;
   Micros expired_until_ = 0;
   std::map<Micros, uint64_t> expired_rows_;

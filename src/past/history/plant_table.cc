@@ -459,6 +459,11 @@ Result<std::vector<Rewrite>> PlantTable::FindRewrites(const List& list, const st
   std::string days = changed ? "" : fmt::format(" 0 {}", closed_days - 1);
   for (const int64_t day : changed.value_or(Days()))
     days += day < closed_days ? fmt::format(" {0} {0}", day) : "";
+  // A comparison that outlasts the packing's own limit would stop all later days, so the operator decides
+  // instead.
+  constexpr std::string_view kTimedOut = "57014";
+  constexpr Duration kShortestComparison = 1min;
+  const Instant deadline = Now() + list.day() / 8 * 1us;
   List after = list;
   after.Put(identity_, {});
   for (const List::KnownColumn& known : after.columns()) {
@@ -470,10 +475,14 @@ Result<std::vector<Rewrite>> PlantTable::FindRewrites(const List& list, const st
     const bool is_new = before == last.columns.end();
     if (same && !is_new && before->version == column->version && before->definition == column->definition)
       continue;
+    const Duration left = std::max<Duration>(deadline - Now(), kShortestComparison);
+    TRY(session_->Query(fmt::format("SET statement_timeout = {}", left / 1ms)));
     const Result<std::string> rewritten =
         Ask(unbroken ? "rewritten" : "rewritten-broken", column->attnum, days);
-    if (!rewritten && MayPass(rewritten.error())) return Fail(rewritten.error());
-    if (rewritten != "no")
+    if (!rewritten && MayPass(rewritten.error()) && rewritten.error().code != kTimedOut)
+      return Fail(rewritten.error());
+    TRY(session_->Query("SET statement_timeout = 0"));
+    if (rewritten != "no" || (last.seen.lsn == 0 && list.renamed_at_a_break().contains(known.id)))
       rewrites.push_back({known.id, identity_.seen.time, TypeInRewrites(is_new ? *column : *before),
                           TypeInRewrites(*column)});
   }

@@ -70,16 +70,19 @@ void OpenFile::Announce(const HistoryIndex::Entry& entry) const {
 }
 
 const parquet::Field* OpenFile::FieldOf(AttrNumber column) const {
-  const bool by_attnum = entry_->table == table_->index().table && table_->HasSameAttnums();
-  const HistoryIndex::Column* const today = by_attnum ? nullptr : table_->Follow(column);
-  for (const parquet::Field& field : footer_.fields) {
-    if (by_attnum && field.attnum == column) return &field;
-    if (today == nullptr) continue;
-    const HistoryIndex::Column* const then =
-        table_->Known(entry_->table, static_cast<AttrNumber>(field.attnum));
-    if (then != nullptr && then->id == today->id) return &field;
+  int32 attnum = column;
+  if (entry_->table != table_->index().table || !table_->HasSameAttnums()) {
+    const HistoryIndex::Column* const today = table_->Follow(column);
+    if (today == nullptr) return nullptr;
+    const auto known = table_->index().columns();
+    const auto then = std::ranges::find_if(known, [&](const HistoryIndex::Column& each) {
+      return each.table == entry_->table && each.id == today->id;
+    });
+    if (then == known.end()) return nullptr;
+    attnum = then->attnum;
   }
-  return nullptr;
+  const auto field = std::ranges::find(footer_.fields, attnum, &parquet::Field::attnum);
+  return field == footer_.fields.end() ? nullptr : &*field;
 }
 
 bool OpenFile::HasNameOf(AttrNumber column) const {
