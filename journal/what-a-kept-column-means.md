@@ -23,9 +23,15 @@ Only the chosen options were built, so the others' outcomes are reasoned.
 ## Costs
 
 - The list has new optional keys, and the index is of version 4. The release 0.6.0 is not meant to read either.
+- A query of one row from one closed day, with an enum among its columns, took 0.45 to 0.48 ms on 0.6.0 and 0.48 ms after the upgrade. Those are three medians of 300 each, on a table of 640 rows and a busy machine. Large tables were not timed for this change.
 - A day with a copy is written twice, and takes about twice the room. Other days cost one more reading of their footer.
 - After a change of type, each session that reads the column compares all closed days once, until the keeper has. The keeper does so once for each altered column.
 - A column that is new on a plant with no closed rows now needs a decision, and so does one whose default a rewrite has taken out of the catalog before the keeper saw it.
+
+## An upgrade
+
+A mirror of 0.6.0 had packed a plain `numeric`, a `NaN`, and three added columns, of which one was filled. Within 12 s of its start as the new release, DuckDB's peak went from the text `99.5` to 106.5.
+The filled column failed from the first query on, and was right once it was settled. The other columns never failed.
 
 ## What remains
 
