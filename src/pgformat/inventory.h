@@ -75,8 +75,8 @@ struct Inventory {
   // The same of those that only privileged roles may read, if they belong to one of LibrariesToPreload().
   SettingValues restricted_settings;
   std::set<std::string> changed_settings;  // Those of both kinds that may not have their default.
-  // Their last change lies between these times of the primary's clock, in microseconds since 1970. Zeros if
-  // the sender has seen none since it connected, and from 0.5.1.
+  // Their last change lies between these times of the primary's clock, in microseconds since 1970. Until
+  // it has seen a change, a sender gives 0 and the time of its first look, or zeros before 0.6.1.
   int64_t settings_changed_after = 0;
   int64_t settings_changed_by = 0;
   // If the sender cannot give them all, why and the cure.
