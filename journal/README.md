@@ -149,6 +149,7 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [One queue of restarts](one-queue-of-restarts.md)
 - [Stand-in checkpoints](stand-in-checkpoints.md). *Partly superseded:* after a crash, replay now resumes at [a waypoint](waypoints.md).
 - [Waypoints](waypoints.md)
+- [Pages that replay needs](pages-that-replay-needs.md)
 - [Late images](late-images.md)
 - [Only the map's half](only-the-maps-half.md)
 - [One policy of admission, and one choice among runs](one-policy-of-admission.md)

@@ -31,9 +31,13 @@ std::vector<Lsn> PageVersions(ByteView bytes, uint32_t first_block) {
   for (uint32_t i = 0; i < bytes.size() / kPageBytes; ++i) {
     const ByteView page = bytes.subspan(i * kPageBytes, kPageBytes);
     const PageState state = StateOfPage(page, first_block + i);
-    // A page that was written without WAL has the LSN 0, and must still differ from zeros.
-    if (state != PageState::kZero)
-      versions.at(i) = state == PageState::kInvalid ? kInvalidPage : std::max(PageLsn(page), kOldestPage);
+    // A blank page stands for a torn one, which only replay from its own mirror's redo point can rebuild.
+    if (state == PageState::kInvalid || (PageLsn(page) == 0 && IsBlankPage(page, first_block + i))) {
+      versions.at(i) = kInvalidPage;
+    } else if (state == PageState::kSound) {
+      // A page that was written without WAL has the LSN 0, and must still differ from zeros.
+      versions.at(i) = std::max(PageLsn(page), kOldestPage);
+    }
   }
   return versions;
 }

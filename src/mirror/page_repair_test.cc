@@ -30,6 +30,13 @@ TEST(PageRepairTest, OnlyPagesThatAreInvalidMissingOrStaleAreTaken) {
   EXPECT_FALSE(IsTaken(Bytes(kPageBytes, 7), kInvalidPage));
 }
 
+TEST(PageRepairTest, ABlankPageCountsAsTornOnEitherSide) {
+  Bytes blank(kPageBytes);
+  MakeBlankPage(blank, 0);
+  EXPECT_FALSE(IsTaken(blank, kInvalidPage));
+  EXPECT_TRUE(IsTaken(TablePages(1, 6000, 1), PageVersions(blank, 0).front()));
+}
+
 TEST(PageRepairTest, ASoundPageIsNotReplacedJustBecauseAVacuumHasMovedTheSiblingsLsn) {
   Bytes own = TablePages(4, 3000, 1);
   own[2 * kPageBytes + 8] ^= 1;

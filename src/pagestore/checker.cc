@@ -98,6 +98,7 @@ Result<Slice> FileChecker::ReadAndCompare(SliceReader& reader, std::string_view 
     if (mode == Mode::kTooEarly) return slice;
     std::optional<std::string> mismatch = Compare(manifest_, slice, pg::FormatOf(server_.version / 10000));
     TRY(manifest_.blocks().Check());
+    if (!mismatch && mode == Mode::kStopped) mismatch = FindLostPage(manifest_, slice, manifest_.settled());
     // Replay puts any other page right that is too new, but would copy this one into another database.
     if (!mismatch && mode == Mode::kStopped && manifest_.CopiesAgain() && !control_.within_copy)
       mismatch = FindPageBeyond(slice, control_.reach);

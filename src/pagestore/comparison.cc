@@ -336,12 +336,15 @@ std::map<uint32_t, Bytes> MendTornPages(const Manifest& manifest, const Slice& s
   for (uint32_t index = slice.first_page; index < slice.first_page + PagesIn(slice); ++index) {
     const ByteView page = slice.Page(index);
     const uint32_t block = name.segment * kPagesPerSegment + index;
-    const bool doomed = index >= cut || file.unsettled_pages.IsReplaced(index);
+    const bool rebuilt = manifest.CanRebuild(slice.path, index, manifest.settled());
     const auto mark = file.marked.find(index);
     const bool guarded = mark != file.marked.end() && mark->second.digest;
-    if ((!doomed && !guarded) || StateOfPage(page, block) != PageState::kInvalid) continue;
-    if (doomed) {
+    if ((!rebuilt && index < cut && !guarded) || StateOfPage(page, block) != PageState::kInvalid) continue;
+    if (rebuilt) {
       MakeBlankPage(mended[index] = Bytes(kPageBytes), block);
+    } else if (index >= cut) {
+      // No sibling may have it any more. With that LSN, replay skips the records before its removal.
+      MakeBlankPage(mended[index] = Bytes(kPageBytes), block, manifest.RemovedAt(slice.path, index));
     } else if (mark->second.digest == DigestWithoutHints(page)) {
       RestoreVisiblePage(mended[index] = {page.begin(), page.end()}, block, mark->second.first);
     }
@@ -349,13 +352,39 @@ std::map<uint32_t, Bytes> MendTornPages(const Manifest& manifest, const Slice& s
   return mended;
 }
 
+bool HasInvalidPage(const Slice& slice) {
+  const FileName name = FileName::Of(slice.path);
+  if (name.kind != FileName::kPages) return false;
+  for (uint32_t index = slice.first_page; index < slice.first_page + PagesIn(slice); ++index) {
+    if (StateOfPage(slice.Page(index), name.segment * kPagesPerSegment + index) == PageState::kInvalid)
+      return true;
+  }
+  return false;
+}
+
+std::optional<Mismatch> FindLostPage(const Manifest& manifest, const Slice& slice, Lsn from) {
+  const FileName name = FileName::Of(slice.path);
+  const Expectation* file = manifest.Find(slice.path);
+  if (name.kind != FileName::kPages || file == nullptr || IsUnlogged(manifest, name)) return std::nullopt;
+  const uint32_t cut = manifest.UnsettledFrom(slice.path).value_or(kPagesPerSegment);
+  for (uint32_t index = slice.first_page; index < slice.first_page + PagesIn(slice); ++index) {
+    // Compare() sees to the settled ones.
+    if ((index >= cut || !manifest.IsSettled(*file, index)) && !file->rotten.contains(index) &&
+        !manifest.CanRebuild(slice.path, index, from) &&
+        StateOfPage(slice.Page(index), name.segment * kPagesPerSegment + index) == PageState::kInvalid)
+      return Wrong(slice, fmt::format("fails its checksum at page {}", index));
+  }
+  return std::nullopt;
+}
+
 std::optional<Mismatch> FindPageBeyond(const Slice& slice, Lsn reach) {
   const FileName name = FileName::Of(slice.path);
   if (name.kind != FileName::kPages) return std::nullopt;
   for (uint32_t index = slice.first_page; index < slice.first_page + PagesIn(slice); ++index) {
     const ByteView page = slice.Page(index);
-    if (PageLsn(page) > reach &&
-        StateOfPage(page, name.segment * kPagesPerSegment + index) == PageState::kSound)
+    const uint32_t block = name.segment * kPagesPerSegment + index;
+    // MendTornPages() gives some blank pages a later LSN.
+    if (PageLsn(page) > reach && StateOfPage(page, block) == PageState::kSound && !IsBlankPage(page, block))
       return Wrong(slice, fmt::format("is newer than global/pg_control at page {}", index));
   }
   return std::nullopt;

@@ -62,6 +62,11 @@ std::vector<DoubtfulBit> FindDoubtfulBits(const Manifest& manifest, const Slice&
 // not. Replay need not clear those.
 std::map<uint32_t, Bytes> MendTornPages(const Manifest& manifest, const Slice& slice);
 
+// Whether it is of a table or an index, and has a page that is torn or corrupt.
+bool HasInvalidPage(const Slice& slice);
+// The slice's first unsettled page that is invalid, and that replay from `from` cannot rebuild.
+std::optional<std::string> FindLostPage(const Manifest& manifest, const Slice& slice, Lsn from);
+
 // A standby moves ControlFile::reach before it writes a page, so one beyond that is from another time.
 std::optional<std::string> FindPageBeyond(const Slice& slice, Lsn reach);
 

@@ -269,6 +269,56 @@ TEST_F(ComparisonTest, APageWithNoImageSinceTheLastCheckpointIsComparedWhateverT
   EXPECT_NE(Check("base/1/7", Pages({old})), kSound);
 }
 
+TEST_F(ComparisonTest, ATornPageIsLeftToReplayOnlyIfItsFirstRecordGivesItWhole) {
+  const auto change = [&](uint32_t index) { return Log(effect::Page{"base/1/7", index}); };
+  const auto records = [&] {
+    change(0), Write("base/1/7", 0);
+    Write("base/1/7", 1), change(1);
+    Write("base/1/7", 2, effect::Page::kMadeVisible), Write("base/1/7", 2);
+  };
+  for (const uint32_t index : {0, 1, 2}) Write("base/1/7", index);
+  const Lsn redo = end_;
+  Settle();
+  records();
+  Bytes torn = Pages({8, 8, 8});
+  for (const size_t index : {0, 1, 2}) torn[index * kPageBytes + 5000] = 1;
+  const Slice slice{"base/1/7", 0, torn.size(), torn};
+  for (int trace = 1; trace <= 2; ++trace) {
+    EXPECT_THAT(MendTornPages(manifest_, slice), testing::ElementsAre(testing::Key(1), testing::Key(2)));
+    EXPECT_EQ(FindLostPage(manifest_, slice, redo), "base/1/7 fails its checksum at page 0");
+    manifest_.Rewind(end_ = redo);
+    records();
+  }
+}
+
+TEST_F(ComparisonTest, WhatCanBeRebuiltFollowsTheRedoPoint) {
+  const auto change = [&](uint32_t index) { return Log(effect::Page{"base/1/7", index}); };
+  for (const uint32_t index : {0, 1, 2, 9}) Write("base/1/7", index);
+  const Lsn redo = Log(effect::Restart{});
+  change(0), change(9), Write("base/1/7", 1);
+  manifest_.Settle(redo);
+  for (const uint32_t index : {0, 2, 9}) Write("base/1/7", index);
+  for (const uint32_t index : {0, 9}) EXPECT_FALSE(manifest_.CanRebuild("base/1/7", index, redo));
+  EXPECT_TRUE(manifest_.CanRebuild("base/1/7", 2, redo));
+  EXPECT_FALSE(manifest_.CanRebuild("base/1/7", 2, redo - 8));
+  EXPECT_FALSE(manifest_.CanRebuild("base/1/7", 2, end_));
+}
+
+TEST_F(ComparisonTest, ReplaySkipsTheRecordsOfATornPageThatItWillRemove) {
+  for (const char* path : {"base/1/7", "base/1/8"}) Write(path, 0);
+  Settle();
+  for (const char* path : {"base/1/7", "base/1/8"}) Log(effect::Page{path, 0});
+  const std::map<std::string, Lsn> removals = {{"base/1/7", Log(effect::Truncation{"base/1/7", 0})},
+                                               {"base/1/8", Log(effect::Drop{"base/1/8"})}};
+  Bytes torn = Pages({8});
+  torn[5000] = 1;
+  for (const auto& [path, removal] : removals) {
+    const Bytes blank = MendTornPages(manifest_, {path, 0, torn.size(), torn}).at(0);
+    EXPECT_EQ(blank, Pages({removal}));
+    EXPECT_EQ(FindPageBeyond({path, 0, blank.size(), blank}, /*reach=*/8), kSound);
+  }
+}
+
 TEST_F(ComparisonTest, AfterARestartOnlyAnImageOrACheckpointShowsThatPagesAreLoggedWhole) {
   const auto keeps_steps = [&] {
     Write("base/1/7", 0);

@@ -17,6 +17,9 @@ constexpr Duration kLeastBetweenReviews = 2s;
 constexpr int kRestPerWork = 50;  // So that listing 100,000 files takes 2% of the time.
 constexpr Duration kTraceInterval = 50ms;
 constexpr size_t kMaxRottenNamed = 5;
+// A read can overlap the standby's write of the same page.
+constexpr int kLooks = 10;
+constexpr Duration kBetweenLooks = 10ms;
 // Longer than a tick of the clock that stamps files, so that the next change gets another stamp.
 constexpr Duration kStampTick = 20ms;
 
@@ -49,15 +52,20 @@ Result<> DirectoryGuard::Clear(const std::set<PageAlarm>& alarms, const OnProgre
   // PostgreSQL syncs nothing at a start if it was shut down, as it may have been with its files unsynced.
   owes_sync_ |= RealDisk().Exists(options_.pgdata / kWaypointPath) ||
                 (facts && facts->stand_in && facts->stand_in->version == StandInHeader::kUnsyncedVersion);
+  std::string unused = facts ? ObjectionToWaypoint(*facts) : facts.error().message;
+  if (doubts_waypoint) unused = "the last start from it did not open, a page is withheld, or none is wanted";
   if (const auto plan = facts ? PlanStart(*facts) : Fail(facts.error()); plan && plan->stand_in != 0) {
     Result<> prepared = PrepareStart(*facts, *plan, alarms, progress, stop);
     waypoint_.reset();
     if (prepared || prepared.error().code == kWalMissing || stop.stop_requested()) return prepared;
     if (plan->kind == StartPlan::kAtStandIn && prepared.error().code != kDamaged) return prepared;
     spdlog::warn("the standby replays from the plant's checkpoint, because {}", prepared.error().message);
+    unused = "that has failed";
     facts = GatherFacts(alarms);
   }
   waypoint_.reset();
+  if (RealDisk().Exists(options_.pgdata / kWaypointPath))
+    spdlog::info("the standby does not resume at its waypoint, because {}", unused);
   return Remember([&]() -> Result<> {
     if (!facts) return Fail(facts.error());
     facts->stand_in.reset();
@@ -179,10 +187,12 @@ Result<> DirectoryGuard::ForgetLastStart(const ControlFile& control, const Start
   owed_.clear();
   quarantine_.BeginStart();
   map_verdict_.reset();
+  no_waypoint_.clear();
   rereads_maps_ = false;
   restart_for_.reset();
   disputed_.reset();
   within_copy_ = control.within_copy;
+  checked_first_ = plan.kind == StartPlan::kCheckFirst || plan.kind == StartPlan::kTrial;
   return {};
 }
 
@@ -514,6 +524,7 @@ Result<Instant> DirectoryGuard::Work(Lsn replayed, const std::stop_token& stop) 
     if (resumption_ && resumption_->listed && !restart_for_) TRY(PublishAtWaypoint(stop));
     if (resumption_ && resumption_->listed) return Now() + kTraceInterval;
     if (!deferred_ && replayed >= open_from_) resumption_.reset();
+    no_waypoint_ = WhyNoWaypoint(waypoints(), notes_.settled, replayed);
     const bool logs_images = waypoints().state.load().phase == WaypointBoard::State::kLogging;
     manifest().ForgetUndo(logs_images ? std::min<Lsn>(replayed, waypoints().durable_to) : replayed);
     TRY(checker().CatchUp(stop));
@@ -680,12 +691,38 @@ Result<std::optional<Bytes>> DirectoryGuard::ReadChecked(const std::string& path
                                                          Lsn redo, const std::stop_token& stop) {
   if (manifest().settled() < redo) TRY(Remember(Review(stop)));
   if (disputed_ || within_copy_) return Fail("its files cannot be checked now");
-  const FileChecker::Checked checked =
-      TRY(Remember(CheckRunning(path, first_page, FileChecker::Mode::kScrub, /*touched=*/false, stop)));
-  const Slice& slice = checked.slice.value();
-  if (!slice.file_bytes) return std::nullopt;
-  if (quarantine_.hides(path)) return Bytes(slice.bytes.size());
-  return Bytes(slice.bytes.begin(), slice.bytes.end());
+  for (int look = 1;; ++look, Sleep(kBetweenLooks, stop)) {
+    const FileChecker::Checked checked =
+        TRY(Remember(CheckRunning(path, first_page, FileChecker::Mode::kScrub, /*touched=*/false, stop)));
+    const Slice& slice = checked.slice.value();
+    if (!slice.file_bytes) return std::nullopt;
+    if (quarantine_.hides(path)) return Bytes(slice.bytes.size());
+    const std::optional<std::string> lost = FindLostPage(manifest(), slice, redo);
+    if (!lost) return Bytes(slice.bytes.begin(), slice.bytes.end());
+    if (look == kLooks) return Fail(*lost + ", and the WAL may not give that page whole");
+  }
+}
+
+Result<> DirectoryGuard::JudgeFailure() {
+  const FailedRecord failed = is_shared() ? publisher().shared().failed_record() : FailedRecord{};
+  if (failed.count == 0 || std::exchange(failed_at_, failed.end) != failed.end) return {};
+  const EffectReader names(options_.version / 10000, TRY(ReadControlFile(options_.pgdata)).catalog_version);
+  SliceReader reader(options_.pgdata);
+  std::string path;
+  uint32_t index = 0;
+  // Replay leaves a page alone that has the record already, as after its repair.
+  for (const PriorImage::Place& page :
+       std::span(failed.pages).first(std::min<size_t>(failed.count, failed.pages.size()))) {
+    path = TRY(PathOf(page, names));
+    index = page.block % kPagesPerSegment;
+    const Slice slice = TRY(reader.Read(path, index - index % Slice::kPages, SliceReader::From::kCache));
+    const ByteView bytes = slice.Page(index);
+    if (StateOfPage(bytes, page.block) != PageState::kSound || PageLsn(bytes) < failed.end) break;
+  }
+  refused_.insert(path);  // So the next start checks first.
+  if (!checked_first_) return {};
+  return Remember<void>(FailDamaged(fmt::format("{} has twice failed the WAL record before {}, at page {}",
+                                                path, FormatLsn(failed.end), index)));
 }
 
 void DirectoryGuard::Condemn(const std::string& what) { std::ignore = Remember<void>(FailDamaged(what)); }
@@ -731,7 +768,8 @@ DirectoryGuard::Summary DirectoryGuard::summary() const {
                   .check_deferred = deferred_.has_value(),
                   .awaits_tags = is_shared() && !publisher().has_published() && !copies_blindly_,
                   .scrub_late = scrubber_.late(),
-                  .forbidden = {scrubber_.forbidden().begin(), scrubber_.forbidden().end()}};
+                  .forbidden = {scrubber_.forbidden().begin(), scrubber_.forbidden().end()},
+                  .no_waypoint = no_waypoint_};
   if (!map_.loaded()) return summary;
   summary.unproven = manifest().head().unproven;
   summary.flags_pages = FlagsPages();

@@ -54,6 +54,7 @@ class DirectoryGuard {
     bool awaits_tags = false;                      // Replay's reads are not verified yet.
     bool scrub_late = false;                       // As in ScrubPlan.
     std::vector<std::string> forbidden;            // Files that this user may not read.
+    std::string no_waypoint;                       // As WhyNoWaypoint() says.
   };
   using OnProgress = std::function<void(std::string)>;
 
@@ -79,6 +80,9 @@ class DirectoryGuard {
   // As in Standby.
   Result<std::optional<Bytes>> ReadChecked(const std::string& path, uint32_t first_page, Lsn redo,
                                            const std::stop_token& stop);
+  // The standby has died, and not for lack of room. If replay has now failed twice at one record, that is
+  // damage.
+  Result<> JudgeFailure();
   // Records damage that was found by other means.
   void Condemn(const std::string& what);
   // No reader gets these pages, in this start or a later one, until a call leaves them out.
@@ -157,6 +161,7 @@ class DirectoryGuard {
   bool copies_blindly_ = false;     // No tags are published yet, and a file-copy record cannot wait for them.
   std::optional<FileFinding> disputed_;  // While a sibling rebuilds for the same.
   std::string mistake_;
+  std::string no_waypoint_;  // As in Summary.
   // Files that a start could not check yet. Their stamps are kept out of the notes, so that the next does.
   FileStamps owed_;
   std::optional<FileStamps> deferred_;  // Files that this start checks beside replay, and has yet to.
@@ -178,6 +183,10 @@ class DirectoryGuard {
   };
   std::optional<MapVerdict> map_verdict_;
   bool rereads_maps_ = false;  // A review of this start has had them all checked.
+
+  bool checked_first_ =
+      false;           // This start has mended what it could, and replays from the plant's checkpoint.
+  Lsn failed_at_ = 0;  // The end of the last record that replay has died of.
 
   std::set<std::string> refused_;  // Files that a read was refused in. The next start checks them.
   Instant next_review_;

@@ -101,8 +101,10 @@ Result<> ImageJournalWriter::Write(bool sync) {
         std::span(board_.ring)
             .subspan(slot,
                      std::min<uint64_t>({head - tail, WaypointBoard::kBatchImages, board_.capacity - slot}));
+    // Lengths get a batch to themselves, so that a start finds them without unpacking the images.
     const auto end = std::ranges::find_if(waiting, [&](const PriorImage& image) {
-      return image.journal != waiting.front().journal || image.record > until;
+      return image.journal != waiting.front().journal || image.record > until ||
+             (&image != &waiting.front() && (image.has_lengths() || waiting.front().has_lengths()));
     });
     if (end == waiting.begin()) break;
     TRY(SwitchTo(waiting.front().journal));
@@ -167,10 +169,30 @@ ImageJournals ImageJournals::Scan(Disk& disk, const Path& pgdata, Lsn waypoint) 
       journal.sound_bytes += batch.size();
       const uint64_t unpacked = ZSTD_getFrameContentSize(batch.data() + sizeof *head, head->packed_bytes);
       if (unpacked < ZSTD_CONTENTSIZE_ERROR) found.most_images_ += unpacked / sizeof(PriorImage);
+      if (unpacked == sizeof(PriorImage)) found.NoteLengths(ByteView(batch).subspan(sizeof *head));
       found.logged_to_ = std::max(found.logged_to_, head->logged_to);
     }
   }
   return found;
+}
+
+void ImageJournals::NoteLengths(ByteView packed) {
+  PriorImage image;
+  if (ZSTD_decompress(&image, sizeof image, packed.data(), packed.size()) != sizeof image ||
+      !image.has_lengths())
+    return;
+  for (const PriorImage::Place& fork :
+       LoadNative<PriorImage::Lengths>(AsBytes({image.page.data(), kPageBytes}), 0)) {
+    if (fork.block > 0) removed_forks_.emplace(image.record, fork);
+  }
+}
+
+std::vector<PriorImage::Place> ImageJournals::RemovedForks(Lsn until) const {
+  std::vector<PriorImage::Place> forks;
+  for (const auto& [record, fork] : removed_forks_) {
+    if (record <= until) forks.push_back(fork);
+  }
+  return forks;
 }
 
 Result<> ImageJournals::ForEachImage(Lsn until, const std::function<Result<>(PriorImage&)>& use) const {
@@ -190,7 +212,7 @@ Result<> ImageJournals::ForEachImage(Lsn until, const std::function<Result<>(Pri
         const bool fits = image.is_late()
                               ? image.journal == waypoint_
                               : image.record <= until && page_layout::LsnOf(image.page.data()) <= waypoint_;
-        if (fits && seen.insert(image.place).second) TRY(use(image));
+        if (fits && !image.has_lengths() && seen.insert(image.place).second) TRY(use(image));
       }
     }
   }

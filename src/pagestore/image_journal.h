@@ -5,6 +5,7 @@
 #include <zstd.h>
 
 #include <functional>
+#include <map>
 #include <span>
 
 #include "base/disk.h"
@@ -52,6 +53,9 @@ class ImageJournals {
   Lsn logged_to() const { return logged_to_; }
   uint64_t most_images() const { return most_images_; }
 
+  // The forks that the records up to `until` have truncated or dropped, each with the count of its blocks
+  // then.
+  std::vector<PriorImage::Place> RemovedForks(Lsn until) const;
   // Calls `use` with each page's image for the waypoint, if a record up to `until` has changed that page.
   Result<> ForEachImage(Lsn until, const std::function<Result<>(PriorImage&)>& use) const;
   // For a start that will append a journal from `position` on. After a crash, the others may be only in the
@@ -68,12 +72,15 @@ class ImageJournals {
   ImageJournals(Disk& disk, Path pgdata, Lsn waypoint)
       : disk_(&disk), pgdata_(std::move(pgdata)), waypoint_(waypoint), logged_to_(waypoint) {}
 
+  void NoteLengths(ByteView packed);
+
   Disk* disk_;
   Path pgdata_;
   Lsn waypoint_;
   Lsn logged_to_;
   uint64_t most_images_ = 0;
   std::vector<Journal> journals_;
+  std::multimap<Lsn, PriorImage::Place> removed_forks_;  // By the record's end.
 };
 
 // Removes those that begin from `from` up to before `until`.

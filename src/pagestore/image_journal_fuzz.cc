@@ -13,7 +13,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   MemoryDisk disk;
   CHECK(disk.MakeDirectories("/pg_wal") &&
         disk.ReplaceFile("/pg_wal/pgdiode.images.0000000000000000", AsText(batch)));
-  std::ignore =
-      ImageJournals::Scan(disk, "/", 0).ForEachImage(UINT64_MAX, [](PriorImage&) { return Result<>(); });
+  const ImageJournals journals = ImageJournals::Scan(disk, "/", 0);
+  std::ignore = journals.ForEachImage(UINT64_MAX, [](PriorImage&) { return Result<>(); });
+  for (const PriorImage::Place& fork : journals.RemovedForks(UINT64_MAX)) CHECK(fork.block > 0);
   return 0;
 }

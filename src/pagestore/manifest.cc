@@ -21,7 +21,7 @@ void Manifest::Rewind(Lsn redo) {
     restarted_ |= stand_in_ > redo && !file.steps.empty();
   }
   prepared_.NoteCheckpoint(std::max(redo, stand_in_));
-  settled_ = last_redo_ = setting_at_ = 0;
+  settled_ = last_redo_ = setting_at_ = traced_to_ = 0;
   images_from_ = head_.position;
   Settle(redo, /*within_copy=*/true);  // For all we know.
 }
@@ -48,6 +48,11 @@ void Manifest::Settle(Lsn redo, bool within_copy) {
     for (auto& [index, steps] : file.steps)
       std::erase_if(steps, [&](const Expectation::Step& step) { return step.lsn <= redo; });
     std::erase_if(file.steps, [](const auto& entry) { return entry.second.empty(); });
+    // Unless the WAL is about to be traced again.
+    for (const auto& [index, steps] : file.steps) {
+      if (steps.front().lsn <= traced_to_)
+        file.unsettled_pages.NoteUse(index, steps.front().lsn, /*whole=*/false);
+    }
   }
 }
 
@@ -192,12 +197,15 @@ void Manifest::Do(const effect::Page& page, Lsn end) {
     file->written_at = end;
   }
   if (end <= flushed()) return;
+  // Replay can set the flag on a blank page too.
+  if (page.how != effect::Page::kMadeVisible || page.whole)
+    file->unsettled_pages.NoteUse(page.index, end, page.whole);
   if (page.how == effect::Page::kMadeVisible) {
     const auto mark = file->marked.find(page.index);
     if (mark != file->marked.end() && mark->second.first <= end) return;
   }
   if (!page.whole && file->steps.contains(page.index)) return;
-  file->unsettled_pages.NoteWrite(page.index, end, page.whole);
+  file->unsettled_pages.NoteWrite(page.index, end);
 }
 
 void Manifest::Do(const effect::MapBit& bit, Lsn end) {
@@ -447,6 +455,24 @@ std::optional<uint32_t> Manifest::UnsettledFrom(std::string_view path) const {
   const uint64_t first = name.has_pages() ? uint64_t{name.segment} * kPagesPerSegment : 0;
   if (block >= first + kPagesPerSegment) return std::nullopt;
   return block - std::min(block, first);
+}
+
+// The WAL that a start has skipped holds no promotion, and no backup begins while full_page_writes is off.
+bool Manifest::CanRebuild(std::string_view path, uint32_t page, Lsn from) const {
+  const Expectation* file = Find(path);
+  return file != nullptr && from >= settled_ && file->unsettled_pages.BeginsWhole(page, from);
+}
+
+Lsn Manifest::RemovedAt(std::string_view path, uint32_t page) const {
+  const FileName name = FileName::Of(path);
+  const uint64_t block = uint64_t{name.segment} * kPagesPerSegment + page;
+  Lsn last = 0;
+  for (const std::string_view removed : {name.directory, name.fork}) {
+    const auto cuts = cuts_.find(removed);
+    if (cuts == cuts_.end()) continue;
+    for (const Cut& cut : cuts->second) last = cut.block <= block ? std::max(last, cut.lsn) : last;
+  }
+  return last;
 }
 
 bool Manifest::IsBusy(std::string_view path) const {

@@ -65,7 +65,7 @@ class Manifest {
   void Rewind(Lsn redo);
   // Give each effect of the record that ends at `end`, and then Advance(end).
   void Apply(const Effect& effect, Lsn end);
-  void Advance(Lsn end) { head_.position = std::max(head_.position, end); }
+  void Advance(Lsn end) { head_.position = std::max(head_.position, traced_to_ = end); }
   // The standby's redo point has moved. Within a base copy, the files may hold what the WAL has yet to give.
   void Settle(Lsn redo, bool within_copy = false);
 
@@ -88,6 +88,13 @@ class Manifest {
   bool IsSettled(const Expectation& file, uint32_t page) const {
     return file.unsettled_pages.WrittenAt(page) <= settled_;
   }
+  // Whether replay from `from` makes the page right whatever the file holds, because the first record that
+  // uses it gives it whole. No checkpoint guarantees that: a promoted server logs images by its own, older
+  // redo point. Whoever would leave a torn or blank page to replay must ask this. It says no if it cannot
+  // tell.
+  bool CanRebuild(std::string_view path, uint32_t page, Lsn from) const;
+  // The end of the last unsettled record that removes the page, or makes its file anew. 0 if there is none.
+  Lsn RemovedAt(std::string_view path, uint32_t page) const;
   // Whether replay may be writing the file.
   bool IsBusy(std::string_view path) const;
 
@@ -172,6 +179,7 @@ class Manifest {
   std::set<std::string, std::less<>> undo_paths_;
   std::map<Lsn, effect::Directory> file_copies_;
   // Not stored, since the WAL after the redo point gives them again.
+  Lsn traced_to_ = 0;       // Since Rewind().
   Lsn last_redo_ = 0;       // Of the plant's last checkpoint.
   Lsn setting_at_ = 0;      // The last record that switched full_page_writes.
   bool restarted_ = false;  // And nothing has shown that setting since.

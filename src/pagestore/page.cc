@@ -17,6 +17,11 @@ constexpr uint16_t kXmaxCommitted = 0x0400, kXmaxInvalid = 0x0800, kXmaxIsMulti 
 
 uint16_t Field(ByteView page, size_t offset) { return LoadNative<uint16_t>(page, offset); }
 
+void SetLsn(MutableBytes page, Lsn lsn) {
+  StoreNative(page, 0, static_cast<uint32_t>(lsn >> 32));
+  StoreNative(page, 4, static_cast<uint32_t>(lsn));
+}
+
 bool HasBounds(ByteView page) {
   return Field(page, kLower) <= Field(page, kUpper) && Field(page, kUpper) <= Field(page, kSpecial) &&
          Field(page, kSpecial) <= kPageBytes && Field(page, kSpecial) % 8 == 0;
@@ -107,17 +112,23 @@ std::optional<uint32_t> DigestWithoutHints(ByteView page) {
 
 void RestoreVisiblePage(MutableBytes page, uint32_t block, Lsn lsn) {
   CHECK(ClearHints(page));
-  StoreNative(page, 0, static_cast<uint32_t>(lsn >> 32));
-  StoreNative(page, 4, static_cast<uint32_t>(lsn));
+  SetLsn(page, lsn);
   StoreNative(page, kFlags, kAllVisible);
   SetChecksum(page, block);
 }
 
-void MakeBlankPage(MutableBytes page, uint32_t block) {
+void MakeBlankPage(MutableBytes page, uint32_t block, Lsn lsn) {
   std::ranges::fill(page, 0);
+  SetLsn(page, lsn);
   StoreNative<std::array<uint16_t, 4>>(page, kLower,
                                        {kPageHeaderBytes, kPageBytes, kPageBytes, kPageBytes | 4});
   SetChecksum(page, block);
+}
+
+bool IsBlankPage(ByteView page, uint32_t block) {
+  std::array<uint8_t, kPageBytes> blank;
+  MakeBlankPage(blank, block, PageLsn(page));
+  return std::ranges::equal(page, blank);
 }
 
 }  // namespace pgdiode

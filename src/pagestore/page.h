@@ -33,7 +33,9 @@ bool HintsHold(ByteView page, const std::function<bool(uint32_t, bool)>& ended);
 std::optional<uint32_t> DigestWithoutHints(ByteView page);
 // Rewrites just those fields of a page that has such a digest: no hints, all visible as of `lsn`, and sound.
 void RestoreVisiblePage(MutableBytes page, uint32_t block, Lsn lsn);
-// Makes it an empty, sound page that is older than any record.
-void MakeBlankPage(MutableBytes page, uint32_t block);
+// Makes it an empty, sound page. Replay applies no record to it that ends by `lsn`, except an image.
+void MakeBlankPage(MutableBytes page, uint32_t block, Lsn lsn = 0);
+// Whether it is as that makes it, with any LSN.
+bool IsBlankPage(ByteView page, uint32_t block);
 
 }  // namespace pgdiode

@@ -166,7 +166,7 @@ std::vector<PageLedger::TagRun> PageMapPublisher::FindRuns(const Manifest& manif
     if (stand_in != 0 && !file->rotten.contains(page)) {
       // The mirror's own sessions come in at minRecoveryPoint, which may be before the record that gives such
       // a page whole. Readers come in after it.
-      const bool on_its_way = manifest.tags_as_of() > stand_in && file->unsettled_pages.IsReplaced(page);
+      const bool on_its_way = manifest.tags_as_of() > stand_in && manifest.CanRebuild(path, page, stand_in);
       if (!on_its_way) tag = TagAtStandIn(*file, page, earlier);
     } else if (manifest.IsSettled(*file, page)) {
       tag = TagToPublish(*file, page, manifest.settled());

@@ -11,6 +11,7 @@
 #include <span>
 #include <string_view>
 
+#include "pagestore/failed_record.h"
 #include "pagestore/page_seal.h"
 #include "pagestore/page_tag.h"
 #include "pagestore/waypoint_board.h"
@@ -309,6 +310,9 @@ class PageLedger {
     return refusal;
   }
 
+  // Replay sets it as it dies, and the mirror reads it afterwards.
+  FailedRecord& failed_record() { return failed_record_; }
+
   // The server has read a relation's page with a wrong checksum. Only the latest of these are kept.
   void NoteBadPage(File file, uint32_t page) {
     bad_pages_[bad_pages_noted_++ % bad_pages_.size()] = uint64_t{file.number} << 32 | page;
@@ -465,6 +469,7 @@ class PageLedger {
   std::atomic<uint64_t> settled_;
   std::atomic<Post> post_;
   Refusal refusal_;
+  FailedRecord failed_record_;
   std::atomic<uint32_t> bad_pages_noted_;
   std::array<std::atomic<uint64_t>, 64> bad_pages_;
   std::array<Withheld, 4096> withheld_;

@@ -26,15 +26,6 @@ Lsn RestoreTo(const StartFacts& facts) {
   return std::min(facts.images_to, std::max({facts.control.reach, facts.traced_to, facts.wal_given}));
 }
 
-// Replay waits for tags that need the WAL up to `reach`, of which the last record's padding may be missing.
-bool MayUseWaypoint(const StartFacts& facts) {
-  const ControlFile& control = facts.control;
-  return facts.waypoint && !control.within_copy && facts.waypoint->least_redo <= control.redo &&
-         facts.waypoint->last_record >= control.redo + facts.segment_bytes &&
-         facts.waypoint->logged_to <= control.reach && facts.undo_from <= facts.images_to &&
-         facts.wal_given + sizeof(Lsn) > std::max(control.reach, facts.traced_to);
-}
-
 // Without tracing first, the manifest must already know the prepared transactions at the redo point, and
 // whether commit times were switched on after it.
 bool MayDeferCheck(const StartFacts& facts) {
@@ -48,11 +39,27 @@ StartPlan::Kind ChooseKind(const StartFacts& facts) {
   if (NeedsTrial(facts)) return StartPlan::kTrial;
   if (facts.doubts_files || facts.last_damage_at) return StartPlan::kCheckFirst;
   if (MayUseStandIn(facts)) return StartPlan::kAtStandIn;
-  if (MayUseWaypoint(facts)) return StartPlan::kAtWaypoint;
+  if (ObjectionToWaypoint(facts).empty()) return StartPlan::kAtWaypoint;
   return MayDeferCheck(facts) ? StartPlan::kCheckBesideReplay : StartPlan::kCheckFirst;
 }
 
 }  // namespace
+
+std::string ObjectionToWaypoint(const StartFacts& facts) {
+  const ControlFile& control = facts.control;
+  if (facts.doubts_files || facts.last_damage_at || control.within_copy)
+    return "its files must be checked first";
+  if (!facts.waypoint) return "that or a journal of images is damaged";
+  if (facts.waypoint->last_record < control.redo + facts.segment_bytes)
+    return "that would save less than a segment";
+  if (facts.waypoint->least_redo > control.redo || facts.waypoint->logged_to > control.reach)
+    return "global/pg_control is older than that";
+  if (facts.undo_from > facts.images_to) return "the page map has moved on from its images";
+  // Replay waits for tags that need the WAL up to `reach`, of which the last record's padding may be missing.
+  if (facts.wal_given + sizeof(Lsn) <= std::max(control.reach, facts.traced_to))
+    return "WAL that it had replayed must be fetched again";
+  return "";
+}
 
 Result<StartPlan> PlanStart(const StartFacts& facts) {
   const ControlFile& control = facts.control;

@@ -58,6 +58,8 @@ struct StartPlan {
   bool checks_last_damage = false;
 };
 
+// Why no start may resume at the waypoint. Empty if one may.
+std::string ObjectionToWaypoint(const StartFacts& facts);
 // Fails with kDamaged if no standby may start with that pg_control.
 Result<StartPlan> PlanStart(const StartFacts& facts);
 

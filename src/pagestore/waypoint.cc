@@ -22,7 +22,35 @@ bool IsLongEnough(const Manifest& manifest, const std::string& path, const Expec
   return true;
 }
 
+// Replay then finds each page that it found the first time, and has no file to fill with zeros. It removes
+// the pages again before any reader comes in.
+Result<> RestoreLength(Disk& disk, const Path& pgdata, const EffectReader& names, PriorImage::Place fork,
+                       PageLedger& ledger) {
+  static constexpr std::array<uint8_t, kPageBytes> kZeros{};
+  const uint64_t blocks = fork.block;
+  for (uint64_t first = 0; first < blocks; first += kPagesPerSegment) {
+    fork.block = first;
+    const std::string path = TRY(PathOf(fork, names));
+    if (!disk.Exists(pgdata / path)) ledger.Add(path);
+    const auto file = TRY(disk.Open(pgdata / path, Disk::Mode::kWrite));
+    const uint64_t bytes = std::min<uint64_t>(blocks - first, kPagesPerSegment) * kPageBytes;
+    if (TRY(file->Size()) >= bytes) continue;
+    TRY(file->Write(bytes - kPageBytes, kZeros));
+    // A truncation would miss a segment that a power cut has left behind a short one.
+    if (first + kPagesPerSegment < blocks) TRY(file->Sync());
+  }
+  return {};
+}
+
 }  // namespace
+
+Result<std::string> PathOf(const PriorImage::Place& place, const EffectReader& names) {
+  constexpr std::array<std::string_view, 4> kForks = {"", "_fsm", "_vm", "_init"};
+  if (place.fork >= kForks.size()) return Fail("the standby has named a page of an unknown fork");
+  return SegmentOfFork(fmt::format("{}/{}{}", names.DatabasePath(place.tablespace, place.database),
+                                   place.number, kForks[place.fork]),
+                       place.block / kPagesPerSegment);
+}
 
 uint64_t PagesThatMayWait() {
   std::ifstream vmstat("/proc/vmstat");
@@ -63,7 +91,8 @@ Result<size_t> Waypoint::RestorePages(Disk& disk, const Path& pgdata, const Effe
                                       PageLedger& ledger, uint64_t may_wait) const {
   constexpr uint32_t kStripePages = 1024;
   constexpr size_t kMostOpenFiles = 100;
-  constexpr std::array<std::string_view, 4> kForks = {"", "_fsm", "_vm", "_init"};
+  for (const PriorImage::Place& fork : journals.RemovedForks(until))
+    TRY(RestoreLength(disk, pgdata, names, fork, ledger));
   struct Target {
     std::shared_ptr<File> file;
     uint64_t pages = 0;
@@ -76,22 +105,18 @@ Result<size_t> Waypoint::RestorePages(Disk& disk, const Path& pgdata, const Effe
     PriorImage::Place first = image.place;
     const uint32_t index = first.block % kPagesPerSegment;
     first.block -= index;
-    if (first.fork >= kForks.size()) return Fail("a page's image is of an unknown fork");
     if (targets.size() > kMostOpenFiles) targets.clear();
     const auto [found, added] = targets.try_emplace(first);
     Target& target = found->second;
     if (added) {
-      const std::string path =
-          SegmentOfFork(fmt::format("{}/{}{}", names.DatabasePath(first.tablespace, first.database),
-                                    first.number, kForks[first.fork]),
-                        first.block / kPagesPerSegment);
+      const std::string path = TRY(PathOf(first, names));
       if (!disk.Exists(pgdata / path)) return {};
       target.file = TRY(disk.Open(pgdata / path, Disk::Mode::kWrite));
       target.pages = TRY(target.file->Size()) / kPageBytes;
       target.in_ledger = ledger.Find(path);
       unsynced.insert(pgdata / path);
     }
-    // Replay has cut it off since, and will do that again before it is consistent.
+    // An earlier record gives the file that length again, or the file is damaged and its check will fail.
     if (index >= target.pages) return {};
     const MutableBytes page(reinterpret_cast<uint8_t*>(image.page.data()), kPageBytes);
     if (StateOfPage(page, image.place.block) != PageState::kZero) SetChecksum(page, image.place.block);
@@ -115,6 +140,28 @@ Result<size_t> Waypoint::RestorePages(Disk& disk, const Path& pgdata, const Effe
     }));
   }
   return restored;
+}
+
+std::string WhyNoWaypoint(const WaypointBoard& board, Lsn redo, Lsn replayed) {
+  using Obstacle = WaypointBoard::Obstacle;
+  constexpr Lsn kMostMissed = 4;
+  const bool keeps_images = board.state.load().phase == WaypointBoard::State::kLogging;
+  const Lsn start = std::max<Lsn>(redo, keeps_images ? board.needed_from.load() : 0);
+  if (board.distance == 0 || replayed < start + kMostMissed * board.distance) return "";
+  if (board.obstacle == Obstacle::kNoCheckpoint) {
+    return "the plant has made no checkpoint since it was promoted, or changed a setting or its databases. "
+           "Hint: "
+           "CHECKPOINT on the plant ends this";
+  }
+  if (board.obstacle == Obstacle::kTransactions)
+    return "the plant has millions of subtransactions open, or one very old transaction. Hint: end those "
+           "there";
+  if (board.lacks_images) {
+    return "it cannot save the images of the pages that replay changes. Hint: check its disk's room and "
+           "speed, or "
+           "raise postgres.shared_buffers_mb";
+  }
+  return "";
 }
 
 void CheckLengths(const Manifest& manifest, Lsn since, const FileStamps& listed, FileStamps& to_check) {

@@ -11,6 +11,9 @@ namespace pgdiode {
 // Nothing unless the bytes are a whole waypoint.
 std::optional<WaypointHeader> ParseWaypoint(ByteView bytes);
 
+// The file that has the page.
+Result<std::string> PathOf(const PriorImage::Place& place, const EffectReader& names);
+
 // How many pages may wait in the page cache before the kernel begins to write them, and at least 1 GB.
 uint64_t PagesThatMayWait();
 
@@ -24,11 +27,16 @@ struct Waypoint {
   static Result<> Remove(Disk& disk, const Path& pgdata);
 
   // Puts each page that the records up to `until` change back as it was at the waypoint, unless the first of
-  // them gives it whole. Such a page then counts as written in `ledger`. Returns how many. If there are more
-  // than `may_wait`, it goes in passes, and syncs all but the last.
+  // them gives it whole. Files that they truncate or drop first get their length back, as holes. Such a page
+  // then counts as written in `ledger`. Returns how many. If there are more than `may_wait`, it goes in
+  // passes, and syncs all but the last.
   Result<size_t> RestorePages(Disk& disk, const Path& pgdata, const EffectReader& names, Lsn until,
                               PageLedger& ledger, uint64_t may_wait = PagesThatMayWait()) const;
 };
+
+// For a standby that has replayed so far since its restartpoint at `redo`: why a crash would now have it
+// replay several times as much WAL as lies between two waypoints. Empty if it would not.
+std::string WhyNoWaypoint(const WaypointBoard& board, Lsn redo, Lsn replayed);
 
 // A table's or an index's pages are verified as they are read. So if the WAL after `since` has changed its
 // file, the length is all that a start must check. This does that for the files as they were `listed` before

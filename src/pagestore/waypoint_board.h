@@ -7,6 +7,7 @@
 #include <compare>
 #include <cstdint>
 #include <cstring>
+#include <span>
 
 #include "pagestore/page_kind.h"
 
@@ -43,6 +44,11 @@ struct PriorImage {
   std::array<char, kPageBytes> page;
 
   bool is_late() const { return record == 0; }
+
+  // One without a place is no image. Its `page` holds the forks of relations that its record truncates or
+  // drops, each with the count of its blocks before that record, and then zeros.
+  using Lengths = std::array<Place, kPageBytes / sizeof(Place)>;
+  bool has_lengths() const { return place == Place{}; }
 };
 
 // It begins as zeros, and takes memory only where it is used. Replay puts images into the ring, and the
@@ -63,8 +69,9 @@ struct WaypointBoard {
   };
   alignas(8) std::atomic<State> state;
   void Break(State logging) {
-    if (logging.phase == State::kLogging)
-      state.compare_exchange_strong(logging, {logging.epoch, State::kBroken});
+    if (logging.phase == State::kLogging &&
+        state.compare_exchange_strong(logging, {logging.epoch, State::kBroken}))
+      lacks_images = true;
   }
 
   // For a start that keeps the waypoint at that position. The journals have the images up to `position`.
@@ -73,6 +80,11 @@ struct WaypointBoard {
     journal = durable_to = logged_to = continued_at = position;
     state = {1, State::kLogging};
   }
+
+  // Why the last waypoint that was due has not been drafted.
+  enum class Obstacle : uint32_t { kNone, kNoCheckpoint, kTransactions };
+  std::atomic<Obstacle> obstacle;
+  std::atomic<bool> lacks_images;  // An epoch has been broken for that, and no waypoint was made since.
 
   // The mirror sets these before the start.
   uint64_t distance;  // The least WAL between two waypoints. With 0, none is made.
@@ -109,6 +121,12 @@ struct WaypointBoard {
     memcpy(image.page.data(), page, kPageBytes);
     head = next + 1;
     return true;
+  }
+
+  [[nodiscard]] bool PushLengths(std::span<const PriorImage::Place> lengths, uint64_t record) {
+    std::array<char, kPageBytes> page{};
+    memcpy(page.data(), lengths.data(), lengths.size_bytes());
+    return Push({}, record, page.data());
   }
 
   // The checkpointer's own ring, for late images. It must wait for room.

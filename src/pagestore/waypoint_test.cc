@@ -196,6 +196,41 @@ TEST_F(WaypointTest, ARestoredPageCountsAsWrittenAndNoFileGrows) {
   EXPECT_FALSE(ledger.Fits(table, ledger.Expected(table, 1, reader), AsText(PageAt(110)).data()));
 }
 
+TEST_F(WaypointTest, AFileThatReplayHasCutOrDroppedGetsItsLengthAndItsPagesBack) {
+  ASSERT_TRUE(disk_.ReplaceFile(pgdata_ / kTable, std::string(kPageBytes, 'x')));
+  const auto remove = [&](std::vector<PriorImage::Place> forks, Lsn end) {
+    ASSERT_TRUE(board().PushLengths(forks, board().logged_to = end));
+  };
+  Draft(100);
+  Change(4, 90, 110);
+  remove({{1663, 5, 100, 0, 6}, {1663, 5, 101, 2, 3}}, 120);
+  remove({{1663, 5, 100, 0, 2}}, 130);
+  Change(0, 90, 140);
+  remove({{1663, 5, 102, 0, 1}}, 150);
+  Commit(100);
+  PageLedger& ledger = publisher_->shared();
+  EXPECT_EQ(Waypoint::Read(disk_, pgdata_).value().RestorePages(disk_, pgdata_, {15, 0}, 140, ledger).value(),
+            2);
+  const std::string file = disk_.ReadFile(pgdata_ / kTable).value();
+  ASSERT_EQ(file.size(), 6 * kPageBytes);
+  EXPECT_EQ(PageLsn(AsBytes(file).subspan(4 * kPageBytes, kPageBytes)), 90);
+  EXPECT_EQ(disk_.ReadFile(pgdata_ / "base/5/101_vm").value(), std::string(3 * kPageBytes, '\0'));
+  EXPECT_TRUE(ledger.Find("base/5/101_vm"));
+  EXPECT_FALSE(disk_.Exists(pgdata_ / "base/5/102"));
+}
+
+TEST_F(WaypointTest, ItSaysWhyThereIsNoneOnceSeveralHaveBeenMissed) {
+  board().distance = 100;
+  board().obstacle = WaypointBoard::Obstacle::kNoCheckpoint;
+  EXPECT_EQ(WhyNoWaypoint(board(), 1000, 1399), "");
+  EXPECT_THAT(WhyNoWaypoint(board(), 1000, 1400), testing::HasSubstr("no checkpoint"));
+  board().obstacle = WaypointBoard::Obstacle::kNone;
+  Draft(1400);
+  EXPECT_EQ(WhyNoWaypoint(board(), 1000, 9000), "");
+  board().Break(board().state);
+  EXPECT_THAT(WhyNoWaypoint(board(), 1000, 1400), testing::HasSubstr("cannot save the images"));
+}
+
 TEST_F(WaypointTest, MorePagesThanMayWaitAreRestoredInStripesAndOnlyTheLastStayUnsynced) {
   constexpr uint32_t kStripe = 1024;
   const std::vector<uint32_t> blocks = {2 * kStripe, 1, kStripe + 1, 0, 2 * kStripe + 1, kStripe};

@@ -53,12 +53,7 @@ bool MayOweImage(const DecodedBkpBlock& block, XLogRecPtr lsn) {
 bool LogImage(const DecodedBkpBlock& block, const PriorImage::Place& place, XLogRecPtr record) {
   // As the redo functions read them.
   const ReadBufferMode mode = block.forknum == VISIBILITYMAP_FORKNUM ? RBM_ZERO_ON_ERROR : RBM_NORMAL_NO_LOG;
-#if PG_VERSION_NUM >= 150000
-  const Buffer buffer =
-      XLogReadBufferExtended(FileOf(block), block.forknum, block.blkno, mode, InvalidBuffer);
-#else
-  const Buffer buffer = XLogReadBufferExtended(FileOf(block), block.forknum, block.blkno, mode);
-#endif
+  const Buffer buffer = ReadBlock(block, mode);
   if (buffer == InvalidBuffer) return true;
   LockBuffer(buffer, BUFFER_LOCK_SHARE);
   const XLogRecPtr lsn = page_layout::LsnOf(PageOf(buffer));
@@ -96,7 +91,7 @@ void LogPriorImages(XLogReaderState* reader) {
     auto covered = CoveredPagesAround(place).covered[block.blkno % CoveredPages::kPages];
     if (covered || (id == kTableBlockOfVisible && SetsOnlyMapBit(reader))) continue;
     covered = true;
-    if (block.apply_image || (block.flags & BKPBLOCK_WILL_INIT)) continue;
+    if (!IsReadByRedo(block)) continue;
     const WaypointBoard::State state = board.state;
     if (state.phase == WaypointBoard::State::kLogging && LogImage(block, place, end)) continue;
     if (state.phase == WaypointBoard::State::kLogging) {

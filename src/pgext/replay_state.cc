@@ -1,20 +1,15 @@
 #include "pgext/replay_state.h"
 
-#include <algorithm>
 #include <span>
 
 #include "pgext/compat/processes.h"
 #include "pgext/dead_locks.h"
+#include "pgext/open_transactions.h"
 #include "pgext/prepared_locks.h"
 #include "pgext/self_test.h"
 
 namespace pgdiode {
 namespace {
-
-struct Assignment {
-  TransactionId subtransaction;
-  TransactionId top;
-};
 
 template <typename T>
 void Append(StringInfo out, const T& value) {
@@ -36,50 +31,25 @@ CheckPoint CurrentCounters() {
   return counters;
 }
 
-TransactionId XidAfter(TransactionId xid) {
-  TransactionIdAdvance(xid);
-  return xid;
-}
-
-TransactionId XidBefore(TransactionId xid) {
-  TransactionIdRetreat(xid);
-  return xid;
-}
-
 }  // namespace
 
-bool AppendReplayState(StringInfo out, uint32 most_xids) {
-  ReplayState state{.counters = CurrentCounters(), .oldest_clog_xid = TransactionCounters().oldestClogXid};
-  const TransactionId next = XidFromFullTransactionId(state.counters.nextXid);
-  RecordKnownAssignedTransactionIds(XidBefore(next));  // So that pg_subtrans has all its pages.
-  static SnapshotData snapshot;
-  GetSnapshotData(&snapshot);
-  // That has set them, and replay would then conflict with itself.
-  MyProc->xmin = TransactionXmin = InvalidTransactionId;
-  state.counters.oldestActiveXid = snapshot.xmin;
-  state.latest_completed_xid = XidBefore(snapshot.xmax);
-  const std::span listed(snapshot.subxip, snapshot.subxcnt);
-  std::ranges::sort(listed);
-  const auto is_running = [&](TransactionId xid) {
-    return TransactionIdFollowsOrEquals(xid, snapshot.xmax) || std::ranges::binary_search(listed, xid);
-  };
-  const auto top_of = [&](TransactionId xid) {
-    return snapshot.suboverflowed ? SubTransGetParent(xid) : InvalidTransactionId;
-  };
-  if (next - (snapshot.suboverflowed ? snapshot.xmin : snapshot.xmax) > most_xids) return false;
+bool AppendReplayState(StringInfo out) {
+  const OpenTransactions* const open = ListOpenTransactions();
+  if (open == nullptr) return false;
+  ReplayState state{.counters = CurrentCounters(),
+                    .oldest_clog_xid = TransactionCounters().oldestClogXid,
+                    .latest_completed_xid = open->xmax,
+                    .running = static_cast<uint32>(open->running.size()),
+                    .assigned = static_cast<uint32>(open->assigned.size())};
+  state.counters.oldestActiveXid = open->xmin;
+  TransactionIdRetreat(state.latest_completed_xid);
 
   const int place = out->len;
   Append(out, state);
-  for (const TransactionId xid : listed) Append(out, xid), ++state.running;
-  for (TransactionId xid = snapshot.xmax; xid != next; xid = XidAfter(xid)) {
-    if (top_of(xid) == InvalidTransactionId) Append(out, xid), ++state.running;
-  }
-  for (TransactionId xid = snapshot.xmin; snapshot.suboverflowed && xid != next; xid = XidAfter(xid)) {
-    const TransactionId top = top_of(xid);
-    if (top != InvalidTransactionId && is_running(top)) Append(out, Assignment{xid, top}), ++state.assigned;
-  }
+  for (const TransactionId xid : open->running) Append(out, xid);
+  for (const Assignment& one : open->assigned) Append(out, one);
   for (const xl_standby_lock& lock : LoggedLocks()) {
-    if (TransactionIdFollowsOrEquals(lock.xid, snapshot.xmin)) Append(out, lock), ++state.locks;
+    if (TransactionIdFollowsOrEquals(lock.xid, open->xmin)) Append(out, lock), ++state.locks;
   }
   memcpy(out->data + place, &state, sizeof state);
   return true;
@@ -115,6 +85,7 @@ void RestoreTransactions(ReplayState& state) {
   standbyState = STANDBY_SNAPSHOT_PENDING;
   ProcArrayApplyRecoveryInfo(&running);
   for (Assignment& one : assignments) ProcArrayApplyXidAssignment(one.top, 1, &one.subtransaction);
+  ResumeOpenTransactions({.running = xids, .assigned = assignments}, state.counters.nextXid);
 }
 
 void RestoreLocks(const ReplayState& state) {

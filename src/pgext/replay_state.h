@@ -16,11 +16,9 @@ struct ReplayState {
   uint32 locks;
 };
 
-inline constexpr uint32 kMostSearchedXids = 20'000'000;
-
 // For the startup process, between two records. Appends a ReplayState and its lists, or returns false if
-// it would have to search more transactions than that. pg_subtrans is searched at about 20 million a second.
-bool AppendReplayState(StringInfo out, uint32 most_xids);
+// the open transactions cannot be listed.
+bool AppendReplayState(StringInfo out);
 
 // Call after StartupXLOG() has taken its checkpoint's counters, and before it starts the SLRUs.
 void RestoreCounters(const ReplayState& state);

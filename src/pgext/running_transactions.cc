@@ -29,7 +29,7 @@ void StoreRunning(const RunningFile& head) {
   StringInfoData bytes;
   initStringInfo(&bytes);
   appendBinaryStringInfo(&bytes, reinterpret_cast<const char*>(&head), offsetof(RunningFile, state));
-  if (AppendReplayState(&bytes, kMostSearchedXids)) {
+  if (AppendReplayState(&bytes)) {
     auto& whole = *reinterpret_cast<RunningFile*>(bytes.data);
     whole.crc = ChecksumOf(whole, bytes.len);
     if (!WriteSyncedFile(kRunningDraftPath, {bytes.data, static_cast<size_t>(bytes.len)}) ||

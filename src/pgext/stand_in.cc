@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <string_view>
 #include <utility>
 
@@ -29,6 +30,7 @@ static_assert(offsetof(StandInFile, state) + sizeof(ReplayState) == sizeof(Stand
 // These are the startup process's.
 XLogReaderState* replay_reader = nullptr;  // Once this start has no more to skip.
 XLogRecPtr last_unskippable = 0;           // The start of the last record whose effect no stand-in holds.
+XLogRecPtr last_shutdown = 0;  // The start of the last shutdown checkpoint, which is its own redo point.
 CheckpointRecord last_checkpoint;
 bool replay_failed = false;
 // The stand-in or waypoint at which replay resumes. It has a `state` until replay has got there.
@@ -72,8 +74,7 @@ void DraftStandIn(int /*code*/, Datum /*argument*/) {
   StringInfoData bytes;
   initStringInfo(&bytes);
   appendBinaryStringInfo(&bytes, reinterpret_cast<const char*>(&draft), offsetof(StandInFile, state));
-  if (AppendReplayState(&bytes, kMostSearchedXids))
-    WriteStandInFile(OpenStandInFile(O_CREAT | O_TRUNC), bytes.data, bytes.len);
+  if (AppendReplayState(&bytes)) WriteStandInFile(OpenStandInFile(O_CREAT | O_TRUNC), bytes.data, bytes.len);
 }
 
 void CompleteStandIn(int code, Datum /*argument*/) {
@@ -170,6 +171,9 @@ void NoteServerRecord(XLogReaderState* reader) {
       case XLOG_CHECKPOINT_ONLINE:
         last_checkpoint = {reader->ReadRecPtr, reader->EndRecPtr, *DataOf<CheckPoint>(reader)};
         return;
+      case XLOG_CHECKPOINT_SHUTDOWN:
+        last_shutdown = reader->ReadRecPtr;
+        break;
       case XLOG_NOOP:
       case XLOG_NEXTOID:
       case XLOG_SWITCH:
@@ -193,6 +197,10 @@ void NoteServerRecord(XLogReaderState* reader) {
 }
 
 XLogRecPtr LastUnskippableRecord() { return last_unskippable; }
+
+bool HasCheckpointAfterUnskippable() {
+  return std::max(last_shutdown, last_checkpoint.content.redo) >= last_unskippable;
+}
 
 const CheckpointRecord& LastOnlineCheckpoint() { return last_checkpoint; }
 

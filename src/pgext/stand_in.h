@@ -22,6 +22,8 @@ void PrepareForStop();
 void NoteServerRecord(XLogReaderState* reader);
 // The start of the last of those whose effect no stand-in holds, or 0.
 XLogRecPtr LastUnskippableRecord();
+// Whether replay has passed a checkpoint since then, so that a restartpoint would put that record behind it.
+bool HasCheckpointAfterUnskippable();
 // The last of the plant's checkpoints that this start has replayed or skipped, unless it was a shutdown's.
 const CheckpointRecord& LastOnlineCheckpoint();
 // Whether the startup process has a state that a later start could take over.

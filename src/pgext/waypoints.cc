@@ -18,12 +18,11 @@ namespace pgdiode {
 namespace {
 
 using Epoch = WaypointBoard::State;
+using Obstacle = WaypointBoard::Obstacle;
 
 // With 256 MB between waypoints, they are at least 4 s apart, and a draft waits for 2 s. By then a hot page
 // has its image, and needs no write.
 constexpr uint64 kDistancePerMicrosecond = 64;
-// About 25 ms of replay's time.
-constexpr uint32 kMostXidsForWaypoint = 500'000;
 // With 256 MB between waypoints, replay owes images once 16 MB of them wait.
 constexpr uint64 kDistancePerWaitingImage = 128 << 10;
 // After an owed page has left its buffer, so many drafts owe images only to keep the ring from filling.
@@ -71,6 +70,15 @@ void WakeCheckpointer() {
   kill(waypoint_draft->checkpointer, SIGUSR1);
 }
 
+// No waypoint can be made before that restartpoint. PostgreSQL would wait minutes for it, and then spread it.
+void HastenRestartpoint(WaypointBoard& board) {
+  static XLogRecPtr asked_for = 0;
+  const bool possible = HasCheckpointAfterUnskippable();
+  board.obstacle = possible ? Obstacle::kNone : Obstacle::kNoCheckpoint;
+  if (possible && std::exchange(asked_for, LastUnskippableRecord()) != LastUnskippableRecord())
+    RequestCheckpoint(kCheckpointFast);
+}
+
 void Draft(WaypointBoard& board, XLogReaderState* reader, Epoch epoch, TimestampTz due_at) {
   const WaypointFile file{.header = {.version = WaypointHeader::kVersion,
                                      .last_record = reader->ReadRecPtr,
@@ -81,11 +89,11 @@ void Draft(WaypointBoard& board, XLogReaderState* reader, Epoch epoch, Timestamp
   StringInfoData bytes;
   initStringInfo(&bytes);
   appendBinaryStringInfo(&bytes, reinterpret_cast<const char*>(&file), offsetof(WaypointFile, state));
-  const bool fits = AppendReplayState(&bytes, kMostXidsForWaypoint) &&
-                    static_cast<size_t>(bytes.len) <= waypoint_draft->bytes.size();
+  const bool fits =
+      AppendReplayState(&bytes) && static_cast<size_t>(bytes.len) <= waypoint_draft->bytes.size();
   if (fits) memcpy(waypoint_draft->bytes.data(), bytes.data, waypoint_draft->size = bytes.len);
   pfree(bytes.data);
-  if (!fits) return;
+  if (!fits) return board.obstacle.store(Obstacle::kTransactions);
   AllowLateImages();
   LogImagesSince(board, file.header.position, file.header.position,
                  waypoint_draft->eager_drafts > 0 ? UINT64_MAX : board.distance / kDistancePerWaitingImage);
@@ -182,6 +190,7 @@ bool Commit(WaypointBoard& board) {
       rename(kWaypointDraftPath, kWaypointPath) != 0 || !SyncWalDirectory())
     return false;
   board.needed_from = header.position;
+  board.lacks_images = false;
   return true;
 }
 
@@ -229,22 +238,27 @@ void DraftWaypointIfDue(XLogReaderState* reader) {
                                    2 * (board->packed_bytes - last_draft.packed_bytes));
   const XLogRecPtr end = reader->EndRecPtr;
   const uint8 kind = KindOf(reader) & XLOG_XACT_OPMASK;
-  if (waypoint_draft->pending || end < last_draft.position + distance ||
-      end <= std::max<uint64>(board->journal, board->earliest) ||
+  const bool too_soon = end < last_draft.position + distance && last_draft.position > LastUnskippableRecord();
+  if (waypoint_draft->pending || too_soon || end <= std::max<uint64>(board->journal, board->earliest) ||
       (kind != XLOG_XACT_COMMIT && kind != XLOG_XACT_COMMIT_PREPARED) || !ReplayCanBeResumed())
     return;
   const XLogRecPtr redo = GetRedoRecPtr();
   const TimestampTz now = GetCurrentTimestamp();
-  if (end < redo + board->distance || redo < LastUnskippableRecord() || now - last_draft.time < interval)
-    return;
+  if (end < redo + board->distance) return board->obstacle.store(Obstacle::kNone);
+  if (redo < LastUnskippableRecord()) return HastenRestartpoint(*board);
+  if (now - last_draft.time < interval) return;
+  board->obstacle = Obstacle::kNone;
   last_draft = {end, now, board->packed_bytes, failures + 1};
   Draft(*board, reader, epoch, now + interval / 2);
 }
 
 void GiveUpWaypoint() {
   WaypointBoard* const board = WaypointsOfMirror();
-  if (board != nullptr && !VoidWaypoint(*board))
+  if (board == nullptr) return;
+  const bool lacked_images = board->lacks_images;
+  if (!VoidWaypoint(*board))
     ereport(FATAL, errcode_for_file_access(), errmsg_internal("could not remove \"%s\": %m", kWaypointPath));
+  board->lacks_images = lacked_images;
 }
 
 void NoteStopForWaypoints() {

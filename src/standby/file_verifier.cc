@@ -176,6 +176,11 @@ void FileVerifier::NoteStatus(const StandbyStatus& status) {
   });
 }
 
+void FileVerifier::JudgeFailure() {
+  const Result<> judged = guard_.With([](const auto& guard) { return guard->JudgeFailure(); });
+  if (!judged && judged.error().code == kDamaged) NoteDamage(judged.error().message);
+}
+
 void FileVerifier::NoteRepeatedFailure(const std::string& complaint) {
   if (lay_out_past_) return;
   // Files that the server checks itself, and directories that are gone. Its WAL is simply streamed again.
@@ -318,6 +323,9 @@ void FileVerifier::Describe(StandbyStatus& status) const {
                       "says so, run VACUUM (DISABLE_PAGE_SKIPPING) on those tables on the plant",
                       fmt::join(summary.wrong_maps, ", ")));
     }
+    if (!summary.no_waypoint.empty())
+      status.warnings.push_back("it has no recent waypoint, so a crash would close it for longer: " +
+                                summary.no_waypoint);
     if (!summary.mistake.empty()) {
       status.warnings.push_back(fmt::format(
           "a rebuild has shown that this is no damage, but pgdiode's mistake: {}. Hint: report it",

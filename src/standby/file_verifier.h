@@ -30,6 +30,7 @@ class FileVerifier {
   // The rest are for any thread.
   // Until it is consistent, a bad page that it meets may only be torn.
   void NoteStatus(const StandbyStatus& status);
+  void JudgeFailure();  // As in DirectoryGuard.
   // The standby keeps dying with these words. That counts as damage if only its files can explain them.
   void NoteRepeatedFailure(const std::string& complaint);
   Result<ByteSource> Export(const std::stop_token& stop);

@@ -230,8 +230,9 @@ class SupervisedStandby final : public Standby {
                   "build pgdiode with this PostgreSQL's headers. Also mount /proc, and let programs map "
                   "files in memory: see vm.memfd_noexec and SELinux");
     }
-    if (supervisor_.lasting_failure()) verifier_.NoteRepeatedFailure(complaint);
     const std::optional<Shortage> shortage = ShortageIn(complaint, directory_.major_version());
+    if (!shortage) verifier_.JudgeFailure();
+    if (supervisor_.lasting_failure() && !verifier_.damaged()) verifier_.NoteRepeatedFailure(complaint);
     // The first time it may have been a reader, whom more room would not stop.
     if (shortage && !shortage->limit.empty() && supervisor_.failures() > 0) limits_[shortage->limit] *= 2;
     return Fail(ending,

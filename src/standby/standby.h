@@ -93,7 +93,7 @@ class Standby {
   }
   // A MiB of a file, for a base backup that starts at `redo`, once it has been compared with the page map.
   // Nothing if the file is gone, and zeros for a visibility map with wrong bits. The file must be of a kind
-  // that is checked. It waits for the disk.
+  // that is checked. It has no torn page that replay from there cannot rebuild. It waits for the disk.
   virtual Result<std::optional<Bytes>> ReadChecked(const std::string& /*path*/, uint32_t /*first_page*/,
                                                    Lsn /*redo*/, const std::stop_token& /*stop*/) {
     return Fail("it keeps no page map");

@@ -206,7 +206,12 @@ Result<> SeedSibling(const SeedRequest& seed, Lifecycle& lifecycle, Prover& prov
   const auto read = [&](CopyPiece& piece) -> Result<bool> {
     const Slice slice = TRY(reader.Read(piece.path, piece.index * kPagesPerPiece, SliceReader::From::kDisk));
     piece.bytes.assign(slice.bytes.begin(), slice.bytes.end());
-    return slice.file_bytes.has_value();
+    if (!HasInvalidPage(slice)) return slice.file_bytes.has_value();
+    // The read may have overlapped a write, and the WAL may lack that page's image.
+    std::optional<Bytes> bytes = TRY(
+        loan.replica.standby().ReadChecked(piece.path, slice.first_page, backup.start(), either.get_token()));
+    if (bytes) piece.bytes = std::move(*bytes);
+    return bytes.has_value();
   };
   const auto send = [&](ByteView bytes) -> Result<> {
     if (either.stop_requested()) return Fail("stopping");

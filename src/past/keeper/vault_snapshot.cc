@@ -13,7 +13,6 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kRestartpointPatience = 30min;
-constexpr int kLooks = 3;
 
 // The last proven snapshot of the standby, or else the last signed copy. A snapshot that built on every new
 // copy would keep them all from expiring.
@@ -29,16 +28,6 @@ Result<vault::NewSnapshot> LoadParent(const vault::Period& period) {
   return vault::NewSnapshot();
 }
 
-// A read can overlap the server's write, and the WAL has no image of a page that it only marks all-visible.
-bool HasInvalidPage(const CopyPiece& piece) {
-  uint32_t block = piece.first_block();
-  for (size_t at = 0; at + kPageBytes <= piece.bytes.size(); at += kPageBytes) {
-    if (StateOfPage(ByteView(piece.bytes).subspan(at, kPageBytes), block++) == PageState::kInvalid)
-      return true;
-  }
-  return false;
-}
-
 // A restore has no page map, so whatever a lost write could spoil is compared with the mirror's now.
 Result<bool> ReadPiece(Standby& standby, SliceReader& reader, Lsn redo, CopyPiece& piece,
                        const std::stop_token& stop) {
@@ -49,12 +38,9 @@ Result<bool> ReadPiece(Standby& standby, SliceReader& reader, Lsn redo, CopyPiec
     piece.bytes.assign(slice.bytes.begin(), slice.bytes.end());
     return slice.file_bytes.has_value();
   }
-  for (int look = 1;; ++look) {
-    std::optional<Bytes> bytes = TRY(standby.ReadChecked(piece.path, first_page, redo, stop));
-    if (!bytes) return false;
-    piece.bytes = std::move(*bytes);
-    if (kind != FileName::kPages || look == kLooks || !HasInvalidPage(piece)) return true;
-  }
+  std::optional<Bytes> bytes = TRY(standby.ReadChecked(piece.path, first_page, redo, stop));
+  if (bytes) piece.bytes = std::move(*bytes);
+  return bytes.has_value();
 }
 
 // A query of the past that needs such a page must fail, as one of the present does.
@@ -131,7 +117,7 @@ Result<std::optional<vault::NewSnapshot>> SnapshotStandby(Replica& replica, cons
   vault::NewSnapshot parent = TRY(LoadParent(order.period));
   const std::optional<vault::ChangedPieces> changed =
       FindChanges(replica, order, parent, plan, backup.start(), stop);
-  vault::SnapshotWriter writer(order.period, std::move(parent.snapshot), order.options);
+  vault::SnapshotWriter writer(order.period, std::move(parent.snapshot), backup.start(), order.options);
   SliceReader reader(pgdata);
   uint64_t bytes_read = 0;
   const auto read = [&](CopyPiece& piece) -> Result<bool> {

@@ -10,7 +10,7 @@ SignedCopyWriter::SignedCopyWriter(Period period, std::vector<Pass> passes, Snap
       passes_(std::move(passes)),
       options_{options.age, std::move(options.damaged), options.file_bytes, /*signed_copy=*/true},
       frames_(period_, options_.file_bytes, options_.signed_copy),
-      writer_(std::in_place, period_, Snapshot(), options_) {}
+      writer_(std::in_place, period_, Snapshot(), first_start_, options_) {}
 
 Result<> SignedCopyWriter::Add(const Frame& frame) {
   const FrameHeader& header = frame.header();
@@ -41,7 +41,7 @@ Result<> SignedCopyWriter::Add(const Frame& frame) {
   if (pass_ + 1 < passes_.size()) {
     if (position_ < passes_[pass_].bytes) return {};
     TRY(frames_.FinishFile());
-    writer_.emplace(period_, TRY(writer_->Interrupt()), options_);
+    writer_.emplace(period_, TRY(writer_->Interrupt()), first_start_, options_);
     ++pass_;
     position_ = 0;
     blocks_.clear();

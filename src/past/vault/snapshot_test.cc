@@ -43,7 +43,7 @@ class SnapshotTest : public testing::Test {
       piece.bytes = Copy(ByteView(plant_.files[piece.path]).subspan(piece.offset(), piece.size()));
       return true;
     };
-    SnapshotWriter writer(period_, parent, {});
+    SnapshotWriter writer(period_, parent, start_, {});
     Snapshot snapshot = writer.Finish(StorePass(plan, changed, read, writer).value()).value();
     EXPECT_TRUE(Read(snapshot) == plant_.files);
     return snapshot;
@@ -63,6 +63,7 @@ class SnapshotTest : public testing::Test {
   const Period period_ = Period::Create(TestStore(disk_)).value();
   TestPlant plant_;
   Bytes& table_ = plant_.files[kTestTable];
+  Lsn start_ = UINT64_MAX;             // For Pass().
   std::vector<uint32_t> pieces_read_;  // Of the table, by the last Pass().
 };
 
@@ -75,6 +76,13 @@ TEST_F(SnapshotTest, OnlyPagesThatDifferFromTheSignedCopyAreStored) {
   const Snapshot snapshot = Take();
   EXPECT_THAT(StoredAgain(snapshot), testing::ElementsAre(7, 200));
   EXPECT_TRUE(Read(snapshot) == without_hint);
+}
+
+TEST_F(SnapshotTest, APageThatHasChangedSinceTheStartKeepsItsOwnLsn) {
+  const Snapshot parent = Snapshot::Load(period_, plant_.SendCopy(period_).value()).value();
+  EditPage(7, [](MutableBytes page) { ++page[0]; });  // It is as it was, but for its LSN.
+  start_ = PageLsn(ByteView(table_).subspan(7 * kPageBytes, kPageBytes)) - 8;
+  EXPECT_THAT(StoredAgain(Pass(parent, 1, 1)), testing::ElementsAre(7));
 }
 
 TEST_F(SnapshotTest, OnlyThoseWithAWithheldPageAreInDoubtUntilItProvesRight) {

@@ -46,6 +46,12 @@ auto DigestOf(ByteView page, uint32_t block, bool main_fork) {
   return digest;
 }
 
+// The digest of a table's page leaves out its LSN. If the page has changed since `start`, replay would apply
+// those changes again to a like page with an older LSN, and the WAL may have no image of it first.
+bool IsAheadOf(ByteView page, Lsn start) {
+  return page.size() == kPageBytes && IsTablePage(page) && PageLsn(page) > start;
+}
+
 ByteView PageOf(const CopyPiece& piece, size_t page) {
   const ByteView rest = ByteView(piece.bytes).subspan(page * kPageBytes);
   return rest.first(std::min(kPageBytes, rest.size()));
@@ -53,8 +59,9 @@ ByteView PageOf(const CopyPiece& piece, size_t page) {
 
 }  // namespace
 
-SnapshotWriter::SnapshotWriter(const Period& period, Snapshot parent, const Options& options)
+SnapshotWriter::SnapshotWriter(const Period& period, Snapshot parent, Lsn start, const Options& options)
     : parent_(std::move(parent)),
+      start_(start),
       age_(options.age),
       retired_(FilesToRetire(parent_, options)),
       reader_(period),
@@ -140,7 +147,8 @@ Result<> SnapshotWriter::Put(const CopyPiece& piece, const FileStamp& stamp, con
     const ByteView bytes = PageOf(piece, i);
     PageList::Page& page = list.pages.emplace_back();
     page.digest = DigestOf(bytes, first_block + i, main_fork);
-    const bool same = old && i < old->pages.size() && old->pages[i].digest == page.digest;
+    const bool same = old && i < old->pages.size() && old->pages[i].digest == page.digest &&
+                      !(main_fork && IsAheadOf(bytes, start_));
     if (const auto stored = locate ? locate(i * kPageBytes, bytes.size()) : std::nullopt) {
       page.address = *stored;
     } else if (same && MayShare(old->pages[i].address.block)) {

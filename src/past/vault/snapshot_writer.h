@@ -17,7 +17,8 @@ class SnapshotWriter {
     size_t file_bytes = DataWriter::kFileBytes;
     bool signed_copy = false;
   };
-  SnapshotWriter(const Period& period, Snapshot parent, const Options& options);
+  // Replay of the result will begin at `start`.
+  SnapshotWriter(const Period& period, Snapshot parent, Lsn start, const Options& options);
 
   // Takes a file over from the parent without reading it, if the stamp shows that it has not changed.
   bool Keep(const std::string& path, const FileStamp& stamp);
@@ -49,6 +50,7 @@ class SnapshotWriter {
   Result<> FinishData();
 
   const Snapshot parent_;
+  const Lsn start_;
   const Duration age_;
   const std::set<DataId> retired_;
   DataReader reader_;

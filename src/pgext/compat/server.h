@@ -181,6 +181,18 @@ inline int LastBlockId(const XLogReaderState& reader) { return reader.max_block_
 inline const DecodedBkpBlock& BlockOf(const XLogReaderState& reader, int id) { return reader.blocks[id]; }
 #endif
 
+// Whether the record builds on the page as it is, and does not give it whole.
+inline bool IsReadByRedo(const DecodedBkpBlock& block) {
+  return block.in_use && !block.apply_image && !(block.flags & BKPBLOCK_WILL_INIT);
+}
+inline Buffer ReadBlock(const DecodedBkpBlock& block, ReadBufferMode mode) {
+#if PG_VERSION_NUM >= 150000
+  return XLogReadBufferExtended(FileOf(block), block.forknum, block.blkno, mode, InvalidBuffer);
+#else
+  return XLogReadBufferExtended(FileOf(block), block.forknum, block.blkno, mode);
+#endif
+}
+
 // The mirror's own sessions come by a Unix-domain socket, and readers by TCP.
 inline bool IsReader() { return MyProcPort != nullptr && MyProcPort->laddr.addr.ss_family != AF_UNIX; }
 inline bool IsOwnSession() { return MyProcPort != nullptr && !IsReader(); }

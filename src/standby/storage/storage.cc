@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
-
 #include "base/sweep.h"
 #include "pagestore/control_file.h"
 #include "pagestore/stand_in_header.h"
@@ -17,6 +15,7 @@ namespace {
 
 constexpr Duration kTidyInterval = 250ms;
 constexpr Duration kPatienceForOldWal = 2s;
+constexpr Lsn kStepBytes = 1 << 20;  // The smallest segment.
 
 // A segment would be replayed with nothing to hold it back, and any file might be damaged or half made.
 Result<> Empty(const Path& pg_wal) {
@@ -97,18 +96,19 @@ Result<Lsn> Storage::ProvideRecord(Lsn start, const std::stop_token& stop) {
   if (start % layout_.page_bytes == 0) start += PageHeaderBytes(layout_, start);
   const auto fetch = [&](Lsn from, Lsn until) { return Fetch(from, until, Instant::max(), stop); };
   const WalFeed::Chunk length = TRY(fetch(start, start + sizeof(uint32_t)));
-  const auto total_length = std::min(LoadNative<uint32_t>(length.bytes, 0), layout_.segment_bytes);
   Lsn end = start;
-  // The server also checks the first page of each segment that it opens.
-  std::set<Lsn> pages = {layout_.SegmentStart(start)};
-  ForEachPart(layout_, {.start = start, .total_length = total_length}, [&](Lsn at, size_t size) {
-    pages.insert(at - at % layout_.page_bytes);
-    end = at + size;
-  });
-  for (const Lsn page : pages) {
-    const Path path = pgdata_ / "pg_wal" / layout_.FileName(length.timeline, page);
-    TRY(PutOnDisk(path, page, TRY(fetch(page, std::min(end, page + layout_.page_bytes))).bytes));
+  ForEachPart(layout_, {.start = start, .total_length = LoadNative<uint32_t>(length.bytes, 0)},
+              [&](Lsn at, size_t size) { end = at + size; });
+  const auto provide = [&](Lsn from, Lsn until) -> Result<> {
+    const Path path = pgdata_ / "pg_wal" / layout_.FileName(length.timeline, from);
     provided_.With([&](std::vector<Path>& provided) { provided.push_back(path); });
+    return PutOnDisk(path, from, TRY(fetch(from, std::min(until, end))).bytes);
+  };
+  // The server also checks the first page of each segment that it opens.
+  TRY(provide(layout_.SegmentStart(start), layout_.SegmentStart(start) + layout_.page_bytes));
+  for (Lsn at = start - start % layout_.page_bytes; at < end;) {
+    const Lsn from = std::exchange(at, at - at % kStepBytes + kStepBytes);
+    TRY(provide(from, at));
   }
   return (end + sizeof(Lsn) - 1) / sizeof(Lsn) * sizeof(Lsn);
 }
@@ -136,7 +136,6 @@ Result<> Storage::PutOnDisk(const Path& path, Lsn at, ByteView bytes) const {
 
 // A restartpoint reads the records of prepared transactions again. It removes the file once it is past.
 Result<> Storage::Restore(Timeline timeline, uint64_t number, const std::stop_token& stop) {
-  constexpr Lsn kStepBytes = 1 << 20;  // The smallest segment.
   const Lsn start = (number >> 32 << 32) + (number & UINT32_MAX) * layout_.segment_bytes;
   const Path scratch = pgdata_ / "pg_wal/pgdiode.next";
   for (Lsn at = start; at < start + layout_.segment_bytes; at += kStepBytes)

@@ -1,6 +1,7 @@
 """Steps that leave a waypoint on a mirror, and start from it."""
 
 import random
+import re
 import struct
 from collections import namedtuple
 from pathlib import Path
@@ -53,6 +54,12 @@ def suspend_when_idle(process):
         process.resume()
 
     wait_for(suspended, "the process to be idle")
+
+
+def assert_no_start_has_failed(mirror):
+    """The test itself may have sent signal 9."""
+    failures = r"by signal (?!9)|startup process .* exited|restarting the standby|from the plant's checkpoint"
+    assert not re.findall(f".*(?:{failures}).*", mirror.log())
 
 
 def cut_power(disk, mirror, seed=1):

@@ -8,6 +8,7 @@ import signal
 import struct
 from pathlib import Path
 
+import psutil
 import psycopg
 import pytest
 from files_tools import (
@@ -27,6 +28,7 @@ from files_tools import (
 from kits.waypoints import (
     OFTEN,
     RESUMED,
+    assert_no_start_has_failed,
     cut_power,
     pass_waypoint,
     start_and_resume,
@@ -405,3 +407,118 @@ def test_a_mirror_that_has_resumed_gives_and_takes_pages_and_copies(start):
         assert_mirrored(h)
         assert [compare.corruption(mirror) for mirror in h.mirrors] == [[], []]
     assert builds(resumed) == 1 and DAMAGE not in other.log()
+
+
+@pytest.mark.every_version
+def test_replay_finds_the_pages_of_files_that_were_dropped_or_cut_since_the_waypoint(start):
+    h = start()
+    primary, mirror = h.primary, h.mirrors[0]
+    fill = "INSERT INTO {} SELECT generate_series(1, 12000)"
+    for table in ("gone", "emptied", "queue"):
+        primary.sql(f"CREATE TABLE {table} (n int); {fill.format(table)}")
+        primary.sql(f"CREATE INDEX {table}_n ON {table} USING brin (n) WITH (pages_per_range = 4)")
+    primary.vacuum("queue")
+    paths = [file_of(h, mirror, table) for table in ("gone", "emptied", "queue")]
+    pass_waypoint(h, mirror)
+    suspend_when_idle(mirror.process_titled("checkpointer"))  # So that the waypoint stays.
+    for table in ("gone", "emptied"):
+        primary.sql(f"{fill.format(table)}; SELECT brin_summarize_new_values('{table}_n')")
+    primary.sql("DROP TABLE gone; TRUNCATE emptied")
+    for left in (6000, 1000):
+        primary.sql(f"DELETE FROM queue WHERE n > {left}")
+        primary.vacuum("queue")
+    h.sync()
+    kill(mirror)
+    short = paths[2].stat().st_size
+    assert start_and_resume(mirror)
+    assert int(re.findall(r"put (\d+) pages back", mirror.log())[-1]) >= 54  # All of the queue's.
+    assert_mirrored(h)
+    assert [path.exists() and path.stat().st_size for path in paths] == [0, 0, short]
+    assert_no_start_has_failed(mirror)
+
+
+SAVEPOINTS = """DO $$ BEGIN FOR n IN 1..{} LOOP
+    BEGIN INSERT INTO t VALUES (n); EXCEPTION WHEN others THEN END; END LOOP; END $$"""
+
+
+@pytest.mark.three_versions
+def test_neither_an_idle_writer_nor_many_savepoints_spoil_a_waypoint_or_a_stand_in(start):
+    h = start()
+    primary, mirror = h.primary, h.mirrors[0]
+    primary.sql("CREATE TABLE t (n int)")
+    pass_waypoint(h, mirror)
+    with primary.connect() as idle, primary.connect() as importing:
+        idle.execute("BEGIN; INSERT INTO t VALUES (0)")
+        # No heartbeat may end a transaction between the last draft and the stop.
+        with primary.connect() as session, heartbeats_held(session):
+            filler(h, 3)
+            session.execute("SELECT pg_sleep(0.1), pg_logical_emit_message(true, 'x', repeat('x', 3000000))")
+            importing.execute(f"BEGIN; {SAVEPOINTS.format(60000)}")
+            end = lsn_number(importing.execute("SELECT pg_switch_wal()::text").fetchone()[0])
+            mirror.wait_for_lsn(f"0/{end:X}")
+            mirror.stop()
+        assert not start_and_resume(mirror) and "resumes at the stand-in" in mirror.log()
+
+        primary.sql("DO $$ BEGIN FOR n IN 1..520000 LOOP PERFORM txid_current(); ROLLBACK; END LOOP; END $$")
+        for _ in range(2):
+            importing.execute(SAVEPOINTS.format(100))
+            pass_waypoint(h, mirror)
+            kill(mirror)
+            assert start_and_resume(mirror)
+            # A subtransaction that it took for aborted would get a hint, and stay lost.
+            assert mirror.value("SELECT count(*) FROM t") == 0
+        importing.execute("COMMIT")
+        wait_for_answer(mirror, "SELECT count(*) FROM t", 60200)
+    assert_no_start_has_failed(mirror)
+
+
+@contextlib.contextmanager
+def heartbeats_held(session):
+    query = (
+        "SELECT pid FROM pg_stat_activity WHERE backend_type = 'client backend' AND usename <> current_user"
+    )
+    backends = []
+    for (pid,) in session.execute(query).fetchall():
+        with contextlib.suppress(psutil.NoSuchProcess, OSError):  # The sender has brief sessions too.
+            suspend_when_idle(backend := psutil.Process(pid))
+            backends.append(backend)
+    assert backends
+    try:
+        yield
+    finally:
+        for backend in backends:
+            backend.resume()
+
+
+def test_waypoints_go_on_after_the_plant_restarts_and_it_says_so_while_none_can_be_made(start):
+    h = start()
+    primary, mirror = h.primary, h.mirrors[0]
+
+    def warns():
+        return any("no recent waypoint" in warning for warning in mirror.status()["warnings"])
+
+    pass_waypoint(h, mirror)
+    h.sender.stop()
+    primary.restart()
+    # The first record after the redo point is longer than a segment.
+    primary.sql("SELECT pg_logical_emit_message(true, 'x', repeat('x', 3000000))")
+    h.sender.start()
+    filler(h, 8)
+    pass_waypoint(h, mirror)
+    asked = "checkpoints_req FROM pg_stat_bgwriter"
+    if int(primary.value("SHOW server_version_num")) >= 170000:
+        asked = "restartpoints_req FROM pg_stat_checkpointer"
+    wait_for(lambda: mirror.value(f"SELECT {asked}"), "a restartpoint that no timer began", PATIENCE)
+    wait_for(lambda: not warns(), "no warning", PATIENCE)
+    kill(mirror)
+    waypoint, earlier = waypoint_of(mirror), len(mirror.log())
+    assert start_and_resume(mirror)
+    streams = re.findall(r"started streaming WAL from primary at (\S+)", mirror.log()[earlier:])
+    assert lsn_number(streams[0]) > waypoint.position - (3 << 20)
+
+    primary.sql("CREATE DATABASE other")
+    primary.sql("DROP DATABASE other")
+    wait_for(lambda: filler(h, 1) or warns(), "a warning", PATIENCE)
+    primary.sql("CHECKPOINT")
+    pass_waypoint(h, mirror)
+    wait_for(lambda: not warns(), "the warning to end", PATIENCE)
