@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import functools
 import itertools
 import random
 import re
@@ -12,6 +13,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
 from lab import arguments, compare, plant, stock_files
 from lab.daemon import end
@@ -45,6 +47,12 @@ _STREAMING = """SELECT pid FROM pg_stat_replication JOIN pg_replication_slots ON
 _RELATIONS = """SELECT pg_relation_filepath(oid) FROM pg_class
     WHERE relname LIKE 'soak%' AND relkind IN ('r', 'i') AND relpersistence = 'p'"""
 _AT_WAYPOINT = "replay resumes at the waypoint"
+_UNUSED = "waypoints unused for no stated cause"
+_ALARMS = ".*(?:cannot be trusted|was refused page|from the plant's checkpoint|PANIC).*"
+# The soak's own signal is 9, after which the postmaster exits with no other complaint.
+_DEATHS = r".*(?:terminated by signal (?!9)|startup process .* exited with exit code).*"
+# Just after a promotion the WAL may lack the image of a page that a power cut has torn.
+_TORN = r"cannot be trusted: \S+ fails its checksum at page"
 _PATIENCE = 180
 
 
@@ -54,6 +62,9 @@ class Plan:
     plant_seconds: float  # Between the plant's own events.
     extra_cuts: int = 0  # Power cuts that are added to each round of nine events.
     more_cuts: int = 0  # At most so many follow, until one has torn a page and a start has used a waypoint.
+    # A promoted server's own redo point is older than the last checkpoint, as on a real plant. A power cut
+    # may then cost a repair or a rebuild.
+    late_restartpoints: bool = False
 
 
 @dataclass
@@ -68,6 +79,7 @@ def _strike_mirror(mirror: Mirror, disk: VolatileDisk, plan: Plan, seed: int) ->
     counts: Counter[str] = Counter()
     kinds = _MIRROR_EVENTS + ["power cuts"] * plan.extra_cuts
     order: list[str] = []
+    starts: list[tuple[int, bool]] = []  # Where each begins in the log, and whether it had a waypoint.
     while len(order) < plan.events:
         order += chance.sample(kinds, len(kinds))
 
@@ -91,18 +103,50 @@ def _strike_mirror(mirror: Mirror, disk: VolatileDisk, plan: Plan, seed: int) ->
             mirror.kill_alone()
         if event == "power cuts" or chance.random() < 1 / 4:  # A stop need not have synced anything.
             counts += disk.cut_power(tearing)
+        # The standby of a killed mirror is still stopping, and removes its waypoint as it does.
+        starts.append((len(mirror.log()), event != "kills" and _has_a_waypoint(mirror)))
         mirror.start()
+    log = mirror.log()
+    for (begin, had_waypoint), (until, _) in itertools.pairwise([*starts, (len(log), False)]):
+        counts[_UNUSED] += had_waypoint and _ignores_its_waypoint(log[begin:until])
     return counts
 
 
+def _has_a_waypoint(mirror: Mirror) -> bool:
+    return any(mirror.data_dir.glob("db-*/pgdata/pg_wal/pgdiode.waypoint"))
+
+
+def _has_a_waypoint_or_says_why(mirror: Mirror, status: dict[str, Any]) -> bool:
+    return _has_a_waypoint(mirror) or "no recent waypoint" in str(status.get("warnings"))
+
+
+def _ignores_its_waypoint(log: str) -> bool:
+    """Whether the log's first start became consistent from the plant's checkpoint, and did not say why."""
+    start, consistent, _ = log.partition("consistent recovery state reached")
+    return bool(consistent) and not re.search(
+        "replay resumes at|does not resume at its waypoint, because", start
+    )
+
+
+@contextlib.contextmanager
+def _hold_restartpoints(spare: plant.Spare) -> Iterator[None]:
+    """As if it were in the middle of one, which also delays its first checkpoint as a primary."""
+    checkpointer = spare.process_titled("checkpointer")
+    checkpointer.suspend()
+    try:
+        yield
+    finally:
+        checkpointer.resume()
+
+
 def _strike_plant(
-    lab: Lab, spares: list[plant.Spare], stock: plant.StockStandby, seconds: float, done: threading.Event
+    lab: Lab, spares: list[plant.Spare], stock: plant.StockStandby, plan: Plan, done: threading.Event
 ) -> Counter[str]:
     historian, chance = lab.historian, random.Random(lab.options.seed)
     counts: Counter[str] = Counter()
     while True:
         for event in chance.sample(_PLANT_EVENTS, len(_PLANT_EVENTS)):
-            if done.wait(chance.uniform(0, 2 * seconds)):
+            if done.wait(chance.uniform(0, 2 * plan.plant_seconds)):
                 return counts
             counts[event] += 1
             if event == "checkpoints":
@@ -117,7 +161,12 @@ def _strike_plant(
                 spares.reverse()
                 spares[0].follow()
                 stock.follow(spares[0])
-                plant.fail_over(historian, spares[0], crash=event == "failovers")
+                held = _hold_restartpoints(spares[0]) if plan.late_restartpoints else contextlib.nullcontext()
+                with held:
+                    if plan.late_restartpoints:
+                        historian.primary.sql("CHECKPOINT")
+                    plant.fail_over(historian, spares[0], crash=event == "failovers")
+                    done.wait(plan.plant_seconds if plan.late_restartpoints else 0)
             wait_for(lambda: historian.primary.sql(_STREAMING), "the sender to stream", _PATIENCE)
 
 
@@ -176,7 +225,7 @@ def soak(lab: Lab, plan: Plan) -> Outcome:
                 pool.submit(r.run, done) for r in readers
             ]
             clients.append(pool.submit(indexer.run, done))
-            upheavals = pool.submit(_strike_plant, lab, spares, stock, plan.plant_seconds, done)
+            upheavals = pool.submit(_strike_plant, lab, spares, stock, plan, done)
             try:
                 for counts in pool.map(
                     lambda mirror, disk: _strike_mirror(mirror, disk, plan, seed), historian.mirrors, disks
@@ -185,6 +234,10 @@ def soak(lab: Lab, plan: Plan) -> Outcome:
                 wait_for(
                     lambda: all(m.answers() for m in historian.mirrors), "all mirrors to answer", _PATIENCE
                 )
+                for mirror in historian.mirrors:
+                    mirror.wait_until(
+                        functools.partial(_has_a_waypoint_or_says_why, mirror), "make a waypoint", _PATIENCE
+                    )
             finally:
                 done.set()
                 outcome.counts += upheavals.result()
@@ -206,10 +259,13 @@ def soak(lab: Lab, plan: Plan) -> Outcome:
     )
     outcome.counts["starts at a waypoint"] = logs.count(_AT_WAYPOINT)
     outcome.counts["checks beside replay"] = logs.count("changed, beside replay")
-    outcome.counts["rebuilds"] = logs.count("its database cannot be trusted")
-    outcome.alarms = re.findall(
-        ".*(?:cannot be trusted|was refused page|from the plant's checkpoint|PANIC).*", logs
-    )
+    outcome.counts["repairs"] = len(re.findall(r"replaced \d+ pages", logs))
+    outcome.counts["rebuilds"] = logs.count("built a database") - len(historian.mirrors)
+    outcome.alarms = re.findall(f"{_ALARMS}|{_DEATHS}", logs)
+    if plan.late_restartpoints and outcome.counts["switchovers"] + outcome.counts["failovers"]:
+        outcome.alarms = [line for line in outcome.alarms if not re.search(_TORN, line)]
+    if outcome.counts[_UNUSED]:
+        outcome.alarms.append(f"{outcome.counts[_UNUSED]} {_UNUSED}")
     return outcome
 
 
@@ -240,7 +296,9 @@ def main() -> int:
             primary_settings={**PRIMARY_SETTINGS, "track_commit_timestamp": seed % 2},
         )
         with Lab.up(args.dir, options) as lab:
-            outcome = soak(lab, Plan(args.events, args.plant_seconds, args.extra_cuts))
+            outcome = soak(
+                lab, Plan(args.events, args.plant_seconds, args.extra_cuts, late_restartpoints=True)
+            )
         print(f"{pg_bin}, seed {seed}: {dict(sorted(outcome.counts.items()))}", flush=True)
         if outcome.wrong or outcome.alarms:
             print(*outcome.wrong[:20], *outcome.alarms[:20], f"The logs are in {args.dir}", sep="\n")

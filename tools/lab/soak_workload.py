@@ -94,11 +94,13 @@ class Writer:
 
 
 class Indexer:
-    """Keeps every kind of index busy, in a table that outgrows a mirror's buffers, and cuts a table short."""
+    """Keeps every kind of index busy in a table that outgrows a mirror's buffers, and truncates others."""
 
     _FILL = """INSERT INTO soak_kinds (n, words, at, name)
         SELECT random() * 1e5, ARRAY[random() * 999, random() * 9999]::int[], random(), md5(random()::text)
         FROM generate_series(1, 200)"""
+    _SUMMARIZE = """INSERT INTO soak_emptied SELECT generate_series(1, 1000);
+        SELECT brin_summarize_new_values('soak_ranges')"""
     _CHORES = (
         "UPDATE soak_kinds SET n = n + 1 WHERE id IN (SELECT id FROM soak_kinds TABLESAMPLE SYSTEM (0.5))",
         "DELETE FROM soak_kinds WHERE id < (SELECT max(id) - 60000 FROM soak_kinds)",
@@ -106,6 +108,7 @@ class Indexer:
         "INSERT INTO soak_cut SELECT i, repeat('x', 500) FROM generate_series(1, 1000) i",
         "DELETE FROM soak_cut WHERE id > 100",
         "VACUUM soak_cut",
+        "TRUNCATE soak_emptied",
     )
 
     def __init__(self, historian: Historian, seed: int) -> None:
@@ -113,6 +116,8 @@ class Indexer:
         self._random = random.Random(f"{seed} kinds")
         historian.primary.sql(
             """CREATE EXTENSION bloom; CREATE TABLE soak_cut (id int, pad text);
+            CREATE TABLE soak_emptied (id int);
+            CREATE INDEX soak_ranges ON soak_emptied USING brin (id) WITH (pages_per_range = 1);
             CREATE TABLE soak_kinds (id serial PRIMARY KEY, n int, words int[], at float8, name text)
                 WITH (fillfactor = 80)"""
         )
@@ -132,6 +137,7 @@ class Indexer:
             with contextlib.suppress(psycopg.OperationalError), self._historian.primary.connect() as session:
                 while not done.wait(0.1):
                     session.execute(self._FILL)
+                    session.execute(self._SUMMARIZE)
                     session.execute(self._random.choice(self._CHORES))
 
 
