@@ -9,3 +9,5 @@
 **Fix.** A step reads each changed day again, and a scan compares each changed day with the plant. An update that covers the plant's oldest day is a rewrite. [The design](../which-days-have-changed.md) has the costs.
 
 **Test.** `test_changes_at_any_age_are_right_or_refused_and_need_no_decision` in `tests/e2e/lake/test_history_of_days.py`.
+
+**What failed.** The first fix took any small removal for a correction. A model-run trial then lost rows to a retention that spares open alarms, and to a monthly purge of one kind of reading, both of which 0.6.0 had kept. In a day older than `plant_keeps_days`, nothing tells the two apart, so that day is now disputed. The seeded test of changes at any age therefore removes rows only from younger days.

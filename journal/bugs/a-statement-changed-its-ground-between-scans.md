@@ -7,8 +7,8 @@ A plant's new setting did the same through a view. And `pgdiode.last_query` forg
 
 **Cause.** A statement kept its snapshots, but took the fleet, the mirror's settings and its report anew for each of the client's messages.
 
-**Fix.** The statement's `Readings` keep the fleet with which it began. The check for redefinitions also fails if the mirror's session has loaded settings since the transaction began. The report belongs to the client's query, in place of the message.
+**Fix.** The statement's `Readings` keep the fleet with which it began. The check for redefinitions also fails if a reload has brought the mirror's session other settings of the plant's since the transaction began. The report belongs to the client's query, in place of the message.
 
-**Cost.** SQL cannot list custom settings, so any reload of the mirror interrupts a statement of several scans. It then gets a new transaction, which takes over if the earlier scans give the same rows.
+**What failed.** The first fix went by `pg_conf_load_time()`. A model-run trial showed that a new reader on the plant then failed unrelated statements, since the mirror reloads for that too. The mirror now writes a digest of the plant's settings.
 
 **Test.** `tests/e2e/hub/test_changes_during_a_statement.py`.

@@ -7,3 +7,5 @@
 **Fix.** See [when a subscription is current](../current-subscriptions.md).
 
 **Tests.** `subscription_progress_test.cc` and `test_staging_cluster.py`.
+
+**A false alarm of the first fix.** It wanted a new keepalive at two looks in a row. A model-run trial with a batch every 2 s kept its mirrors stale. Two within 4 s now do.

@@ -11,3 +11,5 @@
 **Left.** A file that is all zeros looks like a new one. Its WAL still shows as a `GAP`.
 
 **Test.** `tests/e2e/exports/test_what_verify_reads.py`, and the last in `test_tools_that_misreport.py` there.
+
+**What failed.** The first fix took any index that did not parse for damage. A receiver may write a sound record that lists nothing, so the record's checksum now decides.

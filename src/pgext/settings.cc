@@ -70,6 +70,18 @@ void LetClusterNameBeReloaded() {
   found->context = PGC_SIGHUP;
 }
 
+char* plant_settings = nullptr;
+TimestampTz plant_settings_changed_in = 0;  // That transaction's start.
+
+void NotePlantSettings(const char* digest, void* /*extra*/) {
+  if (plant_settings != nullptr && strcmp(digest, plant_settings) != 0 && IsTransactionOrTransactionBlock())
+    plant_settings_changed_in = GetCurrentTransactionStartTimestamp();
+}
+
+const char* ShowPlantSettings() {
+  return plant_settings_changed_in == GetCurrentTransactionStartTimestamp() ? "changed" : "unchanged";
+}
+
 }  // namespace
 
 // Anybody may set them, as any custom setting. It changes nothing.
@@ -92,6 +104,9 @@ void DefineSettings() {
   DefineCustomStringVariable("pgdiode.zone_offsets", "The rules of the time zone that it is set to.", nullptr,
                              &zone_of_offsets, "", PGC_USERSET, GUC_NO_SHOW_ALL, nullptr, nullptr,
                              ShowZoneOffsets);
+  DefineCustomStringVariable("pgdiode.plant_settings", "Whether those have changed during this transaction.",
+                             nullptr, &plant_settings, "", PGC_SIGHUP, GUC_NO_SHOW_ALL, nullptr,
+                             NotePlantSettings, ShowPlantSettings);
   static bool checks_calls = true;
   DefineCustomBoolVariable(kChecksCallsSetting, "It limits what a person without a route may call.", nullptr,
                            &checks_calls, true, PGC_INTERNAL, GUC_NO_SHOW_ALL, nullptr, nullptr, nullptr);

@@ -75,7 +75,7 @@ constexpr const char* kCommittedSql = R"(
   WHERE CASE WHEN later >= 0 THEN txid_status(oldest::text::int8 + later) = 'committed' ELSE deleter IS NULL END
   UNION ALL
   -- A session takes new settings between two messages, even within a transaction.
-  SELECT 'its settings' WHERE pg_conf_load_time() BETWEEN now() AND clock_timestamp())";
+  SELECT 'its settings' WHERE current_setting('pgdiode.plant_settings', true) = 'changed')";
 
 }  // namespace
 

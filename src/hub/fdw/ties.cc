@@ -81,9 +81,12 @@ bool IsTime(const void* value) {
 }
 
 // Whether `value` has an aggregate that may keep each row's value, as array_agg() does, and is no total.
+// Percentiles are totals, though they may come as an array.
 bool CollectsRows(Node* value) {
   return Contains(value, [](Node* node, Index /*depth*/) {
-    if (!IsA(node, Aggref) || FunctionUse::Of(node).IsNamed({"min", "max", "mode"})) return false;
+    if (!IsA(node, Aggref) || As<Aggref>(node)->aggdirectargs != NIL ||
+        FunctionUse::Of(node).IsNamed({"min", "max", "mode"}))
+      return false;
     const TYPCATEGORY kind = TypeCategory(exprType(node));
     return kind != TYPCATEGORY_NUMERIC && kind != TYPCATEGORY_DATETIME && kind != TYPCATEGORY_TIMESPAN &&
            kind != TYPCATEGORY_BOOLEAN;
@@ -216,11 +219,13 @@ class TieFinder {
   Provenance OfChoice(const List* values, const List* tests, bool falls_back, TieLevel& level) {
     Provenance all;
     for (Node* test : Each<Node>(tests)) all.Add(Of(test, level));
+    Bitmapset* const tested = ties_.Roots(all.sources());
     std::optional<Bitmapset*> first;
     for (Node* value : Each<Node>(values)) {
       const Provenance one = Of(value, level);
       all.Add(one);
-      Bitmapset* const roots = ties_.Roots(one.sources());
+      // A constant that a historian's name has chosen stands for that name.
+      Bitmapset* const roots = IsA(value, Const) ? tested : ties_.Roots(one.sources());
       if ((IsA(value, Const) && As<Const>(value)->constisnull) || (falls_back && first && roots == nullptr))
         continue;
       if (!first) first = roots;

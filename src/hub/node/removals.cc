@@ -158,8 +158,9 @@ bool HasOnlyKnownKeys(toml::table& hub) {
 bool HasStrayPerson(const toml::table& file, PeoplesFile kind) {
   const std::string top = kind == PeoplesFile::kOfHub ? "." : ".hub.";
   return std::ranges::any_of(ValuesOf(file), [&](const Value& value) {
-    const bool of_people =
-        value.path.find(".person") != std::string::npos || value.path.ends_with(".password");
+    const bool of_people = value.of_person ||
+                           value.path.find(".person", value.table.size()) != std::string::npos ||
+                           value.path.ends_with(".password");
     return of_people && !value.path.starts_with(top + "person");
   });
 }
@@ -191,6 +192,12 @@ Result<std::string> WithRemovals(const std::string& in_force, const std::string&
   toml::table* const next = HubIn(next_file, kind);
   if (hub == nullptr || next == nullptr) return in_force;
   bool changed = false;
+  // A site's file is run whole, so whoever only lost a group would get the next mapping, which may give more.
+  const auto leave = [&](toml::table& person, const auto& is_gone) {
+    if (!EraseWords(person, "groups", is_gone)) return;
+    changed = true;
+    if (kind == PeoplesFile::kOfSite) person.insert_or_assign("login", "none");
+  };
   for (toml::table* person : TablesOf(*hub, "person")) {
     const toml::table* const kept = Named(*next, "person", Word(*person, "name"));
     if (kept == nullptr || HasNoLogin(*kept)) {
@@ -198,8 +205,7 @@ Result<std::string> WithRemovals(const std::string& in_force, const std::string&
       person->insert_or_assign("login", "none");
       continue;
     }
-    changed |= EraseWords(*person, "groups",
-                          [&](const std::string& group) { return !Words(*kept, "groups").contains(group); });
+    leave(*person, [&](const std::string& group) { return !Words(*kept, "groups").contains(group); });
   }
   for (const toml::table* person : TablesOf(*next, "person")) {  // These may come from the directory.
     const std::string name = Word(*person, "name");
@@ -212,11 +218,11 @@ Result<std::string> WithRemovals(const std::string& in_force, const std::string&
   }
   for (toml::table* group : TablesOf(*hub, "group")) {
     const toml::table* const kept = Named(*next, "group", Word(*group, "name"));
-    if (kept == nullptr || !kept->contains("ldap_filter")) changed |= group->erase("ldap_filter") > 0;
+    if (kind == PeoplesFile::kOfHub && (kept == nullptr || !kept->contains("ldap_filter")))
+      changed |= group->erase("ldap_filter") > 0;
     if (kept != nullptr) continue;
     for (toml::table* person : TablesOf(*hub, "person"))
-      changed |= EraseWords(*person, "groups",
-                            [&](const std::string& name) { return name == Word(*group, "name"); });
+      leave(*person, [&](const std::string& name) { return name == Word(*group, "name"); });
   }
   return changed ? TextOf(file) : in_force;
 }

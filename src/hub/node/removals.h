@@ -15,7 +15,8 @@ enum class PeoplesFile { kOfHub, kOfSite };
 Result<> CheckTellsOfRemovals(const std::string& refused, const std::string& earlier, PeoplesFile kind);
 
 // `in_force`, less each login, membership and group of the directory that `refused` has taken out. It lets
-// nobody in. If there is nothing to take out, it is the very text of `in_force`.
+// nobody in. So in a site file, who loses a group loses the login too, and the directory's groups stay. If
+// there is nothing to take out, it is the very text of `in_force`.
 Result<std::string> WithRemovals(const std::string& in_force, const std::string& refused, PeoplesFile kind);
 
 // A hub's file `in_force`, with the mappings of `refused` and its passwords for the same people. So it may

@@ -1,3 +1,5 @@
+#include "hub/node/removals.h"
+
 #include <gmock/gmock.h>
 
 #include "hub/node/hub_config.h"
@@ -54,6 +56,20 @@ TEST_F(RemovalsTest, SoDoAMembershipAndAMapping) {
   EXPECT_THAT(people_.listed[0].groups, ElementsAre());
   EXPECT_EQ(Admitted(Replaced(wrong, "for = ['crew']", "for = ['bob']")), "alicebob");
   EXPECT_EQ(people_.RoleOf(people_.listed[0], "h1").role, "");
+}
+
+TEST_F(RemovalsTest, WhoLosesAGroupInASiteFileDoesNotGetTheNextMapping) {
+  const std::string in_force =
+      "[[hub.group]]\nname = 'crew'\n[[hub.person]]\nname = 'carol'\ngroups = ['crew']\n";
+  for (const std::string& refused :
+       {Replaced(in_force, "['crew']", "['crw']"), Replaced(in_force, "= 'crew'", "= 'staff'")})
+    EXPECT_THAT(WithRemovals(in_force, refused, PeoplesFile::kOfSite).value(), HasSubstr("login = 'none'"))
+        << refused;
+}
+
+TEST_F(RemovalsTest, ATablesNameIsNoStrayPerson) {
+  const std::string file = std::string("[[family]]\nname = 'public.personnel'\n") + kBob;
+  EXPECT_TRUE(CheckTellsOfRemovals(file, file, PeoplesFile::kOfHub));
 }
 
 TEST_F(RemovalsTest, TheLastPersonOfAFileCanBeRemoved) {

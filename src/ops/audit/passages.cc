@@ -1,17 +1,19 @@
 #include "ops/audit/passages.h"
 
 #include "link/spool/export_file.h"
+#include "link/spool/state_file.h"
 
 namespace pgdiode {
 namespace {
 
 constexpr uint64_t kMaxSpanBytes = 16 << 20;  // One is read at a time.
 
-// A new file has only zeros there. The second look is for a node that was writing it just then.
+// A new file has only zeros there, or a sound record that lists nothing. This second look is also for a node
+// that was writing it just then.
 Result<bool> HasDamagedIndex(File& file, const Path& path) {
   Bytes header(std::min(kSegmentHeaderSize, TRY(file.Size())));
   TRY(file.Read(0, header));
-  return std::ranges::any_of(header, std::identity()) && !TRY(ReadSegmentIndex(file, path));
+  return std::ranges::any_of(header, std::identity()) && !TRY(UnwrapRecord(header, path));
 }
 
 void Take(const Frame& frame, Span span, bool kept, const Verifier& verifier, Survey& survey) {

@@ -304,9 +304,11 @@ TEST_F(ShelfTest, AClosedDayFollowsThePlantUntilItsRetention) {
   today = 30;
   Samples rows = WithoutTimes(Rows(0, 103), 0, 1);
   rows[40][2] = -1;
-  Read(Purpose::kRevise, rows);
+  EXPECT_THAT(Read(Purpose::kRevise, rows).dispute, HasSubstr("by a correction or by its retention"));
+  Put(Settle(slice, false));
   EXPECT_TRUE(Shows(rows));
-  EXPECT_EQ(slice.Rows(Role::kReplaced), 2);
+  EXPECT_EQ(slice.Rows(Role::kReplaced), 1);
+  EXPECT_EQ(slice.Rows(Role::kLeftOut), 1);
 
   EXPECT_TRUE(Read(Purpose::kRevise, {}, -1).dropped);
   const std::vector<RowFile> files = At(0).files;

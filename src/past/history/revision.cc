@@ -256,6 +256,8 @@ Result<> Reviser::AddRemoved(Slice& slice, const Slice& before, const RowMatch& 
     removed.recurs = TRY(Recurs(slice, removed, match.Count(fates & RowMatch::kGoneFirst) > 0));
     if (removed.recurs && before.closed && MayBeDropped(slice))
       return Add(slice, removed, Role::kAdded), Result<>();
+    // At that age a retention may take any rows, so only an operator can tell it from a correction.
+    if (before.closed && MayBeDropped(slice)) dispute = fact + ", by a correction or by its retention";
     if (removed.recurs) dispute = kRecurs;
     // In a closed slice, those are retention's rows unless others have come in their place.
     if (match.Count(RowMatch::kGone) == own.rows || removed.rows > HistoryIndex::MostCorrected(own.rows) ||

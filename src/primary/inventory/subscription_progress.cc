@@ -33,7 +33,7 @@ void SubscriptionProgress::Note(const std::optional<ApplyWorker>& worker, Instan
   // if there was none just before, or if nothing follows for long.
   const bool needs_none = now - watched.at_end <= kNoBacklogWithin || worker->silent_for >= kNoBacklogWithin;
   const bool idle = !worker->applying && worker->silent_for >= kIdleAfter && (waiting || needs_none);
-  const bool flows = new_keepalive && watched.flowing;
+  const bool flows = new_keepalive && now - watched.flowed <= kNoBacklogWithin;
 
   // No message waits in the socket of an idle worker, so the time that one takes shows the clocks'
   // difference.
@@ -52,7 +52,7 @@ void SubscriptionProgress::Note(const std::optional<ApplyWorker>& worker, Instan
 
   heard_ = watched.trusted ? worker->received : std::max(heard_, worker->received);
   if (idle || flows) watched.at_end = now;
-  watched.flowing = idle || waiting || new_keepalive;
+  if (idle || waiting || new_keepalive) watched.flowed = now;
   watched.last = *worker;
   watched.seen = now;
 }

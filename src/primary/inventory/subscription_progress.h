@@ -25,7 +25,7 @@ struct ApplyWorker {
 //
 // A publisher sends a keepalive whenever it has sent all that it has, and the worker notes that only after it
 // has applied everything before. But one also opens each stream, and one comes every half minute in any case.
-// So the proof is a worker that has fallen silent after a keepalive, or keepalives that come without a pause.
+// So the proof is a worker that has fallen silent after a keepalive, or keepalives that come seconds apart.
 class SubscriptionProgress {
  public:
   // Call about once a second. `worker` is empty if none hears from the publisher.
@@ -46,7 +46,7 @@ class SubscriptionProgress {
     Lsn to_pass = 0;        // A keepalive beyond this shows that no earlier failure is in its way.
     bool passed = false;    // There was one.
     bool trusted = false;   // Or it has outlasted its trial.
-    bool flowing = false;   // The last look found it idle, or found a new keepalive.
+    Instant flowed;         // When a look last found it idle, or found a new keepalive.
     Instant at_end;         // When it was last found at the end of the publisher's WAL.
     Duration clock_lead{};  // The subscriber's over the publisher's, at most.
     bool knows_lead = false;

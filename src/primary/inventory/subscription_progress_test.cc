@@ -41,6 +41,11 @@ TEST_F(SubscriptionProgressTest, AWorkerThatIsNeverSeenIdleIsCurrentWhileKeepali
   for (Lsn at = 300; at < 2000; at += 100) EXPECT_EQ(Look(Busy(1, at, at + 5)), 0s);
 }
 
+TEST_F(SubscriptionProgressTest, BatchesThatEachLookMeetsAreCurrent) {
+  Look(Idle(1, 100, 20s));
+  for (Lsn look = 0; look < 40; ++look) EXPECT_LE(Look(Busy(1, 200 + look / 2 * 100, 205 + look * 50)), 1s);
+}
+
 TEST_F(SubscriptionProgressTest, ACommitThatNoKeepaliveFollowsIsNoBacklog) {
   const auto after_a_commit = [&](Lsn at, Duration silent_for) {
     return ApplyWorker{1, false, at, 100, false, silent_for, clock_lead_, clock_lead_ + 1min};

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/bytes.h"
 #include "pgformat/versions.h"
 #include "standby/access/hub_access.h"
 #include "standby/process/certificate_fault.h"
@@ -305,7 +306,10 @@ Result<> DataDirectory::WritePlantSettings(const SettingValues& settings) const 
   for (const auto& [name, value] : settings)
     (name == "default_text_search_config" ? last : text) +=
         fmt::format("{} = {}\n", name, QuoteForConf(value));
-  return bulletin_->PostFile(kPlant, text + last);
+  text += last;
+  // See pgext/settings.h.
+  return bulletin_->PostFile(kPlant,
+                             fmt::format("pgdiode.plant_settings = '{}'\n{}", Crc32c(AsBytes(text)), text));
 }
 
 Result<> DataDirectory::WriteShadows(const std::map<std::string, std::string>& files) const {

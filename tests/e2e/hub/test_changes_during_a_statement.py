@@ -1,7 +1,7 @@
 """A statement keeps the fleet, the settings and the report with which it began, from batch to batch."""
 
 import pytest
-from hub_tools import HUB_SERVERS, fails, hub_over, last_query, needs_hub, rows
+from hub_tools import HUB_SERVERS, change, fails, hub_over, last_query, needs_hub, rows
 
 from lab import wait_for
 
@@ -69,6 +69,22 @@ def test_the_last_query_keeps_who_was_left_out_of_an_earlier_batch(hub, alice):
         for _ in range(2):
             assert rows(alice, "FETCH 1 FROM report") == [(20,)]
         assert last_query(alice, "outcome")["south"] == "unreachable"
+
+
+def test_a_new_reader_does_not_interrupt_it(hub, lab, alice):
+    """The mirror reloads its files for that too."""
+    define_total(hub)
+    primary, mirror = lab.historian.primary, lab.historian.mirrors[0]
+    with alice.transaction():
+        alice.execute(_REPORT)
+        first = rows(alice, "FETCH 1 FROM report")
+        # A new transaction would see other rows, and so could not take over.
+        change(lab, "UPDATE tags SET id = id + 2; INSERT INTO tags VALUES (0)")
+        loaded = mirror.value("SELECT pg_conf_load_time()")
+        primary.sql("CREATE USER newcomer PASSWORD 'secret' IN ROLE pgdiode_readers")
+        wait_for(lambda: mirror.value("SELECT pg_conf_load_time()") > loaded, "the mirror to reload")
+        assert rows(alice, "FETCH 1 FROM report") == first
+    change(lab, "DELETE FROM tags WHERE id = 0")
 
 
 def test_a_plants_new_setting_does_not_come_between_two_scans(hub, lab, alice):

@@ -128,6 +128,11 @@ _HARMLESS = [
     "readings WHERE day = (SELECT day FROM readings ORDER BY 1 DESC LIMIT 1)",
     "readings WHERE EXISTS (SELECT FROM tags)",
     "readings, (SELECT max(value) FROM readings) m",
+    "readings, (SELECT percentile_cont('{.25, .75}'::float8[]) WITHIN GROUP (ORDER BY value) FROM readings)"
+    " s (quartiles) WHERE value > quartiles[1]",
+    "readings r JOIN tags t ON id = tag_id"
+    " AND CASE r.historian WHEN 'north' THEN 'Nord' ELSE r.historian END"
+    " = CASE t.historian WHEN 'north' THEN 'Nord' ELSE t.historian END",
     "readings JOIN (SELECT day, avg(value) FROM readings GROUP BY 1) a USING (day)",
     "(SELECT name FROM tags GROUP BY 1) a JOIN (SELECT name, count(*) FROM tags GROUP BY 1) b USING (name)",
     "(SELECT (SELECT min(id) FROM tags) + (SELECT value FROM readings ORDER BY 1 LIMIT 1)) s",

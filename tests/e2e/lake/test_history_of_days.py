@@ -9,6 +9,7 @@ import pytest
 from kits.history_days import PATIENCE, Calendar, history, keeper_held
 from kits.vaults import fork_and_reseed
 from story import LOSSLESS
+from verdict import open_bug, promise
 
 from checks.unit_tests import servers
 from lab import plant, toml, wait_for
@@ -148,6 +149,8 @@ def test_changes_at_any_age_are_right_or_refused_and_need_no_decision(create_lab
         p.sql(f"DELETE FROM whole WHERE ts < {p.at(oldest + 0.3)}; DROP TABLE day_{oldest + 98}")
         for table in tables:
             p.equals(f"SELECT count(*), sum(value) FROM {table}")
+        if "DELETE" in change or "SET ts" in change:
+            age = KEEPS - 2 - (number == 1)  # In a day that the plant may drop, it needs a decision.
         day, tag = today - age, chance.randint(1, 10)
         time = p.at(day + chance.choice([0, 0.5]))
         statements = ";".join(change.format(table=t, tag=tag, time=time, day=p.on_day(day)) for t in tables)
@@ -321,3 +324,35 @@ def test_a_new_history_answers_for_earlier_times_only_once_its_siblings_have(cre
     assert p.ask("TABLE single", younger) == REFUSED and "as another mirror does" in p.refusal
     history(younger, "settle", "--table=expired", "--start", "--keep")
     assert p.ask("SELECT count(*) FROM expired", younger) == [(80 * (KEEPS + 1),)]
+
+
+def test_a_purge_of_some_old_rows_does_not_pass_for_a_correction(create_lab):
+    p = Plant(create_lab)
+    p.sql("CREATE SCHEMA twin")
+    p.both(f"CREATE TABLE readings {COLUMNS}")
+    p.write("readings", -2 * KEEPS, 0)
+    p.start({"readings": RULE})
+
+    p.sql(f"DELETE FROM readings WHERE tag = 7 AND extract(hour FROM ts) IN (5, 6, 7) AND {p.on_day(-10)}")
+    p.midnight()
+    p.refuses("TABLE readings", "disputed")
+    p.equals(f"SELECT * FROM readings WHERE ts >= {p.at(-9)}")
+    history(p.mirror, "settle", "--table", "readings", "--day", p.days.date(-10), "--keep")
+    p.equals("TABLE readings")
+
+
+@open_bug("the first rows of a key that leave a closed day pass for retention, wherever they have gone")
+def test_a_row_whose_time_is_put_right_counts_once(create_lab):
+    p = Plant(create_lab)
+    p.sql("CREATE SCHEMA twin")
+    p.both(f"CREATE TABLE readings {COLUMNS}")
+    p.write("readings", -2 * KEEPS, 0)
+    p.both(f"INSERT INTO readings VALUES (99, {p.at(-10.5)}, -1)")
+    p.start({"readings": RULE})
+    query = "SELECT count(*) FROM readings"
+    p.equals(query)
+
+    p.both("UPDATE readings SET ts = ts + interval '240 h' WHERE tag = 99")
+    p.midnight()
+    p.h.sync(PATIENCE)
+    promise(p.ask(query) in (REFUSED, p.twins(query)), f"{p.ask(query)} for {p.twins(query)}")
