@@ -92,7 +92,7 @@ const OpenTransactions* ListOpenTransactions() {
     for (uint64 xid = next.value - unseen; xid < next.value; ++xid) judge(static_cast<TransactionId>(xid));
   }
   ran.Clear();
-  static OpenTransactions open;
+  static constinit OpenTransactions open{};
   open = {snapshot.xmin, snapshot.xmax, last_look.running.all(), assigned.all()};
   return last_look.whole ? &open : nullptr;
 }
