@@ -287,10 +287,11 @@ TEST(PinnedScenarioTest, ARunThatIsVouchedForLateStillProvesTheWalBeforeIt) {
                       /*maintenance=*/true);
 }
 
-TEST(PinnedScenarioTest, RotBeforeARestoreOfTheSenderLeadsToNoNeedlessHalt) {
+TEST(PinnedScenarioTest, TheCheckerKnowsOfRotFromBeforeTheSendersStart) {
   ExpectToPassThrough(
       Plan::FromSeed(541010613),
-      {"FAULT sender: flipped bits", "FAULT the plant is restored to 0/549C0, with its sender"},
+      {"FAULT sender: flipped bits", "FAULT the plant is restored to 0/549C0, with its sender",
+       "They hold another history there"},
       /*maintenance=*/true);
 }
 
@@ -327,9 +328,9 @@ TEST(PinnedScenarioTest, AMirrorOpensThoughItHasProvenARunThatItDoesNotTake) {
 }
 
 // This seed's sender sends no copy unasked.
-TEST(PinnedScenarioTest, AFloodThatMeetsTheFirstCopyAndACrashLoopHeals) {
-  ExpectToPassUnchanged(Plan::FromSeed(9410538),
-                        {"FAULT sender: crash loop", "shipping earlier WAL from 0/20000"});
+TEST(PinnedScenarioTest, TheOperatorAsksForACopyThoughABackfillHoldsTheWalOfItsLostRun) {
+  ExpectToPassUnchanged(Plan::FromSeed(9410538), {"shipping earlier WAL from 0/20000 to 0/1EA200",
+                                                  "halted at 0/1B0000", "OPERATOR asks for a base copy"});
 }
 
 }  // namespace
