@@ -71,7 +71,8 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [Quotas that are too small](quotas-that-are-too-small.md). *Partly superseded:* [a receiver borrows room](a-receiver-borrows-room.md), and [the slot keeps what a flood evicts](the-slot-keeps-unrepaired-wal.md).
 - [WAL since a promotion, for a sender that has lost its disk](backfill.md). *Partly superseded:* a new sender now [sends all the WAL that the plant has](slots-on-standbys.md), and not only that since a promotion.
 - [Slots on standbys](slots-on-standbys.md)
-- [A slot keeps WAL that has had no repair](the-slot-keeps-unrepaired-wal.md)
+- [A slot keeps WAL that has had no repair](the-slot-keeps-unrepaired-wal.md). *Partly superseded:* [WAL is owed](wal-that-is-owed.md) for a whole sized outage, and the backfill has its own connection.
+- [WAL that is owed](wal-that-is-owed.md)
 - [A quiet receiver and mirror](a-quiet-receiver-and-mirror.md)
 - [A link without locks, and a sender that sleeps](a-link-without-locks.md)
 - [A receiver borrows room](a-receiver-borrows-room.md)

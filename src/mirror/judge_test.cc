@@ -193,17 +193,30 @@ TEST_F(JudgeAtABackfillTest, NoExportIsAdvisedIfTheLiveLogIsUnprovenToo) {
   EXPECT_THAT(Assess().reason, HasSubstr("cannot be proven"));
 }
 
-TEST_F(JudgeTest, WalThatEveryReceiverHasEvictedIsAGap) {
+TEST_F(JudgeTest, WalThatEveryReceiverHasEvictedIsAGapOnceAllRunsAreDescribedAndNoRoundCanBringIt) {
   catalog.runs[0].held = Intervals(Interval(0x2000, 0x3000));
   catalog.evicted[1] = 0x2000;
-  Hear(Plant(0x3000));
+  const auto verdict = [&](const Beacon::Plant::Sample& sample) {
+    Beacon beacon = Plant(0x3000);
+    beacon.plant->sample = sample;
+    Hear(beacon);
+    return Verdict();
+  };
+  const Intervals all(Interval(0x800, 0x3000));
+  EXPECT_EQ(verdict({0, 1, all}), "repairing hole");
+  EXPECT_EQ(verdict({1, BackfillRun(0), all}), "repairing hole");
+  EXPECT_EQ(verdict({BackfillRun(0), BackfillRun(3), all}), "repairing hole");
+  EXPECT_EQ(verdict({BackfillRun(0), UINT64_MAX}), "repairing hole");
+  log.foreign = {BackfillRun(3)};
   EXPECT_EQ(Verdict(), "halted gap");
 }
 
 TEST_F(JudgeTest, AGapsRangeTakesInWhatFullReceiversEvictNext) {
   catalog.runs[0].held = Intervals(Interval(0x2000, 0x3000));
   catalog.evicted = {{0, 0x2000}, {1, 0x2000}};
-  Hear(Plant(0x3000));
+  Beacon describing_all = Plant(0x3000);
+  describing_all.plant->sample = {0, UINT64_MAX};
+  Hear(describing_all);
   EXPECT_THAT(Assess().reason, HasSubstr("--from 0/1000 --to 0/2400"));
   const auto evict_to = [&](Lsn lsn) {
     catalog.runs[0].held = Intervals(Interval(lsn, 0x3000));

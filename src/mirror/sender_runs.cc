@@ -17,9 +17,19 @@ void SenderRuns::Note(const Beacon& beacon) {
       live_lost_ += Intervals(Interval(0, sample.held.rbegin()->upper())) - sample.held;
     return;
   }
-  if (IsBackfillRun(sample.run)) held_.erase(sample.run);
+  if (IsBackfillRun(sample.run)) {
+    held_.erase(sample.run);
+    backfills_.insert(sample.run);
+  }
   // Each description may close other gaps to fit.
   held_.try_emplace(sample.run, sample.held).first->second &= sample.held;
+}
+
+// The empty run stands for the backfills to come, which may be days off. They are of no more use than the
+// last.
+bool SenderRuns::CanUse(const Situation& situation, RunId run) const {
+  if (run != BackfillRun(0)) return situation.CanUse(run);
+  return std::ranges::all_of(backfills_, [&](RunId each) { return situation.CanUse(each); });
 }
 
 Intervals SenderRuns::Usable(const Situation& situation) const {
@@ -31,21 +41,23 @@ Intervals SenderRuns::Usable(const Situation& situation) const {
   // The live run still claims what it has evicted and a backfill sends again. That is no help to a base copy,
   // which needs the run itself, or to a branch that the backfill contradicts.
   for (const auto& [run, held] : held_) {
-    if (IsBackfillRun(run) && !situation.CanUse(run) && !held.empty() && held.begin()->lower() >= live_start_)
+    if (IsBackfillRun(run) && !CanUse(situation, run) && !held.empty() &&
+        (run == BackfillRun(0) || held.begin()->lower() >= live_start_))
       usable -= held;
   }
   for (const auto& [run, held] : held_) {
     const bool doubted =
         situation.outlook.doubted.contains(run) && run != log.run && !log.proven.contains(run);
-    if (situation.CanUse(run) && !doubted) usable += held;
+    if (CanUse(situation, run) && !doubted) usable += held;
   }
   return usable;
 }
 
 Intervals SenderRuns::Backfilled(const Situation& situation) const {
+  if (!AllDescribed()) return Intervals(Interval(0, UINT64_MAX));
   Intervals wal;
   for (const auto& [run, held] : held_) {
-    if (IsBackfillRun(run) && situation.CanUse(run))
+    if (IsBackfillRun(run) && CanUse(situation, run))
       wal += held - Interval(0, situation.outlook.catalog.EvictedOf(run));
   }
   return wal;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "link/wire/beacon.h"
 #include "mirror/situation.h"
@@ -17,16 +18,20 @@ class SenderRuns {
   // The WAL in the runs that could continue the branch. It may overstate, but never understates: until every
   // such run has been described, it is all WAL.
   Intervals Usable(const Situation& situation) const;
-  // The WAL that a backfill brings, and that no receiver has evicted of that run.
+  // The WAL that a backfill brings, and that no receiver has evicted of that run. Until every run has been
+  // described, that too is all WAL.
   Intervals Backfilled(const Situation& situation) const;
 
  private:
+  bool CanUse(const Situation& situation, RunId run) const;
+
   // While one run is live, only a backfill is added or grows.
   RunId live_ = 0;
   Lsn live_start_ = 0;
   Intervals live_lost_;
   Intervals described_;  // Run ids less one, whether or not there is such a run.
   std::map<RunId, Intervals> held_;
+  std::set<RunId> backfills_;  // With those that the sender has evicted since.
 };
 
 }  // namespace pgdiode

@@ -1,5 +1,7 @@
 #include "receiver/reassembler.h"
 
+#include "link/spool/backfill_run.h"
+
 namespace pgdiode {
 namespace {
 
@@ -117,7 +119,13 @@ void Reassembler::Finish(const SolveJob& job, const Result<SolveJob::Outcome>& o
     ForgetOverflows(job.range.segment);
   // Either the frames are stored, or these symbols cannot be trusted and the hole opens again.
   segment.loose.subtract(Interval(job.range.first, job.range.end()));
+  CountLoose(segment);
   segment.ranges.erase(key);
+}
+
+void Reassembler::CountLoose(Segment& segment) {
+  loose_bytes_ -= std::exchange(segment.loose_bytes, segment.loose.size() * segment.symbol_size);
+  loose_bytes_ += segment.loose_bytes;
 }
 
 void Reassembler::Sweep(Instant now, const std::function<bool(const SegmentId&, Instant since)>& evicted) {
@@ -127,8 +135,7 @@ void Reassembler::Sweep(Instant now, const std::function<bool(const SegmentId&, 
     const Intervals held = spool_->Index(id).Symbols();
     segment.scratch.reset();
     segment.loose -= held;
-    loose_bytes_ -= std::exchange(segment.loose_bytes, segment.loose.size() * segment.symbol_size);
-    loose_bytes_ += segment.loose_bytes;
+    CountLoose(segment);
     std::erase_if(segment.ranges, [&](const auto& entry) {
       const auto& [code, symbols] = entry.first;
       return ReachFrom(held, symbols.first) >= symbols.end() ||
@@ -154,7 +161,9 @@ void Reassembler::Close(SegmentId id) {
 void Reassembler::MakeRoom(Instant now) {
   const auto rank = [&](const auto& entry) {
     const Segment& segment = entry.second;
-    return std::pair(std::min(segment.fed_at, now - kIdle), segment.scratch_bytes + segment.loose_bytes);
+    return std::tuple(std::min(segment.fed_at, now - kIdle),
+                      IsBackfillRun(entry.first.run) == backfill_awaited_,
+                      segment.scratch_bytes + segment.loose_bytes);
   };
   while (scratch_bytes_ + loose_bytes_ > scratch_limit_ || segments_.size() > kMaxSegments) {
     const SegmentId id = std::ranges::min_element(segments_, {}, rank)->first;

@@ -14,7 +14,7 @@ namespace pgdiode {
 class Reassembler {
  public:
   // Begins with no symbols. To keep them under `scratch_limit` bytes, it gives up segments that are idle, and
-  // then those that have the least, so that one can be finished.
+  // then those that have the least, so that one can be finished. A backfill's go before the live log's.
   static Result<Reassembler> Open(Disk& disk, const Path& scratch, uint64_t scratch_limit, Spool& spool);
 
   // Returns whether the symbol was of any use. If the spool holds its range, it only waits for Sweep().
@@ -33,6 +33,8 @@ class Reassembler {
 
   // Gives up segments at once, if they take more. That forgets the overflows.
   void SetLimit(uint64_t scratch_limit, Instant now);
+  // While a mirror waits for a backfill, its segments go last instead. It brings the live log's WAL too.
+  void SetBackfillAwaited(bool awaited) { backfill_awaited_ = awaited; }
   // Segments whose symbols have again and again passed the limit by themselves.
   std::vector<SegmentId> TooLarge() const;
   void ForgetOverflows(const SegmentId& id) { overflows_.erase(id); }
@@ -52,7 +54,7 @@ class Reassembler {
   struct Segment {
     uint32_t symbol_size = 0;
     Intervals loose;
-    uint64_t loose_bytes = 0;  // As of the last sweep, with all that has come since.
+    uint64_t loose_bytes = 0;
     std::map<Key, Range> ranges;
     std::shared_ptr<File> scratch;  // Closed while idle.
     uint64_t scratch_bytes = 0;
@@ -65,6 +67,7 @@ class Reassembler {
   Result<> OpenScratch(const SegmentId& id, Segment& segment);
   Range* Find(const Key& key);
   void Examine(const Segment& segment, const Intervals& held, const Key& key, Range& range);
+  void CountLoose(Segment& segment);
   void Close(SegmentId id);
   void MakeRoom(Instant now);
 
@@ -77,6 +80,7 @@ class Reassembler {
   std::map<SegmentId, int> overflows_;
   uint64_t scratch_bytes_ = 0;
   uint64_t loose_bytes_ = 0;
+  bool backfill_awaited_ = false;
 };
 
 }  // namespace pgdiode

@@ -70,6 +70,8 @@ void Receiver::HoldRoom(Instant now) {
   if (!squeezed_) retention_.EndShortage();
   const uint64_t target = EvictionTarget();
   Trim(target - std::min(target / 2, ScratchBytes()), now);
+  const bool awaited = retention_.BackfillAwaited();
+  reassembler_.With([&](Reassembler& reassembler) { reassembler.SetBackfillAwaited(awaited); });
   MakeRoom(0);  // Scratch files can take more than that has left for them.
 }
 

@@ -1,6 +1,7 @@
 #include "receiver/retention.h"
 
 #include "link/channel/prospect.h"
+#include "link/spool/backfill_run.h"
 
 namespace pgdiode {
 namespace {
@@ -37,6 +38,7 @@ enum class Retention::Worth {
   kLog,
   kNextCopy,
   kNeededLog,
+  kAwaitedBackfill,  // It passes through in order, and brings what the live run has had to give up.
 };
 
 std::vector<RunSummary> Retention::OfPresentHistory(std::vector<RunSummary> runs) const {
@@ -73,6 +75,12 @@ Lsn Retention::EvictedTo() const {
     if (beacon_ && InPresentLog(run, floor)) highest = std::max(highest, floor.position);
   }
   return highest;
+}
+
+bool Retention::BackfillAwaited() const {
+  const Lsn evicted_to = EvictedTo();
+  const std::lock_guard lock(mutex_);
+  return awaited_from_ < evicted_to;
 }
 
 bool Retention::Refuses(const SymbolRange& range) const {
@@ -179,6 +187,11 @@ Lsn Retention::NeededFrom(uint64_t limit, const Beacon& beacon, Instant now) {
   Lsn lowest = UINT64_MAX;
   std::vector<Lsn> positions = needs_.Positions(abandoned, held, beacon, now);
   if (import_unread_from_) positions.push_back(*import_unread_from_);
+  awaited_from_ = UINT64_MAX;
+  for (const Lsn position : needs_.Positions(abandoned, {}, beacon, now)) {
+    if (beacon.plant && Holds(beacon.plant->held, position))
+      awaited_from_ = std::min(awaited_from_, position);
+  }
   for (const Lsn position : positions) {
     // It leads only to a hole that an import has left, and that is judged by itself.
     const Lsn reach = ReachFrom(held, position);
@@ -261,6 +274,8 @@ std::optional<Retention::Victim> Retention::NextToEvict(uint64_t limit, const st
     const auto precedes = [&](const RunSummary& copy) {
       return Precedes(run, stop, copy) || (abandoned && !history_.Abandoned(copy.run, copy.facts));
     };
+    if (IsBackfillRun(run.run) && !abandoned && stop > awaited_from_ && spool_.RunBytes(run.run) <= limit / 2)
+      return Worth::kAwaitedBackfill;
     // A segment with no whole frame yet is a hole that is being filled.
     if (needed_from != UINT64_MAX && (stop >= needed_from || (stop == 0 && age_order(run).first)) &&
         !abandoned) {

@@ -51,6 +51,8 @@ class Retention {
   std::map<RunId, uint64_t> FloorPositions() const;
   // The highest floor in the plant's present history.
   Lsn EvictedTo() const;
+  // Whether a mirror waits for WAL that has been evicted here, and that only a backfill can bring.
+  bool BackfillAwaited() const;
   // Leaves out the runs of histories that the plant had left by the last Trim().
   std::vector<RunSummary> OfPresentHistory(std::vector<RunSummary> runs) const;
 
@@ -117,6 +119,7 @@ class Retention {
   PlantHistory history_;
   Instant crowded_until_;
   Interval imported_;
+  Lsn awaited_from_ = UINT64_MAX;  // The lowest position of a mirror that the sender can still send.
   std::optional<Lsn> import_unread_from_;
   std::vector<RunId> imported_passes_;
   std::set<RunId> disowned_;

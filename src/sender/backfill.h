@@ -2,66 +2,93 @@
 
 #include <deque>
 
-#include "sender/board.h"
-#include "sender/log_source.h"
+#include "primary/stream/old_wal.h"
+#include "sender/owed_wal.h"
 #include "sender/wal_stream.h"
 
 namespace pgdiode {
 
-// Ships Ledger::backfill in a run of its own over one connection. That is the WAL from before the live log
-// began, or WAL that the spool has evicted with no repair. Its end may move on meanwhile.
+// Ships the rounds that OwedWal orders, and the WAL from before the live log began, in runs of their own.
+// What only the spool keeps is signed again. The rest is read from the plant over a connection of its own, so
+// nothing that befalls a backfill touches the live stream. For one thread at a time.
 //
-// No mirror may need that WAL, so its frames have no live waves. They cross as repair does, in what the live
-// log and base copies leave of the link. The ledger moves on only as they have been repaired, and the run
-// goes on into the live log as far as a commit, so that mirrors can prove the two one history.
+// No mirror may need that WAL, so its frames have no live waves, and cross as repair does. The ledger moves
+// on only as they have crossed. A run goes on into the live log as far as a commit, so that mirrors can prove
+// the two one history.
 class Backfill {
  public:
-  // Error::code of a fault in the WAL itself, which another try would meet again.
-  static constexpr const char* kUnusable = "unusable WAL";
+  using Connect = std::function<Result<std::unique_ptr<OldWalSource>>()>;
 
-  // `read_from` is the start of the segment before `wal`, or of `wal` itself if the primary has no earlier
-  // one.
-  Backfill(const Shipyard& yard, const WalLayout& layout, const Timelines& timelines, const Interval& wal,
-           Lsn read_from);
-  Backfill(const Backfill&) = delete;
-  Backfill& operator=(const Backfill&) = delete;
-  ~Backfill();
+  Backfill(const Shipyard& yard, OwedWal& owed, Overflow overflow)
+      : yard_(yard), owed_(owed), overflow_(std::move(overflow)) {}
 
-  Lsn received() const { return cutter_.received(); }
-  bool AllCut() const;
-  // Whether there is more to read, and room for it in the spool.
-  bool WantsWal() const;
-  // Turns the connection to this WAL. Its events then belong to Take().
-  Result<> Stream(LogSource& source);
-  Result<> Take(LogSource& source, const StreamEvent& event, Instant now, WallTime wall);
-  // Enters in the ledger what has been repaired. Returns whether that is all. WAL that is sent `again` goes
-  // ahead of other repair, since the slot waits for it.
-  bool Settle(bool again, Instant now);
-  // Whether a segment of a backfill's run has had enough repair. WAL that is sent again needs only one visit.
-  static bool HasCrossed(const Transmitter& transmitter, const SegmentId& id, bool again, Instant now);
+  // Does a little of the work, and may wait for the plant. Returns when to call again, or Instant::max() if
+  // there is none for now. After an error, call again a little later.
+  Result<Instant> Step(const Connect& connect, Instant now, WallTime wall);
+  // Whether it has shipped nothing since its last error, and has work.
+  bool failing() const { return failing_; }
 
  private:
+  using Round = OwedWal::Round;
+
   // A segment of the spool that awaits repair, and where to read from once it has had that.
-  struct Unrepaired {
+  struct Uncrossed {
     SegmentId id;
+    Lsn stop = 0;
     Lsn resume_from = 0;
   };
+  struct Run {
+    uint64_t round = 0;
+    RunWriter writer;
+    std::deque<Uncrossed> uncrossed;
+    bool reached_end = false;
+    std::optional<Lsn> lost_until;  // The WAL that comes next cannot be had.
 
-  Result<> CutFrames(bool everything, Instant now, WallTime wall);
+    // From the spool.
+    RunId spooled_in = 0;
+    Lsn next = 0;
+    bool spool_ends = false;
+    Spool::Cursor cursor;
+
+    // From the plant.
+    std::optional<LogCutter> cutter;
+    bool sound = true;  // The cutter has not failed, and all that it has cut is in the spool.
+    Timelines timelines;
+    Timeline timeline = 0;
+    Timeline noted_timeline = 0;
+    std::string noted_inventory;
+
+    Lsn position() const { return cutter ? cutter->received() : next; }
+  };
+
+  void BeginRun(const Round& round);
+  void EndRun();
+  bool ReachesEnd(const Round& round) const;
+  bool AllCut(const Round& round) const;
+  bool HasRoom(const Round& round) const;
+  void Settle(const Round& round, Instant now);
+  Result<> Ship(const Frame& frame, Lsn resume_from, Instant now);
+  // These return whether there is more to do at once.
+  Result<bool> SignSpooled(const Round& round, Instant now, WallTime wall);
+  Result<bool> ReadPlant(const Connect& connect, const Round& round, Instant now, WallTime wall);
+  Result<> Stream(const Connect& connect, const Round& round);
+  Result<> Rest(Instant now);
+  Result<> Take(const StreamEvent& event, const Round& round, Instant now, WallTime wall);
+  Result<> CutFrames(bool everything, const Round& round, Instant now, WallTime wall);
 
   const Shipyard& yard_;
-  const WalLayout layout_;
-  const Timelines& timelines_;
-  Lsn live_from_;
-  RunWriter writer_;
-  LogCutter cutter_;
-  Timeline timeline_;
-  Timeline noted_timeline_ = 0;
-  std::string noted_inventory_;
-  Lsn stream_end_ = 0;
-  std::deque<Unrepaired> unrepaired_;
-  bool again_ = false;
+  OwedWal& owed_;
+  const Overflow overflow_;  // An empty one, for each cutter.
+  std::optional<Run> run_;
+  Instant begin_at_;
   Instant hasten_at_;
+  bool failing_ = false;
+
+  std::unique_ptr<OldWalSource> source_;
+  Instant read_at_;
+  bool streaming_ = false;  // And in step with the cutter.
+  Lsn stream_end_ = 0;      // As WalRequest::end.
+  Instant stream_until_;
 };
 
 }  // namespace pgdiode

@@ -75,8 +75,9 @@ struct Board {
   std::map<Lsn, Lsn> checkpoints;  // The redo points of those that may not have been sent, by their ends.
   uint64_t patch_from_bytes = 0;   // After a gap, a smaller database is sent whole.
 
-  bool spare = false;    // See Duty.
-  Lsn partner_sent = 0;  // How far the sender that works says that it has sent the log.
+  bool spare = false;               // See Duty.
+  Lsn partner_sent = 0;             // How far the sender that works says that it has sent the log.
+  bool partner_owes_flood = false;  // And whether it has WAL to send again in rounds.
   MachineId spare_machine = 0;
   bool has_partner = false;  // One that is there, or has been lately.
 

@@ -45,16 +45,18 @@ KeyMatch MatchKey(const SenderNotice& other, const Signer& signer) {
   return std::ranges::any_of(ids, is_its) ? KeyMatch::kEarlier : KeyMatch::kUnknown;
 }
 
-// The unbroken WAL that a spool holds before what has been sent.
+// The unbroken WAL that a sender can send again, before what has been sent.
 struct Depth {
   Lsn from = 0;
   uint64_t bytes = 0;  // Of its runs.
 };
 
-Depth DepthOf(const Spool& spool, const std::optional<Ledger::Log>& log) {
+Depth DepthOf(const Spool& spool, const Ledger& ledger) {
+  const std::optional<Ledger::Log>& log = ledger.log;
   if (!log) return {};
   const std::vector<RunSummary> runs = spool.Runs();
-  const Intervals held = HeldLog(runs, log->system_id);
+  Intervals held = HeldLog(runs, log->system_id);
+  if (!ledger.owed.floods.empty()) held += Interval(ledger.owed.from, ledger.owed.floods.back().to);
   const auto last = held.find(log->sent - 1);
   Depth depth{last == held.end() ? log->sent : last->lower()};
   for (const RunSummary& run : runs) {
@@ -76,7 +78,7 @@ bool TendsACopy(const Spool& spool, const Board& board) {
 bool RepairsLess(const Shipyard& yard, const SenderNotice& spare) {
   const Board board = yard.board.Get();
   if (TendsACopy(yard.spool, board)) return false;
-  const Depth own = DepthOf(yard.spool, board.ledger.log);
+  const Depth own = DepthOf(yard.spool, board.ledger);
   return spare.holds_from() < own.from && own.from <= spare.sent && own.bytes < yard.quota / 2;
 }
 
@@ -93,7 +95,7 @@ Bytes Duty::Notice(Instant now) {
   const bool silent = board.plant && now - board.plant_heard >= kReadySilence;
   const bool ready = board.plant && !silent && !sender_.transmitter().Broken(board.log_run);
   const Lsn sent = ledger.log ? ledger.log->sent : 0;
-  const uint64_t depth = sent - DepthOf(sender_.yard().spool, ledger.log).from;
+  const uint64_t depth = sent - DepthOf(sender_.yard().spool, ledger).from;
   const std::lock_guard lock(mutex_);
   silent_ = silent;
   // With a failing disk, each new run is ready until its first write.
@@ -103,7 +105,7 @@ Bytes Duty::Notice(Instant now) {
       .place = *place_,
       .ready = ready,
       .owes_copy = ledger.copy_owed,
-      .asks_for_copy = asks_for_copy_,
+      .asks_for_copy = leads_ ? !ledger.owed.floods.empty() : asks_for_copy_,
       .sent = sent,
       .last_copy = ledger.last_copy,
       .last_copy_time = ledger.last_copy_time,
@@ -269,6 +271,8 @@ void Duty::Follow(const SenderNotice& first, Instant now) {
   sender_.yard().board.With([&](Board& board) {
     Ledger& ledger = board.ledger;
     if (first.owes_copy) board.OweCopy();  // The notice does not say whether a patch would do.
+    // One that has just started may not work yet, and then says nothing of it.
+    if (counts || first.owes_flood()) board.partner_owes_flood = first.owes_flood();
     if (!counts) return;
     board.partner_sent = first.sent;
     if (ledger.ordered_after || first.machine != 0) return;

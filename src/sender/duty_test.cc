@@ -86,6 +86,7 @@ class DutyTest : public ::testing::Test {
       m.sender->log().Detach(streamed.error(), now, kNoon);
       m.source.reset();
     }
+    std::ignore = m.sender->backfill().Step([this] { return plant.ConnectForOldWal(); }, now, kNoon);
     if (now.time_since_epoch() % Sender::kTick == 0s) {
       m.sender->Maintain(now);
       m.duty->Announce(now, kNoon, {});

@@ -7,7 +7,7 @@ namespace {
 
 constexpr const char* kLedgerName = "ledger";
 // Which of the last fields are there.
-constexpr uint8_t kOrdered = 1, kEarlierDoubts = 2;
+constexpr uint8_t kOrdered = 1, kEarlierDoubts = 2, kOwed = 4;
 constexpr uint8_t kResumable = 1, kOnDisks = 2;  // Of the copy under way.
 
 void WriteRuns(ByteWriter& out, const std::vector<RunId>& runs) {
@@ -27,6 +27,32 @@ Ledger::Copies ReadCopies(ByteReader& in) {
   const uint8_t flags = in.U8();
   return {patch_since, passes,   (flags & kResumable) != 0, ReadRuns(in), in.Span(), in.U64(),
           in.U64(),    in.U64(), (flags & kOnDisks) != 0};
+}
+
+void WriteOwed(ByteWriter& out, const Ledger::Owed& owed) {
+  out.U64(owed.from);
+  out.U64(owed.pinned_until);
+  WriteRuns(out, owed.runs);
+  out.U8(owed.floods.size());
+  for (const Ledger::Owed::Flood& flood : owed.floods) {
+    out.U64(flood.to);
+    out.U64(flood.resume_from);
+    for (const Duration time : {flood.grown, flood.first_sent, flood.last_sent}) out.Span(time);
+  }
+  out.U64(owed.round_from);
+  out.Span(owed.round_began);
+  owed.rate.Write(out);
+}
+
+Ledger::Owed ReadOwed(ByteReader& in) {
+  Ledger::Owed owed{in.U64(), in.U64(), ReadRuns(in)};
+  owed.floods.resize(in.U8());
+  for (Ledger::Owed::Flood& flood : owed.floods)
+    flood = {in.U64(), in.U64(), in.Span(), in.Span(), in.Span()};
+  owed.round_from = in.U64();
+  owed.round_began = in.Span();
+  owed.rate = UsualRate::Read(in);
+  return owed;
 }
 
 void WriteContest(ByteWriter& out, const Contest& contest) {
@@ -77,6 +103,13 @@ bool Ledger::NoteContest(const Contest& next) {
   return true;
 }
 
+Intervals Ledger::ToSendAgain() const {
+  Intervals wal;
+  if (backfill) wal += *backfill;
+  if (!owed.floods.empty()) wal += Interval(owed.from, owed.floods.back().to);
+  return wal;
+}
+
 Bytes Ledger::Encode() const {
   Bytes bytes;
   ByteWriter out(bytes);
@@ -111,16 +144,19 @@ Bytes Ledger::Encode() const {
   out.U64(copies.redo);
   out.U64(life);
   out.U64(skipped_to);
-  const bool contested = !contest.rivals.empty() || !earlier_doubts.empty();
-  if (backfill || ordered_after || contested) {
+  const bool owes = owed != Owed{};
+  const bool flagged = !contest.rivals.empty() || !earlier_doubts.empty() || owes;
+  if (backfill || ordered_after || flagged) {
     out.U64(backfill ? backfill->lower() : 0);
     out.U64(backfill ? backfill->upper() : 0);
   }
-  if (ordered_after || contested) out.Time(ordered_after.value_or(WallTime()));
-  if (contested) {
-    out.U8((ordered_after ? kOrdered : 0) | (earlier_doubts.empty() ? 0 : kEarlierDoubts));
+  if (ordered_after || flagged) out.Time(ordered_after.value_or(WallTime()));
+  if (flagged) {
+    out.U8((ordered_after ? kOrdered : 0) | (earlier_doubts.empty() ? 0 : kEarlierDoubts) |
+           (owes ? kOwed : 0));
     if (!earlier_doubts.empty()) out.U8(earlier_doubts.size());
     for (const uint32_t id : earlier_doubts) out.U32(id);
+    if (owes) WriteOwed(out, owed);
     WriteContest(out, contest);
   }
   return bytes;
@@ -150,6 +186,7 @@ std::optional<Ledger> Ledger::Parse(ByteView bytes) {
     if ((fields & kOrdered) == 0) ledger.ordered_after.reset();
     ledger.earlier_doubts.resize((fields & kEarlierDoubts) != 0 ? in.U8() : 0);
     for (uint32_t& id : ledger.earlier_doubts) id = in.U32();
+    if ((fields & kOwed) != 0) ledger.owed = ReadOwed(in);
     ledger.contest = ReadContest(in);
   }
   return in.ok() ? std::optional(std::move(ledger)) : std::nullopt;

@@ -7,6 +7,7 @@
 #include "base/disk.h"
 #include "link/wire/beacon.h"
 #include "primary/failover/contenders.h"
+#include "sender/usual_rate.h"
 
 namespace pgdiode {
 
@@ -52,13 +53,38 @@ struct Ledger {
   Life life = 0;  // Of the primary, when it last streamed.
   // Where the log began, if the WAL before that is not known to have been sent. A partner may still have it.
   Lsn skipped_to = 0;
-  // WAL from before the log began that mirrors may wait for, and that Backfill has yet to ship.
+  // What Backfill has yet to ship of the round under way, or of the WAL from before the log began.
   std::optional<Interval> backfill;
   // Set while the copy that is owed was ordered. A partner's copy meets the order only if its time is later.
   std::optional<WallTime> ordered_after;
   Contest contest;
   std::vector<uint32_t> earlier_doubts;  // As in Beacon::Doubt.
 
+  // See OwedWal. Times are by the spool clock.
+  struct Owed {
+    struct Flood {
+      Lsn to = 0;             // It begins where the one before ends.
+      Lsn resume_from = 0;    // WAL that is read from the segment before this has a commit by `to`.
+      Duration grown{};       // When it last did.
+      Duration first_sent{};  // When its first and its latest round ended.
+      Duration last_sent{};
+
+      bool operator==(const Flood&) const = default;
+    };
+
+    Lsn from = 0;             // All WAL from here on is owed. Zero before the first frame.
+    Lsn pinned_until = 0;     // Only the spool keeps what is owed before this.
+    std::vector<RunId> runs;  // Of the log since its last break, as far as they hold any.
+    std::vector<Flood> floods;
+    Lsn round_from = 0;
+    Duration round_began{};  // Zero unless `backfill` is a round.
+    UsualRate rate;
+
+    bool operator==(const Owed&) const = default;
+  } owed;
+
+  // The WAL that a backfill will bring.
+  Intervals ToSendAgain() const;
   // Returns whether its id has changed.
   bool NoteContest(const Contest& next);
 

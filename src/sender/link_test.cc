@@ -364,7 +364,7 @@ TEST_F(LinkTest, RepairGivesWayToAShortageOfCpuButKeepsAFloorAndComesBack) {
   EXPECT_LT(spared, usual / 2);
   EXPECT_GT(spared, 0);
   Run(10s);
-  EXPECT_TRUE(site.transmitter.Repaired(site.written.begin()->first.segment, now));
+  EXPECT_TRUE(site.transmitter.Repaired(site.written.begin()->first.segment, Repairer::kLeastRepairAge));
   short_of_cpu = false;
   Run(3s);
   EXPECT_GT(repair_in(3s), usual);

@@ -22,9 +22,6 @@ constexpr Duration kShortestNap = 5ms;
 // backfilled.
 constexpr uint64_t kRecentPromotionSegments = 8;
 constexpr uint64_t kRecentPromotionBytes = 128 << 20;
-// The live log and a backfill each have the connection for this long, from its first event. A change costs a
-// login, which may itself take longer.
-constexpr Duration kTurn = 500ms;
 
 // No checkpoint lies at a segment's first byte, and that is where a sender puts its slot.
 bool IsPlaced(const WalLayout& layout, const Slot& slot) {
@@ -33,14 +30,14 @@ bool IsPlaced(const WalLayout& layout, const Slot& slot) {
 
 }  // namespace
 
-LogShipper::LogShipper(const Shipyard& yard) : yard_(yard), unrepaired_(yard.board) { EndRun(); }
+LogShipper::LogShipper(const Shipyard& yard, OwedWal& owed) : yard_(yard), owed_(owed) { EndRun(); }
 
 void LogShipper::EndRun() {
   writer_.reset();
   last_cut_.reset();
   proofs_.clear();
   sent_.clear();
-  unrepaired_.Forget();
+  owed_.NoteEndOfRun();
   const RunId random = yard_.new_run();
   yard_.board.With([&](Board& board) {
     board.ledger.run = board.log_run = RunIdentity(random, board.spare);
@@ -52,17 +49,16 @@ void LogShipper::EndRun() {
 tl::unexpected<Error> LogShipper::Break(const std::string& reason, WallTime wall,
                                         std::optional<Lsn> forked_by) {
   EndRun();
-  backfill_.reset();
+  owed_.NoteBreak();
   cutter_.reset();
   checks_.clear();
   reach_ = Reach::kAnchor;
   proves_by_slot_ = false;
-  readable_from_ = backfill_from_ = overflow_from_ = 0;
+  readable_from_ = oldest_wal_ = overflow_from_ = 0;
   yard_.board.With([&](Board& board) {
     Ledger& ledger = board.ledger;
     if (forked_by && ledger.log) ledger.left = {ledger.log->furthest_run, *forked_by};
     ledger.log.reset();
-    ledger.backfill.reset();
     ledger.last_break = reason;
     ledger.last_break_time = wall;
     if (forked_by) ledger.last_fork_time = wall;
@@ -86,7 +82,7 @@ bool LogShipper::HasRoom() const {
 // Returns the first segment, from `from` to `until`, from which on the primary has its WAL. Each segment that
 // it lacks puts an error in its log, so the search begins near `until`.
 Result<Lsn> LogShipper::OldestWal(LogSource& source, Lsn from, Lsn until) const {
-  from = std::max<Lsn>({from, readable_from_, backfill_from_, layout_.segment_bytes});
+  from = std::max<Lsn>({from, readable_from_, oldest_wal_, layout_.segment_bytes});
   for (uint64_t step = layout_.segment_bytes; from < until; step *= 2) {
     const Lsn segment = layout_.SegmentStart(until - std::min(step, (until - from) / 2));
     if (TRY(source.HasWal(WalRequest::For(layout_, timelines_, segment).timeline, segment))) {
@@ -194,7 +190,7 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   if (std::exchange(life_, source.life()) != source.life()) {
     reach_ = Reach::kAnchor;
     proves_by_slot_ = false;
-    readable_from_ = backfill_from_ = 0;
+    readable_from_ = oldest_wal_ = 0;
   }
   // A primary that was deposed may boot again. While it can commit nothing, it is not the plant.
   const auto fork = [&](const std::string& reason, Lsn forked_by) -> Result<> {
@@ -228,14 +224,11 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
 
   // pg_resetwal can change their size. If the positions fit the new one too, the WAL turns out to be gone.
   const auto misfits = [&](Lsn lsn) { return lsn % layout_.segment_bytes != 0; };
-  if (log && (misfits(log->proof_from) || log->sent <= layout_.segment_bytes ||
-              (board.ledger.backfill && misfits(board.ledger.backfill->lower()))))
+  if (log && (misfits(log->proof_from) || log->sent <= layout_.segment_bytes))
     return Break("the log has a gap: the size of the primary's WAL segments has changed", wall);
 
   const Slot slot = TRY(source.EnsureSlot());
   slot_moved_by_ = slot.moved_by;
-  unrepaired_.NoteSlot(layout_,
-                       std::min(slot.restart_lsn, slot.repair_lsn != 0 ? slot.repair_lsn : UINT64_MAX));
   // The restore made this slot before it promoted the primary, and no sender has moved it since.
   const bool rebuilt = !IsPlaced(layout_, slot) && slot.restart_lsn < timelines_.spans.back().begin;
   if (const auto handover = Handover::In(history);
@@ -245,15 +238,13 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
     board.ledger.log = handover->log;
   }
   const Plan& plan = plan_ = TRY(MakePlan(source, log, slot));
-  std::optional<Interval> backfill = log ? board.ledger.backfill : plan.backfill;
-  if (backfill) {
-    const Lsn until = std::min(backfill->upper(), layout_.SegmentStart(slot.restart_lsn));
-    backfill_from_ = TRY(OldestWal(source, backfill->lower() - layout_.segment_bytes, until));
-    backfill = Interval(std::max(backfill->lower(), backfill_from_), backfill->upper());
-    if (backfill_from_ >= backfill->upper()) backfill.reset();
+  if (const auto unkept = owed_.NoteSlots(layout_, slot, source.repair_slot(), plan.backfill)) {
+    const Lsn until = std::min(unkept->upper(), layout_.SegmentStart(slot.restart_lsn));
+    oldest_wal_ =
+        TRY(OldestWal(source, layout_.SegmentStart(unkept->lower()) - layout_.segment_bytes, until));
+    owed_.NoteOldestWal(oldest_wal_);
   }
-  const Lsn read_from =
-      std::min({plan.from, layout_.SegmentStart(slot.restart_lsn), backfill ? backfill_from_ : plan.from});
+  const Lsn read_from = std::min(plan.from, layout_.SegmentStart(slot.restart_lsn));
   timelines_.histories.clear();
   for (const TimelineSpan& span : timelines_.spans) {
     if (span.end > std::max(span.begin, read_from))
@@ -276,7 +267,6 @@ Result<> LogShipper::Attach(LogSource& source, WallTime wall, WorkPool* packers)
   yard_.board.With([&](Board& b) {
     b.timeline = source.timeline();
     b.history = history;
-    b.ledger.backfill = backfill;
     b.reconnections.emplace(b.copy.bytes, plan.ship_from);
     // With an empty disk, only a slot that a sender has placed shows that all before it was sent.
     if (!log && (b.ledger.skipped_to != 0 || !b.ledger.last_break.empty() || !IsPlaced(layout_, slot)))
@@ -290,42 +280,6 @@ Result<> LogShipper::Stream(LogSource& source) {
   const WalRequest request = WalRequest::For(layout_, timelines_, cutter_->received());
   stream_end_ = request.end;
   return source.StartStreaming(request.timeline, request.start);
-}
-
-Result<> LogShipper::OfferBackfillTurn(LogSource& source, Instant now, WallTime wall) {
-  const auto [wal, spare] =
-      yard_.board.With([](const Board& board) { return std::pair(board.ledger.backfill, board.spare); });
-  // A spare has too little of the link. And a slot that overflows would leave each new beginning behind.
-  if (backfill_ && (!wal || spare || backfill_->received() + layout_.segment_bytes < wal->lower()))
-    backfill_.reset();
-  const bool first = !backfill_;
-  if (!wal || spare || (first && unrepaired_.Overflows(now))) return {};
-  if (first)
-    backfill_.emplace(yard_, layout_, timelines_, *wal,
-                      std::max(backfill_from_, wal->lower() - layout_.segment_bytes));
-  if (!checks_.empty()) return {};
-  const bool shipped = backfill_->Settle(unrepaired_.owed(), now);
-  unrepaired_.NoteCaughtUp(backfill_->AllCut());
-  if (shipped) {
-    spdlog::info("the earlier WAL has been shipped");
-    return backfill_.reset(), Result<>();
-  }
-  if ((!first && now < turn_ends_) || !backfill_->WantsWal()) return {};
-  TRY(CutFrames(true, SIZE_MAX, now, wall));
-  if (waiting_) return {};
-  backfills_turn_ = true;
-  turn_ends_ = Instant::max();
-  return backfill_->Stream(source);
-}
-
-Result<> LogShipper::TakeBackfill(LogSource& source, const StreamEvent& event, Instant now, WallTime wall) {
-  TRY(backfill_->Take(source, event, now, wall));
-  Publish(source, event.server_end);
-  if (now < turn_ends_ && event.start + event.bytes.size() < event.server_end && backfill_->WantsWal())
-    return {};
-  backfills_turn_ = false;
-  turn_ends_ = Instant::max();
-  return Stream(source);
 }
 
 // Runs before the cutter sees the same bytes, so nothing is added to a run until its end has been confirmed.
@@ -370,8 +324,6 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
     return Fail("the spool lost WAL that was not yet safe, so it is read from the primary again",
                 "check the disk");
   }
-  turn_ends_ = std::min(turn_ends_, now + kTurn);
-  if (backfills_turn_) return TakeBackfill(source, event, now, wall);
   if (event.kind == StreamEvent::Kind::kData) TRY(TakeWal(source, event, now, wall));
   if (leftovers_ && checks_.empty()) TRY(Reissue(source, event.server_end, now, wall));
   const bool idle = event.kind == StreamEvent::Kind::kIdle;
@@ -379,9 +331,7 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
   TRY(CutFrames(due, idle ? 1 : 0, now, wall));
   napped_ = napped_ && !due;
   lag_.Note(event.server_end, cutter_->cut_to(), now);
-  // Before a beacon or a base copy relies on this connection, since it ends if the backfill's WAL is gone.
-  TRY(OfferBackfillTurn(source, now, wall));
-  if (streaming() && !backfills_turn_) Publish(source, event.server_end);
+  if (streaming()) Publish(source, event.server_end);
   if (checks_.empty()) {
     reach_ = Reach::kAnchor;
     proves_by_slot_ = false;
@@ -459,8 +409,8 @@ Instant LogShipper::CutDue() const {
 }
 
 std::optional<Instant> LogShipper::BeginNap(Instant now) {
-  if (napped_ || cut_full_ || waiting_ || backfills_turn_ || !checks_.empty() || !cutter_->Ready() ||
-      cutter_->Full(*writer_) || gather_until_ > now || cuts_.next() < now + kShortestNap)
+  if (napped_ || cut_full_ || waiting_ || !checks_.empty() || !cutter_->Ready() || cutter_->Full(*writer_) ||
+      gather_until_ > now || cuts_.next() < now + kShortestNap)
     return std::nullopt;
   napped_ = true;
   return cuts_.next();
@@ -512,6 +462,7 @@ void LogShipper::NoteCut(Instant now, WallTime wall) {
   const LogHasher& hasher = cutter_->hasher();
   cut_at_ = now;
   cuts_.Spend(now, std::max(least_interval_, yard_.transmitter.frame_interval()));
+  if (!last_cut_) owed_.NoteRun(writer_->run());
   last_cut_ = hasher.point(timeline_);
   if (!hasher.anchor_segment()) anchorless_until_ = last_cut_->lsn;
   const Lsn proof_from = ProofStart(layout_, hasher);
@@ -566,10 +517,10 @@ Result<> LogShipper::MoveSlot(LogSource& source, Lsn server_end, Instant now) {
     if (mover != slot_moved_by_) TRY(source.NoteMover(mover));
     slot_moved_by_ = mover;
     keep = std::max(keep, crowded ? DigestStart(layout_, sent.lsn) : sent.proof_from);
-    unrepaired_.NoteSent(sent.lsn, keep);
+    owed_.NoteSent(sent.lsn, keep);
   }
-  if (!unrepaired_.AwaitsRelease()) return {};
-  source.KeepForRepair(unrepaired_.Release(server_end, source.CanKeepForRepair(), now));
+  if (!owed_.AwaitsRelease()) return {};
+  source.KeepForRepair(owed_.Release(server_end, source.repair_slot(), now));
   source.Keep(keep);
   return {};
 }
@@ -584,14 +535,6 @@ Error LogShipper::Detach(Error error, Instant now, WallTime wall) {
   lag_.Clear();
   waiting_ = napped_ = false;
   const auto log = yard_.board.With([](Board& board) { return board.plant.reset(), board.ledger.log; });
-  const Lsn backfilled = backfill_ ? backfill_->received() : 0;
-  backfill_.reset();
-  if (std::exchange(backfills_turn_, false) &&
-      (error.code == kWalRemoved || error.code == Backfill::kUnusable)) {
-    backfill_from_ = layout_.SegmentStart(backfilled) + layout_.segment_bytes;
-    return {"some of the WAL from before the slot cannot be shipped: " + error.message,
-            "a mirror that waits for it will halt, and say what to do", kRetry};
-  }
   if (error.code != kWalRemoved && !(error.code == kWalDamaged && leading_up)) return error;
   if (!log) {
     if (leading_up) readable_from_ = std::max(readable_from_, plan_.ship_from);

@@ -4,10 +4,10 @@
 #include <deque>
 
 #include "base/allowance.h"
-#include "sender/backfill.h"
 #include "sender/log_lag.h"
+#include "sender/owed_wal.h"
 #include "sender/reissue.h"
-#include "sender/unrepaired_wal.h"
+#include "sender/wal_stream.h"
 
 namespace pgdiode {
 
@@ -16,11 +16,10 @@ namespace pgdiode {
 // One run is one history. So on every connection it reads again the WAL that leads up to what was shipped,
 // back to a commit, and goes on only if that proves the same. If the primary contradicts what was shipped, or
 // no longer has the WAL to prove and continue it, that is a break: a new run begins from the slot, and a base
-// copy is owed. The connection takes turns between the live log and a Backfill, if there is one. For one
-// thread at a time.
+// copy is owed. For one thread at a time.
 class LogShipper {
  public:
-  explicit LogShipper(const Shipyard& yard);
+  LogShipper(const Shipyard& yard, OwedWal& owed);
 
   // Error::code after which it is worth connecting again at once.
   static constexpr const char* kRetry = "retry";
@@ -48,8 +47,6 @@ class LogShipper {
   }
   // Signals when there is a run for a beacon to name. Mirrors follow none before that.
   const Signal& news() const { return news_; }
-  UnrepairedWal& unrepaired() { return unrepaired_; }  // For any thread.
-  const UnrepairedWal& unrepaired() const { return unrepaired_; }
   // When Take() should be called even if nothing arrives.
   Instant deadline() const;
   // If nothing that arrives could be cut for a while, returns until when the caller may leave it unread. That
@@ -73,8 +70,6 @@ class LogShipper {
   Result<Lsn> OldestWal(LogSource& source, Lsn from, Lsn until) const;
   Result<> Stream(LogSource& source);
   Result<> TakeWal(LogSource& source, const StreamEvent& event, Instant now, WallTime wall);
-  Result<> OfferBackfillTurn(LogSource& source, Instant now, WallTime wall);
-  Result<> TakeBackfill(LogSource& source, const StreamEvent& event, Instant now, WallTime wall);
   Result<> Check(ByteView wal, WallTime wall);
   Instant CutDue() const;
   // Waits for up to `waits` frames that are still being packed.
@@ -90,8 +85,8 @@ class LogShipper {
   tl::unexpected<Error> Break(const std::string& reason, WallTime wall, std::optional<Lsn> forked_by = {});
 
   const Shipyard& yard_;
+  OwedWal& owed_;
   Signal news_;
-  UnrepairedWal unrepaired_;
 
   // The run.
   std::optional<RunWriter> writer_;
@@ -124,6 +119,7 @@ class LogShipper {
   enum class Reach { kAnchor, kSlot, kDigest, kLastDigest, kLastSegment } reach_ = Reach::kAnchor;
   Lsn readable_from_ = 0;        // The same, if there is no log.
   bool proves_by_slot_ = false;  // That WAL holds no commit.
+  Lsn oldest_wal_ = 0;           // It has none before this, as far as a backfill has had to know.
   Lsn overflow_from_ = 0;        // The disk has failed to hold a long record before this.
 
   // The connection.
@@ -139,10 +135,6 @@ class LogShipper {
   std::deque<LogPoint> checks_;  // Shipped points that the stream has yet to pass.
   LogLag lag_;
   std::atomic<bool> waiting_ = false;
-  bool backfills_turn_ = false;
-  std::optional<Backfill> backfill_;
-  Lsn backfill_from_ = 0;  // The primary has the WAL from here on.
-  Instant turn_ends_;
 };
 
 }  // namespace pgdiode

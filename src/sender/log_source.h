@@ -20,7 +20,6 @@ class LogSource {
   // Fails if its commits wait for a standby that does not answer.
   virtual Result<> ProveInService() { return {}; }
   virtual Result<> StartStreaming(Timeline timeline, Lsn start) = 0;
-  virtual Result<> StreamBehindSlot(Timeline timeline, Lsn start) { return StartStreaming(timeline, start); }
   virtual Result<StreamEvent> Read(Instant deadline) = 0;
   virtual std::function<void()> Interrupter() const {
     return [] {};
@@ -28,7 +27,7 @@ class LogSource {
   virtual Result<StreamEvent> Pause(Instant deadline) = 0;
   virtual void Keep(Lsn lsn) = 0;
   virtual void KeepForRepair(std::optional<Lsn> /*lsn*/) {}
-  virtual bool CanKeepForRepair() const { return false; }
+  virtual RepairSlot::State repair_slot() const { return RepairSlot::State::kRefused; }
   virtual Result<> NoteMover(uint64_t /*run*/) { return {}; }
   // When the server last said anything.
   virtual Instant heard() const = 0;

@@ -18,20 +18,26 @@ std::optional<Leftovers> Leftovers::Find(const Shipyard& yard, RunId run, const 
   return first ? std::optional(Leftovers{run, first->header().start, wal.upper()}) : std::nullopt;
 }
 
+Result<Frame> SignAgain(const Shipyard& yard, const Frame& frame, RunWriter& writer, WallTime wall) {
+  // Whoever can write to the disk must not get a signature for it.
+  if (!frame.SignedBy(yard.signer.verifier()))
+    return Fail(fmt::format("the spool has lost the frame at {}", FormatLsn(frame.header().start)));
+  const FrameBody body(frame);
+  if (!writer.Fits(body)) return Fail("the frames of an earlier run no longer fit");
+  FrameHeader header = frame.header();
+  header.time = wall;
+  return writer.Sign(header, body);
+}
+
 Result<> Leftovers::Reissue(const Shipyard& yard, RunWriter& writer, Instant now, WallTime wall) const {
-  const Verifier verifier = yard.signer.verifier();
   Spool::Cursor cursor;
   for (Lsn at = start; at < end;) {
     const auto frame = TRY(yard.spool.Read(run, at, cursor));
-    // Whoever can write to the disk must not get a signature for it.
-    if (!frame || frame->header().start != at || !frame->SignedBy(verifier))
+    if (!frame || frame->header().start != at)
       return Fail(fmt::format("the spool has lost the frame at {}", FormatLsn(at)));
-    const FrameBody body(*frame);
-    if (!writer.Fits(body) || !yard.frame_fits()) return Fail("the frames of the last run no longer fit");
-    FrameHeader header = frame->header();
-    header.time = wall;
-    TRY(yard.Ship(writer.Sign(header, body), now));
-    at = header.end;
+    if (!yard.frame_fits()) return Fail("the frames of the last run no longer fit");
+    TRY(yard.Ship(TRY(SignAgain(yard, *frame, writer, wall)), now));
+    at = frame->header().end;
   }
   return {};
 }

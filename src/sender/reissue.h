@@ -4,6 +4,9 @@
 
 namespace pgdiode {
 
+// Makes a frame from the spool the next of `writer`'s run.
+Result<Frame> SignAgain(const Shipyard& yard, const Frame& frame, RunWriter& writer, WallTime wall);
+
 // Frames of an earlier run whose WAL may not all have left, and with which a new run can begin. To sign them
 // again costs a tenth of reading and packing that WAL again.
 struct Leftovers {

@@ -19,10 +19,6 @@ constexpr Duration kSmallCredit = 2s;
 constexpr int kGapsOfThreeBursts = 11;  // A blend whose waves take that long gets its spare wave.
 constexpr double kCreditBytes = 400e6;
 constexpr double kMostCreditSeconds = 16;  // Of the link.
-// No outage that is shorter than this part of a segment's life takes both its live waves and its last repair.
-constexpr int kLifePerOutage = 8;
-
-Duration LastRepairAge(Duration life) { return std::max(Repairer::kLeastRepairAge, life / kLifePerOutage); }
 
 }  // namespace
 
@@ -177,12 +173,14 @@ std::unique_ptr<WaveBlock> Repairer::Blend(Instant now, int strands) {
   return block;
 }
 
-// A stamp costs a sync, so a tap makes one only if the age has doubled since the last.
+// A stamp costs a sync, so a tap makes one only if the age has doubled since the last, or pays the debt.
 void Repairer::NoteBlended(const SegmentId& id, Instant at) {
   const Stamps stamps = spool_.Index(id).stamps;
   const Duration repaired = at - clock_origin_;
-  if (repaired - stamps.sent >= std::max(kLeastRepairAge, 2 * (stamps.repaired - stamps.sent)))
-    spool_.Stamp(id, {{}, repaired});
+  const Duration last_age = stamps.repaired - stamps.sent;
+  Duration worthwhile = std::max(kLeastRepairAge, 2 * last_age);
+  if (const Duration owed = owed_age_; last_age < owed) worthwhile = std::min(worthwhile, owed);
+  if (repaired - stamps.sent >= worthwhile) spool_.Stamp(id, {{}, repaired});
 }
 
 std::unique_ptr<WaveBlock> Repairer::Visit(Instant now) {
@@ -266,14 +264,12 @@ bool Repairer::RepairedAt(const SegmentId& id, Duration age) const {
   return Of(id).schedule.RepairedAt(id, age);
 }
 
-bool Repairer::Done(const SegmentId& id, Instant now) const {
+bool Repairer::Done(const SegmentId& id, Duration age) const {
   const Stamps stamps = spool_.Index(id).stamps;
-  const Instant sent = clock_origin_ + stamps.sent;
-  const Duration age = LastRepairAge(now - sent);
   const std::lock_guard lock(mutex_);
-  // While this sender was the spare, the other one repaired the same WAL.
-  return muted_ || muted_at_ - sent >= 2 * age || stamps.repaired - stamps.sent >= age ||
-         Of(id).schedule.RepairedAt(id, age);
+  // While this sender was the spare, the other one repaired the same WAL, a little later than it was due.
+  return muted_at_ - (clock_origin_ + stamps.sent) >= age * 3 / 2 || stamps.repaired - stamps.sent >= age ||
+         (Of(id).schedule.RepairedAt(id, age) && withheld_.RepairedAt(id, age));
 }
 
 void Repairer::HastenFirstVisit(const SegmentId& id) {
@@ -281,11 +277,10 @@ void Repairer::HastenFirstVisit(const SegmentId& id) {
   Of(id).schedule.Hasten(id, 0s);
 }
 
-void Repairer::Hasten(const SegmentId& id, Instant now) {
-  const Duration life = now - clock_origin_ - spool_.Index(id).stamps.sent;
-  if (life < kLeastRepairAge || Done(id, now)) return;
+void Repairer::Hasten(const SegmentId& id, Duration age, Instant now) {
+  if (muted_ || now - clock_origin_ - spool_.Index(id).stamps.sent < age || Done(id, age)) return;
   const std::lock_guard lock(mutex_);
-  Of(id).schedule.Hasten(id, LastRepairAge(life));
+  Of(id).schedule.Hasten(id, age);
 }
 
 }  // namespace pgdiode

@@ -74,10 +74,12 @@ class Repairer {
   // Whether every range of the segment has had a whole visit at `age` or later.
   bool RepairedAt(const SegmentId& id, Duration age) const;
 
-  // Whether a segment of the log has had repair late enough in its life to be evicted.
-  bool Done(const SegmentId& id, Instant now) const;
+  // Whether a segment of the log that has been sent has had a visit or a blend at `age` or later.
+  bool Done(const SegmentId& id, Duration age) const;
   // Orders the visit that it lacks for that, if it is old enough.
-  void Hasten(const SegmentId& id, Instant now);
+  void Hasten(const SegmentId& id, Duration age, Instant now);
+  // Done() misses no blend for this age. For others it may miss those within twice the age.
+  void SetOwedAge(Duration age) { owed_age_ = age; }
   // Orders a visit to each of its ranges that has had none.
   void HastenFirstVisit(const SegmentId& id);
 
@@ -109,6 +111,7 @@ class Repairer {
   std::optional<Blender> blender_;
   std::mt19937_64 random_;
   std::atomic<bool> muted_ = false;
+  std::atomic<Duration> owed_age_ = Duration::max();
   Instant small_paid_at_;   // As Visits::paid_at.
   SymbolRange unreadable_;  // That of the last visit, if it was.
 

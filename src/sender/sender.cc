@@ -10,9 +10,12 @@ namespace {
 
 constexpr const char* kSentFilesName = "sent-files";
 constexpr const char* kOverflowName = "overflow";
+constexpr const char* kBackfillOverflowName = "overflow-of-backfill";
 constexpr const char* kWavesName = "waves";
 // Last repairs begin this much of the link's time before eviction.
 constexpr double kLastRepairSeconds = 4;
+// No outage that is shorter than this part of a segment's life takes both its live waves and its last repair.
+constexpr int kLifePerOutage = 8;
 constexpr Duration kQuietUpkeep = 900ms;                             // Every fifth tick.
 constexpr uint64_t kQuietWalBytes = 256;                             // A few heartbeats.
 constexpr WallTime kAfterAnyCopy{std::chrono::seconds(UINT32_MAX)};  // A SenderNotice holds no later time.
@@ -32,6 +35,7 @@ Lane LaneOf(const RunSummary& run) { return run.facts.is_copy ? Lane::kCopy : La
 Bytes FactsOf(Ledger ledger) {
   ledger.clock = {};
   if (ledger.log) ledger.log = {.system_id = ledger.log->system_id};
+  ledger.owed = {.floods = ledger.owed.floods};
   return ledger.Encode();
 }
 
@@ -42,25 +46,17 @@ bool IsUnderWay(const Board& board, RunId run) {
 }
 
 // Adds the WAL that is still to be backfilled to the log's `runs`, so that mirrors wait for it and do not
-// halt. A mirror may hear of one connection's run only after the last one's, so each run claims it. So does
-// an empty run of a fixed identity, since a spare that takes over is heard before it has begun a run.
-void PromiseBackfill(const Board& board, std::vector<RunSummary>& runs) {
-  if (!board.ledger.backfill) return;
-  // A mirror that cannot prove the frames must halt, and not wait for the empty run.
-  Intervals uncut(*board.ledger.backfill);
-  for (const RunSummary& run : runs) {
-    if (run.run == board.backfill_run) uncut -= run.held;
-  }
+// halt. A mirror may hear of a backfill's run only some time after it has begun, and between two rounds there
+// is none. So an empty run of a fixed identity claims that WAL too.
+void PromiseBackfill(const Board& board, const Ledger& latest, std::vector<RunSummary>& runs) {
+  const Intervals promised = board.ledger.ToSendAgain() + latest.ToSendAgain();
+  if (promised.empty()) return;
   for (const RunId run : {BackfillRun(0), board.backfill_run}) {
-    const auto place = std::ranges::lower_bound(runs, run, {}, &RunSummary::run);
-    if (run != 0 && (place == runs.end() || place->run != run))
-      runs.insert(place, {.run = run, .facts = {.system_id = board.plant->system_id}});
-  }
-  for (RunSummary& run : runs) {
-    const bool of_earlier_wal =
-        !run.held.empty() && run.held.rbegin()->upper() < board.ledger.backfill->lower();
-    if (IsBackfillRun(run.run) && (!of_earlier_wal || run.run == board.backfill_run))
-      run.held += run.run == BackfillRun(0) ? uncut : Intervals(*board.ledger.backfill);
+    if (run == 0) continue;
+    auto place = std::ranges::lower_bound(runs, run, {}, &RunSummary::run);
+    if (place == runs.end() || place->run != run)
+      place = runs.insert(place, {.run = run, .facts = {.system_id = board.plant->system_id}});
+    place->held += promised;
   }
 }
 
@@ -125,7 +121,9 @@ Sender::Sender(Disk& disk, SenderSettings settings, std::unique_ptr<Spool> spool
             },
             [this] { return FrameFits(); },
             Overflow(disk_, settings_.data_dir / kOverflowName)},
-      log_(yard_),
+      owed_(yard_),
+      log_(yard_, owed_),
+      backfill_(yard_, owed_, Overflow(disk_, settings_.data_dir / kBackfillOverflowName)),
       space_(settings_.quota),
       quota_gauge_(settings_.quota),
       maintained_at_(now),
@@ -182,6 +180,7 @@ void Sender::RequestCopy(Lsn since, bool works) {
 }
 
 void Sender::Resend(const Interval& range) {
+  owed_.Expedite(range);
   for (const RunSummary& run : spool_->Runs()) {
     if (run.facts.is_copy) continue;
     for (const SegmentId& id : spool_->Segments(run.run)) {
@@ -264,7 +263,7 @@ Beacon Sender::Describe(Instant now, WallTime wall) {
     std::erase_if(runs, [&](const RunSummary& run) {
       return run.facts.system_id != beacon.plant->system_id || oversize_.contains(run.run);
     });
-    PromiseBackfill(board, runs);
+    PromiseBackfill(board, ledger(), runs);  // `runs` may show an eviction that `board` has not heard of.
     beacon.plant->held += HeldLog(runs, beacon.plant->system_id);
     const size_t turn = count % (runs.size() + 1);
     beacon.plant->sample = {turn > 0 ? runs[turn - 1].run : 0, UINT64_MAX};
@@ -274,7 +273,7 @@ Beacon Sender::Describe(Instant now, WallTime wall) {
     // The live run claims only what it has itself evicted and later waves or a backfill will bring. A
     // backfill may be of an abandoned history, and mirrors take any hole before its WAL for a loss.
     if (beacon.plant->sample.run == board.log_run) {
-      const Interval evicted(board.log_start, runs[turn].held.begin()->lower());
+      const Interval evicted(board.log_start, runs[turn].held.rbegin()->upper());
       beacon.plant->sample.held += (SentAgain(runs) + Interval(unsent, UINT64_MAX)) & evicted;
     }
   }
@@ -305,9 +304,11 @@ void Sender::Maintain(Instant now) {
   disk_watch_.Begin(now);
   troubles_.Note("old copies", DropOldCopies());
   maintained_at_ = now;
-  if (const auto squeezed = space_.Squeeze(spool_->bytes(), now)) Trim(*squeezed);
+  board_.With([&](Board& board) { board.ledger.clock = now - clock_origin_; });
+  const std::optional<uint64_t> squeezed = space_.Squeeze(spool_->bytes(), now);
+  owed_.Tend(squeezed.value_or(settings_.quota), now);
+  if (squeezed) Trim(*squeezed);
   Trim(space_.target());
-  log_.unrepaired().NoteOldest(OldestUnrepaired(now));
   HastenLastRepairs(now);
   JudgeQuota(now);
   troubles_.Set("repair",
@@ -319,7 +320,6 @@ void Sender::Maintain(Instant now) {
       "raise link.rate_mbit or spool.quota_mb"};
   troubles_.Set("backlog", log_.waiting() ? outrun.Text() : "");
   board_.With([&](Board& board) {
-    board.ledger.clock = now - clock_origin_;
     if (board.plant) board.ledger.life = board.plant->life;
     maintained_facts_ = FactsOf(board.ledger);
   });
@@ -419,36 +419,14 @@ bool Sender::FrameFits() {
   return Trim(tight) && spool_->bytes() <= tight;
 }
 
-// Among what the slot keeps. The segment that is being written counts only while the link is behind.
-Lsn Sender::OldestUnrepaired(Instant now) const {
-  const Lsn kept_from = log_.unrepaired().kept_from();
-  const auto being_written =
-      transmitter_.progress(Lane::kLog).queued == 0 ? spool_->Newest(board_.Get().log_run) : std::nullopt;
-  Lsn oldest = UnrepairedWal::kNone;
-  for (const RunSummary& run : spool_->Runs()) {
-    if (run.facts.is_copy || IsBackfillRun(run.run) || oversize_.contains(run.run) || run.held.empty() ||
-        run.held.rbegin()->upper() <= kept_from)
-      continue;
-    const auto first = spool_->Oldest(run.run);
-    for (auto id = spool_->Newest(run.run); id && first; --id->number) {
-      if (const SegmentIndex index = spool_->Index(*id); !index.stretches.empty()) {
-        if (index.stop() <= kept_from) break;
-        if (id != being_written && !transmitter_.Repaired(*id, now))
-          oldest = std::min(oldest, index.stretches.front().start);
-      }
-      if (id <= first) break;
-    }
-  }
-  return oldest;
-}
-
+// For WAL that the plant may be unable to keep until it has been paid for.
 void Sender::HastenLastRepairs(Instant now) {
   const uint64_t ahead = std::min(
       settings_.quota / 2, static_cast<uint64_t>(kLastRepairSeconds * settings_.budget.bytes_per_second) +
                                (settings_.quota - std::min(space_.target(), FrameLimit())));
   uint64_t bytes = spool_->bytes() + ahead;
-  // While WAL is to be sent again, so is all that is evicted after it.
-  if (bytes <= settings_.quota || log_.unrepaired().owed()) return;
+  // A flood's rounds carry all that is evicted.
+  if (bytes <= settings_.quota || !ledger().owed.floods.empty()) return;
   std::set<std::pair<Duration, SegmentId>> oldest;  // Of each run, as NextToEvict() ranks them.
   for (const RunSummary& run : spool_->Runs()) {
     const auto id = run.facts.is_copy ? std::nullopt : spool_->Oldest(run.run);
@@ -458,8 +436,9 @@ void Sender::HastenLastRepairs(Instant now) {
   while (bytes > settings_.quota && !oldest.empty()) {
     const SegmentId id = oldest.extract(oldest.begin()).value().second;
     if (id == being_written || !transmitter_.Evictable(Lane::kLog, id)) continue;
-    transmitter_.Hasten(id, now);
     const SegmentIndex index = spool_->Index(id);
+    const Duration life = now - clock_origin_ - index.stamps.sent;
+    transmitter_.Hasten(id, std::max(Repairer::kLeastRepairAge, life / kLifePerOutage), now);
     bytes -= std::min<uint64_t>(bytes, index.Symbols().size() * index.symbol_size);
     const SegmentId next{id.run, id.number + 1};
     if (next <= spool_->Newest(id.run)) oldest.emplace(spool_->Index(next).stamps.sent, next);
@@ -475,7 +454,7 @@ void Sender::JudgeQuota(Instant now) {
                        .queued_bytes = progress.queued,
                        .queued_wal = cut - std::min(cut, sent),
                        .slot_wal = log_.waiting() ? std::max(board.plant->flushed, cut) - cut : 0,
-                       .slot_has_room = !log_.unrepaired().Overflows(now)},
+                       .slot_has_room = !owed_.Overflows(now)},
                       now);
   }
   const auto trouble = quota_gauge_.Trouble(now);
@@ -487,38 +466,40 @@ bool Sender::Trim(uint64_t limit) {
   while (spool_->bytes() > limit) {
     const auto victim = NextToEvict();
     if (!victim) break;
-    const SegmentIndex index = spool_->Index(*victim);
-    if (!index.facts.is_copy && !IsBackfillRun(victim->run) && !index.stretches.empty())
-      log_.unrepaired().NoteEviction(index.stop(), transmitter_.Repaired(*victim, maintained_at_));
+    owed_.NoteEviction(*victim, spool_->Index(*victim));
     if (!troubles_.Note("eviction", transmitter_.Evict(*victim))) return false;
   }
   return true;
 }
 
-// The oldest segment that has been sent. But a base copy may push out no more of the log than its share.
+// The oldest segment that has been sent, and that is not the only copy of WAL that is owed. But a base copy
+// may push out no more of the log than its share, and a backfill that has crossed none that is owed.
 std::optional<SegmentId> Sender::NextToEvict() const {
   std::optional<SegmentId> victim;
+  std::optional<SegmentId> crossed;
   std::pair<bool, Duration> victim_rank;
   const Board board = board_.Get();
   const std::vector<RunSummary> runs = spool_->Runs();
-  const bool again = log_.unrepaired().owed();
   uint64_t copies_bytes = 0;
   for (const RunSummary& run : runs) copies_bytes += run.facts.is_copy ? spool_->RunBytes(run.run) : 0;
   for (const RunSummary& run : runs) {
-    const auto oldest = spool_->Oldest(run.run);
+    const auto oldest = owed_.FirstToEvict(run.run);
     if (!oldest) continue;
     const bool crowding = run.facts.is_copy && copies_bytes >= CopyShipper::Share(settings_.quota);
     const bool being_written = run.run == board.log_run && oldest == spool_->Newest(run.run);
     const bool superseded = run.facts.is_copy && board.copy.run != 0 && !IsUnderWay(board, run.run);
     // A backfill has no live waves, so only repair sends it.
-    const bool unsent = run.run == board.backfill_run &&
-                        (oldest == spool_->Newest(run.run) ||
-                         !Backfill::HasCrossed(transmitter_, *oldest, again, maintained_at_));
+    const bool unsent =
+        run.run == board.backfill_run && (oldest == spool_->Newest(run.run) || !owed_.HasCrossed(*oldest));
     if (being_written || unsent || (!superseded && !transmitter_.Evictable(LaneOf(run), *oldest))) continue;
     const std::pair rank(!crowding, spool_->Index(*oldest).stamps.sent);
     if (!victim || rank < victim_rank) std::tie(victim, victim_rank) = std::pair(oldest, rank);
+    if (IsBackfillRun(run.run) && (!crossed || crossed->run == board.backfill_run)) crossed = oldest;
   }
-  return victim;
+  const Ledger::Owed& owed = board.ledger.owed;
+  const bool is_owed =
+      victim && std::ranges::count(owed.runs, victim->run) > 0 && spool_->Index(*victim).stop() > owed.from;
+  return is_owed && crossed ? crossed : victim;
 }
 
 }  // namespace pgdiode

@@ -5,6 +5,7 @@
 #include "link/clocks/this_boot.h"
 #include "link/spool/space_limit.h"
 #include "primary/failover/find_primary.h"
+#include "sender/backfill.h"
 #include "sender/copy_pass.h"
 #include "sender/copy_schedule.h"
 #include "sender/log_shipper.h"
@@ -22,8 +23,8 @@ struct SenderSettings {
 };
 
 // The logic of `pgdiode send`, with no sockets, clocks or threads of its own. Its caller runs these side by
-// side: log() against the primary, a CopyPass whenever CopyDue(), the transmitter's Prepare(), the
-// Poll() of a Link that the transmitter is attached to, and, each every kTick, Announce() and Maintain().
+// side: log() and backfill() against the primary, a CopyPass whenever CopyDue(), the transmitter's Prepare(),
+// the Poll() of a Link that the transmitter is attached to, and, each every kTick, Announce() and Maintain().
 class Sender {
  public:
   static constexpr Duration kTick = 200ms;
@@ -34,6 +35,7 @@ class Sender {
                                               const std::function<uint64_t()>& random, Instant now);
 
   LogShipper& log() { return log_; }
+  Backfill& backfill() { return backfill_; }
   Transmitter& transmitter() { return transmitter_; }
   const Shipyard& yard() const { return yard_; }
   Ledger ledger() const {
@@ -90,7 +92,6 @@ class Sender {
   Result<> DropOldCopies();
   uint64_t FrameLimit() const;
   bool FrameFits();
-  Lsn OldestUnrepaired(Instant now) const;
   void HastenLastRepairs(Instant now);
   void JudgeQuota(Instant now);
   // Returns false if the disk fails.
@@ -106,7 +107,9 @@ class Sender {
   Guarded<Board> board_;
   Transmitter transmitter_;
   Shipyard yard_;
+  OwedWal owed_;
   LogShipper log_;
+  Backfill backfill_;
   Troubles troubles_;
   SpaceLimit space_;
   std::mutex save_mutex_;

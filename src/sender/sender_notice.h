@@ -15,7 +15,7 @@ struct SenderNotice {
   uint16_t place = 0;
   bool ready = false;  // It streams, and the primary is heard.
   bool owes_copy = false;
-  bool asks_for_copy = false;
+  bool asks_for_copy = false;  // The sender that works has no use for that. See owes_flood().
   Lsn sent = 0;
   RunId last_copy = 0;
   WallTime last_copy_time;  // Rounded up to a second.
@@ -28,6 +28,8 @@ struct SenderNotice {
   uint16_t key = 0;       // The id of its signing key, modulo kKeyTags.
   MachineId machine = 0;  // A spare gives it in place of `last_copy`.
 
+  // Of the sender that works: it has WAL to send again in rounds, which the spare must therefore keep too.
+  bool owes_flood() const { return asks_for_copy; }
   // Of a spare: it can repair all WAL from here to `sent`.
   Lsn holds_from() const { return sent - std::min(sent, copy_pays_from - sent); }
 

@@ -58,6 +58,7 @@ class SenderTest : public ::testing::Test {
         sender->log().Detach(streamed.error(), now, wall);
         source.reset();
       }
+      std::ignore = sender->backfill().Step(connect_backfill, now, wall);
       if (now.time_since_epoch() % Sender::kTick == 0s) sender->Maintain(now);
       sender->transmitter().Prepare(now);
       Datagrams out;
@@ -102,6 +103,7 @@ class SenderTest : public ::testing::Test {
   FakePlant plant;
   MemoryDisk disk;
   bool log_stalls = false;
+  Backfill::Connect connect_backfill = [this] { return plant.ConnectForOldWal(); };
   SenderSettings settings{"/data", {.bytes_per_second = 10e6}, 16 << 20};
   std::mt19937_64 random{1};
   WallTime wall = kNoon;
@@ -620,7 +622,7 @@ TEST_F(SenderTest, WalThatAFloodEvictsWithNoRepairIsSentAgainFromUpToHalfTheSlot
       for (const RunSummary& run : spool.Runs()) {
         for (const SegmentId& id : spool.Segments(run.run)) {
           if (const SegmentIndex index = spool.Index(id);
-              Backfill::HasCrossed(sender->transmitter(), id, IsBackfillRun(run.run), now))
+              sender->transmitter().Repaired(id, IsBackfillRun(run.run) ? 1ns : Repairer::kLeastRepairAge))
             repaired.add(Interval(index.stretches.front().start, index.stop()));
         }
       }
@@ -634,37 +636,95 @@ TEST_F(SenderTest, WalThatAFloodEvictsWithNoRepairIsSentAgainFromUpToHalfTheSlot
     const Lsn kept = std::max(begin, end - std::min(end, limit / 3));
     EXPECT_TRUE(ledger().backfill);
     EXPECT_EQ(ReachFrom(repaired + Describe().plant->held, kept), UINT64_MAX);
-    for (const Instant deadline = now + 2min;
-         ledger().backfill || plant.repair_slot() || *plant.slot() < end - 2 * kWalSegment; step()) {
+    for (const Instant deadline = now + 4min;
+         ledger().owed.from < end || plant.repair_slot() || *plant.slot() < end - 2 * kWalSegment; step()) {
       ASSERT_LT(now, deadline);
-      plant.Commit();
+      plant.Fill(4'000, 2000, 1);  // The spool is sized for 30 s of this.
     }
     EXPECT_GT(ReachFrom(repaired, kept), end - settings.quota / 8);
     EXPECT_EQ(ledger().last_break, "");
   }
 }
 
-// A mirror takes every hole in the live run's description for WAL that will never come.
-TEST_F(SenderTest, LoginsThatTakeLongerThanATurnStarveNeitherTheLiveLogNorABackfill) {
+TEST_F(SenderTest, ABackfillAndItsFailuresLeaveTheLiveStreamAlone) {
   plant.KeepAllWal();
-  plant.Fill(30 * kWalSegment);
+  const Lsn old = plant.Fill(30 * kWalSegment);
   plant.DropSlot();
   plant.Checkpoint();
   settings.data_dir = "/new";
+  const auto connect = std::exchange(connect_backfill, [] { return Fail("the login has timed out"); });
   Restart();
   Run(10ms);
-  ASSERT_TRUE(ledger().backfill);
+  const uint64_t streams = plant.streams_begun();
   const Lsn end = plant.Fill(30 * kWalSegment);
-  for (const Instant deadline = now + 30s; ledger().backfill || !Holds(Spooled(), end - 1);) {
-    ASSERT_LT(now, deadline);
-    const uint64_t streams = plant.streams_begun();
-    Run(10ms);
-    log_stalls = true;
-    if (plant.streams_begun() != streams) Run(1s);
-    log_stalls = false;
+  Run(10s);
+  EXPECT_TRUE(Holds(Spooled(), end - 1));
+  EXPECT_TRUE(Holds(Describe().plant->held, old - 10 * kWalSegment));
+  connect_backfill = connect;
+  Run(20s);
+  EXPECT_FALSE(ledger().backfill);
+  EXPECT_EQ(ReachFrom(Spooled(), 2 * kWalSegment), end);
+  EXPECT_EQ(plant.streams_begun(), streams);
+}
+
+TEST_F(SenderTest, ARoundReachesBackOverAFailoverThatTheSendersOwnSlotHasPassed) {
+  InstallAnew("/failover");
+  plant.KeepAllWal();
+  const Lsn promoted_at = plant.Fill(4 * kWalSegment, 2000, 1);
+  Run(2s);
+  plant.Failover(promoted_at);
+  const auto flood = [&](int tenths) {
+    for (int tenth = 0; tenth < tenths; ++tenth, Run(100ms)) plant.Fill(80'000, 2000, 1);
+  };
+  flood(20);
+  Run(7s);
+  ASSERT_GT(plant.slot(), promoted_at + kWalSegment);
+  plant.DropConnections();
+  flood(60);
+  Intervals again;
+  for (int tenth = 0; tenth < 300; ++tenth, Run(100ms)) {
+    for (const RunSummary& run : sender->yard().spool.Runs())
+      again += IsBackfillRun(run.run) ? run.held : Intervals();
+  }
+  EXPECT_EQ(ReachFrom(again + Spooled(), promoted_at), plant.flushed());
+  EXPECT_EQ(ledger().last_break, "");
+}
+
+TEST_F(SenderTest, AtItsUsualRateTheLogIsPaidForInTheSpoolAndThePlantKeepsNoMore) {
+  InstallAnew("/steady");
+  const auto write = [&] {
+    plant.Fill(6'000, 2000, 1);
+    Run(100ms);
+  };
+  for (int tenth = 0; tenth < 300; ++tenth) write();
+  for (int tenth = 0; tenth < 2000; ++tenth, write()) {
+    // The slots wait for a segment of the spool to fill, and for its first repair.
+    ASSERT_LT(plant.flushed() - plant.repair_slot().value_or(*plant.slot()), settings.quota / 4) << tenth;
+    ASSERT_FALSE(ledger().backfill) << tenth;
+    ASSERT_GT(plant.flushed() - ledger().owed.from, settings.quota / 4) << tenth;
   }
 }
 
+TEST_F(SenderTest, TheSpoolKeepsWhatOnlyItHasThroughAFloodAndAStartWithNoPrimary) {
+  InstallAnew("/pinned");
+  const Lsn owed = plant.flushed();
+  plant.Fill(8 * kWalSegment, 2000, 1);
+  Run(60s);
+  ASSERT_GT(plant.slot(), owed + 4 * kWalSegment);
+  for (int tenth = 0; tenth < 100; ++tenth, Run(100ms)) plant.Fill(80'000, 2000, 1);
+  EXPECT_TRUE(Holds(Spooled(), owed));
+  settings.quota /= 2;
+  log_stalls = true;
+  Restart();
+  Run(1s);
+  EXPECT_LT(sender->yard().spool.bytes(), settings.quota);
+  EXPECT_TRUE(Holds(Spooled(), owed));
+  log_stalls = false;
+  Run(1s);
+  EXPECT_EQ(ReachFrom(Describe().plant->held, owed), UINT64_MAX);
+}
+
+// A mirror takes every hole in the live run's description for WAL that will never come.
 TEST_F(SenderTest, TheLiveRunClaimsNothingOfABackfillThatARestoreHasLeftAheadOfIt) {
   InstallAnew("/restored");
   sender->NotePlant("{}", 0, 100 << 20);
@@ -672,6 +732,9 @@ TEST_F(SenderTest, TheLiveRunClaimsNothingOfABackfillThatARestoreHasLeftAheadOfI
   plant.Fill(8 * kWalSegment);
   Run(20s);
   for (int tenth = 0; tenth < 200; ++tenth, Run(100ms)) plant.Fill(80'000, 2000, 1);
+  for (const Instant deadline = now + 2min; ledger().backfill.value().lower() < image.end + 40 * kWalSegment;
+       Run(100ms))
+    ASSERT_LT(now, deadline);
   const RunId backfill = sender->yard().board.Get().backfill_run;
   plant.Restore(image);
   Run(5s);
@@ -835,7 +898,8 @@ TEST_F(SenderTest, ATimelineThatEndsWhileTheLogWaitsForTheLinkIsNoBreak) {
   bool fits = false;
   Shipyard yard = sender->yard();
   yard.frame_fits = [&] { return fits; };
-  LogShipper log(yard);
+  OwedWal owed(yard);
+  LogShipper log(yard, owed);
   source = plant.Connect().value();
   ASSERT_TRUE(log.Attach(*source, wall));
   for (int turn = 0; turn < 200; ++turn, now += 10ms) {

@@ -60,8 +60,9 @@ class Transmitter {
   // Whether the segment has been sent, and repaired as well if it belongs to a base copy.
   bool Evictable(Lane which, const SegmentId& id) const;
   // As in Repairer, for a segment of the log that has been sent.
-  bool Repaired(const SegmentId& id, Instant now) const { return Repair(Lane::kLog).Done(id, now); }
-  void Hasten(const SegmentId& id, Instant now) { Repair(Lane::kLog).Hasten(id, now); }
+  bool Repaired(const SegmentId& id, Duration age) const { return Repair(Lane::kLog).Done(id, age); }
+  void Hasten(const SegmentId& id, Duration age, Instant now) { Repair(Lane::kLog).Hasten(id, age, now); }
+  void SetOwedAge(Duration age) { Of(Lane::kLog).repairer.SetOwedAge(age); }
   bool Visited(const SegmentId& id) const { return Repair(Lane::kLog).RepairedAt(id, 0s); }
   void HastenFirstVisit(const SegmentId& id) { Repair(Lane::kLog).HastenFirstVisit(id); }
   void SetCopyWaitsForRepair(bool waits) { hatch_.copy_waits_for_repair = waits; }

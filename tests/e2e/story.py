@@ -106,8 +106,34 @@ def wait_until_sent(historian):
     )
 
 
+def refuse_slots_for_repair(historian):
+    """Leaves the plant two free slots. A sender takes neither, and so lets go of the WAL that it owes."""
+    primary = historian.primary
+    taken = primary.sql(
+        "SELECT pg_create_physical_replication_slot('other_' || i) FROM generate_series("
+        " (SELECT count(*)::int + 3 FROM pg_replication_slots WHERE slot_name !~ '_for_repair$'),"
+        " current_setting('max_replication_slots')::int) i"
+    )
+    if not taken:
+        return
+
+    def dropped():
+        with contextlib.suppress(psycopg.errors.ObjectInUse, psycopg.errors.UndefinedObject):
+            drop = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
+            return not primary.sql(f"{drop} WHERE slot_name ~ '_for_repair$'")
+
+    wait_for(dropped, "the slot for repair to go")
+    # A sender counts the free slots as it connects.
+    streams = "SELECT active_pid FROM pg_replication_slots WHERE slot_name = 'pgdiode' AND active"
+    for (pid,) in primary.sql(streams):
+        primary.sql("SELECT pg_terminate_backend(%s)", pid)
+        wait_for(lambda: primary.sql(streams) not in ([], [(pid,)]), "the sender to connect again")
+        historian.sender.wait_until(lambda status: "shipped_lsn" in status["plant"], "stream")
+
+
 def wait_until_given_up(historian):
     """Until its slots keep only the newest WAL segment for the sender, which can then send no other again."""
+    refuse_slots_for_repair(historian)
     wait_until_sent(historian)
     moved = (
         "SELECT bool_and(restart_lsn + 2 * pg_size_bytes(current_setting('wal_segment_size')) > %s)"
@@ -119,6 +145,7 @@ def wait_until_given_up(historian):
 
 def outlast(historian, megabytes, writer=write):
     """Writes so slowly that a spool of 32 MB evicts only what the slot has given up. None is resent."""
+    refuse_slots_for_repair(historian)
     for done in range(4, megabytes + 1, 4):
         writer(historian, 4)
         wait_until_sent(historian)

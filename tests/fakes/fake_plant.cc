@@ -42,11 +42,14 @@ class FakePlant::Stream final : public LogSource {
   WallTime clock_origin() const override { return WallTime(24h); }
   Instant heard() const override { return heard_; }
   void Keep(Lsn lsn) override { keep_ = std::max(keep_, lsn); }
-  bool CanKeepForRepair() const override { return plant().has_free_slots_; }
+  RepairSlot::State repair_slot() const override {
+    using enum RepairSlot::State;
+    return !plant().has_free_slots_ ? kRefused : second_slot() ? kMade : kNone;
+  }
 
   void KeepForRepair(std::optional<Lsn> lsn) override {
     if (!Alive() || !slot()) return;
-    repair_slot() = lsn ? std::optional(std::max(*lsn, repair_slot().value_or(*slot()))) : std::nullopt;
+    second_slot() = lsn ? std::optional(std::max(*lsn, second_slot().value_or(*slot()))) : std::nullopt;
   }
 
   Result<Slot> EnsureSlot() override {
@@ -54,7 +57,7 @@ class FakePlant::Stream final : public LogSource {
     const bool created = !slot();
     if (created) slot() = plant().slots_.at(1 - which_).value_or(plant().redo_);
     if (created) plant().movers_.at(which_) = 0;
-    return Slot{*slot(), created, plant().movers_.at(which_), repair_slot().value_or(0)};
+    return Slot{*slot(), created, plant().movers_.at(which_), second_slot().value_or(0)};
   }
 
   Result<> NoteMover(uint64_t run) override {
@@ -76,6 +79,12 @@ class FakePlant::Stream final : public LogSource {
   Result<> StartStreaming(Timeline timeline, Lsn start) override {
     TRY(Alive());
     if (!slot()) return Fail("the replication slot does not exist");
+    ++plant().streams_begun_;
+    return StartWithNoSlot(timeline, start);
+  }
+
+  Result<> StartWithNoSlot(Timeline timeline, Lsn start) {
+    TRY(Alive());
     const auto& spans = wal().timelines();
     const auto span = std::find_if(spans.begin(), spans.end(),
                                    [&](const TimelineSpan& each) { return each.timeline == timeline; });
@@ -84,33 +93,31 @@ class FakePlant::Stream final : public LogSource {
           fmt::format("{} on timeline {} is not in this server's history", FormatLsn(start), timeline));
     }
     if (start == span->end) return Fail(fmt::format("timeline {} ends at {}", timeline, FormatLsn(start)));
-    ++plant().streams_begun_;
     span_ = span - spans.begin();
     position_ = start;
-    behind_slot_ = false;
-    return {};
-  }
-
-  Result<> StreamBehindSlot(Timeline timeline, Lsn start) override {
-    TRY(StartStreaming(timeline, start));
-    behind_slot_ = true;
     return {};
   }
 
   Result<StreamEvent> Read(Instant deadline) override {
     TRY(Alive());
-    CHECK(span_.has_value());
     heard_ = deadline;
     slot() = std::max(*slot(), std::min(keep_, position_));
+    const StreamEvent event = TRY(ReadWithNoSlot());
+    if (!event.bytes.empty() && *slot() != layout().SegmentStart(*slot()) &&
+        event.start < layout().SegmentStart(*slot()))
+      slot() = layout().SegmentStart(event.start);
+    return event;
+  }
+
+  Result<StreamEvent> ReadWithNoSlot() {
+    TRY(Alive());
+    CHECK(span_.has_value());
     const Lsn timeline_end = wal().timelines()[*span_].end;
     const Lsn available = std::min(timeline_end, wal().end());
     StreamEvent event{.start = position_, .server_end = wal().end()};
     if (position_ == timeline_end) return Fail("the primary ended the stream");
     if (position_ < available) {
       if (position_ < plant().oldest_ || !HasFile()) return Removed(position_);
-      if (!behind_slot_ && *slot() != layout().SegmentStart(*slot()) &&
-          position_ < layout().SegmentStart(*slot()))
-        slot() = layout().SegmentStart(position_);
       const uint64_t page = layout().page_bytes;
       position_ = std::min(available, (position_ / page + kPagesInMessage) * page);
       const ByteView bytes = wal().Read(event.start, position_);
@@ -144,7 +151,7 @@ class FakePlant::Stream final : public LogSource {
 
   FakePlant& plant() const { return **server_; }
   std::optional<Lsn>& slot() const { return plant().slots_.at(which_); }
-  std::optional<Lsn>& repair_slot() const { return plant().slots_.at(2 + which_); }
+  std::optional<Lsn>& second_slot() const { return plant().slots_.at(2 + which_); }
   const WalHistory& wal() const { return plant().histories_[history_]; }
 
   std::shared_ptr<FakePlant*> server_;
@@ -157,9 +164,23 @@ class FakePlant::Stream final : public LogSource {
   std::optional<size_t> span_;  // The timeline being streamed.
   Lsn position_ = 0;
   Lsn keep_ = 0;
-  bool behind_slot_ = false;
   Instant heard_;
   Bytes message_;
+};
+
+class FakePlant::OldWal final : public OldWalSource {
+ public:
+  explicit OldWal(FakePlant& plant) : stream_(plant, 0) {}
+
+  Timeline timeline() const override { return stream_.timeline(); }
+  uint64_t life() const override { return stream_.life(); }
+  Result<std::string> History(Timeline timeline) override { return stream_.History(timeline); }
+  Result<> Start(Timeline timeline, Lsn start) override { return stream_.StartWithNoSlot(timeline, start); }
+  Result<StreamEvent> Read() override { return stream_.ReadWithNoSlot(); }
+  Result<> Stop() override { return {}; }
+
+ private:
+  Stream stream_;
 };
 
 FakePlant::FakePlant(const WalLayout& layout, uint64_t seed)
@@ -214,6 +235,11 @@ Result<std::unique_ptr<LogSource>> FakePlant::Connect(size_t slot) {
   if (!running_) return Fail("the server refused the connection");
   if (!server_ || *server_ != this) server_ = std::make_shared<FakePlant*>(this);
   return std::make_unique<Stream>(*this, slot);
+}
+
+Result<std::unique_ptr<OldWalSource>> FakePlant::ConnectForOldWal() {
+  TRY(Connect());
+  return std::make_unique<OldWal>(*this);
 }
 
 void FakePlant::DropSlot() {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <random>
 
+#include "primary/stream/old_wal.h"
 #include "sender/log_source.h"
 #include "tests/fakes/wal_history.h"
 
@@ -36,6 +37,7 @@ class FakePlant {
 
   // Fails while the plant is stopped. Read() never waits, and takes its deadline for the time.
   Result<std::unique_ptr<LogSource>> Connect(size_t slot = 0);
+  Result<std::unique_ptr<OldWalSource>> ConnectForOldWal();
   void DropConnections() { ++connections_; }
   uint64_t streams_begun() const { return streams_begun_; }
   // The connections so far go on with `copy`, which has just been made of this plant.
@@ -85,10 +87,11 @@ class FakePlant {
   Lsn flushed() const { return wal().end(); }
   Lsn oldest() const { return oldest_; }  // Of the WAL that has not been recycled.
   std::optional<Lsn> slot(size_t which = 0) const { return slots_.at(which); }
-  std::optional<Lsn> repair_slot() const { return slots_[2]; }
+  std::optional<Lsn> repair_slot(size_t which = 0) const { return slots_.at(2 + which); }
 
  private:
   class Stream;
+  class OldWal;
 
   WalHistory& Writable();
   void Resume(const Image& image, WalHistory history);

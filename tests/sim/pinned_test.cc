@@ -287,11 +287,10 @@ TEST(PinnedScenarioTest, ARunThatIsVouchedForLateStillProvesTheWalBeforeIt) {
                       /*maintenance=*/true);
 }
 
-TEST(PinnedScenarioTest, TheCheckerKnowsOfRotFromBeforeTheSendersStart) {
+TEST(PinnedScenarioTest, RotBeforeARestoreOfTheSenderLeadsToNoNeedlessHalt) {
   ExpectToPassThrough(
       Plan::FromSeed(541010613),
-      {"FAULT sender: flipped bits", "FAULT the plant is restored to 0/549C0, with its sender",
-       "They hold another history there"},
+      {"FAULT sender: flipped bits", "FAULT the plant is restored to 0/549C0, with its sender"},
       /*maintenance=*/true);
 }
 
@@ -328,9 +327,9 @@ TEST(PinnedScenarioTest, AMirrorOpensThoughItHasProvenARunThatItDoesNotTake) {
 }
 
 // This seed's sender sends no copy unasked.
-TEST(PinnedScenarioTest, TheOperatorAsksForACopyThoughABackfillHoldsTheWalOfItsLostRun) {
-  ExpectToPassUnchanged(Plan::FromSeed(9410538), {"shipping earlier WAL from 0/20000 to 0/1EA200",
-                                                  "halted at 0/1B0000", "OPERATOR asks for a base copy"});
+TEST(PinnedScenarioTest, AFloodThatMeetsTheFirstCopyAndACrashLoopHeals) {
+  ExpectToPassUnchanged(Plan::FromSeed(9410538),
+                        {"FAULT sender: crash loop", "shipping earlier WAL from 0/20000"});
 }
 
 }  // namespace

@@ -42,6 +42,7 @@ Result<> SenderHost::Boot() {
       &fibre_);
   tasks_->Start([this] { return ShipLog(); }, &plant_);
   tasks_->Start([this] { return ShipCopies(); });
+  tasks_->Start([this] { return ShipBackfill(); });
   tasks_->Start([this, &sender] { return sender.transmitter().Prepare(now()); });
   tasks_->Every(1s, [&] { sender.NotePlant("{}", 0, plan.slot_limit); });
   tasks_->Every(Sender::kTick, [this] { Announce(); });
@@ -226,6 +227,17 @@ void SenderHost::CheckSlot(Lsn before) {
     world().Violation("the slot passed what a restart needs: it is at {}, and WAL was sent up to {}",
                       FormatLsn(slot), FormatLsn(fibre_.checker().sent()));
   }
+}
+
+Instant SenderHost::ShipBackfill() {
+  const auto connect = [this]() -> Result<std::unique_ptr<OldWalSource>> {
+    if (CutOff()) return Fail("the plant cannot be reached");
+    return Server().ConnectForOldWal();
+  };
+  const Result<Instant> next = sender()->backfill().Step(connect, now(), wall());
+  if (!next) return sender()->NoteError("backfill", next.error()), now() + kRetry;
+  if (!sender()->backfill().failing()) sender()->troubles().Set("backfill", "");
+  return std::min(*next, now() + Sender::kTick) + read_time;
 }
 
 Instant SenderHost::ShipCopies() {

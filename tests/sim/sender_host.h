@@ -75,6 +75,7 @@ class SenderHost final : public Host {
   Result<> ReviewServer();
   Instant ShipLog();
   Result<Instant> Stream();
+  Instant ShipBackfill();
   Instant ShipCopies();
   Result<> BeginCopy();
   Result<bool> ContinueCopy();

@@ -86,13 +86,14 @@ void Simulation::RunPlan() {
 
 void Simulation::Heal() {
   const Operator on_call(world, site, checkers_);
-  if (RunUntil([&] { return CaughtUp(); }, kTimeToHeal / 2)) return;
-  // A backfill ends only at a commit. A real sender makes one each second, but the idle model makes none.
-  if (world.plan.idle_after_storm && site.sender.up() && site.sender.sender()->ledger().backfill) {
-    world.plant.Commit();
-    world.PlantChanged();
+  for (Duration waited{}; waited < kTimeToHeal; waited += 20s) {
+    if (RunUntil([&] { return CaughtUp(); }, 20s)) return;
+    // A backfill ends only at a commit. A real sender makes one each second, but the idle model makes none.
+    if (world.plan.idle_after_storm && site.sender.up() && site.sender.sender()->ledger().backfill) {
+      world.plant.Commit();
+      world.PlantChanged();
+    }
   }
-  if (RunUntil([&] { return CaughtUp(); }, kTimeToHeal / 2)) return;
   for (const auto& mirror : site.mirrors) {
     const MirrorHost::Serving* replica = mirror->current();
     if (mirror->live()) continue;

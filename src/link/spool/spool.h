@@ -103,7 +103,16 @@ class Spool {
   Intervals Held(RunId run) const;
   void Stamp(const SegmentId& id, const Stamps& stamps);
 
-  // The lowest-numbered segment of a run. Runs lose their segments in that order.
+  struct Extent {
+    SegmentId id;
+    uint64_t start = 0;  // Positions.
+    uint64_t stop = 0;
+    uint64_t bytes = 0;
+  };
+  // The first segments of a run whose frames end after `position`, in order.
+  std::vector<Extent> Extents(RunId run, uint64_t position, size_t most = SIZE_MAX) const;
+
+  // The lowest-numbered segment of a run.
   std::optional<SegmentId> Oldest(RunId run) const;
   std::optional<SegmentId> Newest(RunId run) const;
   Result<> Drop(const SegmentId& id);

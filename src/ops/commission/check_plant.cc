@@ -7,6 +7,7 @@
 #include "primary/inventory/plant_survey.h"
 #include "primary/plant_checks.h"
 #include "primary/rights/rights_survey.h"
+#include "primary/slots/repair_slot.h"
 #include "primary/slots/slot_survey.h"
 #include "primary/stream/primary.h"
 
@@ -81,6 +82,8 @@ Result<> Advise(Connection& sql, const PrimaryConfig& config, Checkup& checkup) 
         {"max_wal_senders leaves fewer than three connections: for the log, a base copy and the settings",
          "raise max_wal_senders and restart the server"});
   }
+  if (const Result<> room = CheckRoomForRepairSlots(sql, config); !room)
+    found.Add(Finding::kFailure, "slot", room.error());
   if (row[3] != "t") {
     found.Add(Finding::kFailure, "superuser",
               {"no superuser may log in, and a mirror needs one to check its standby",

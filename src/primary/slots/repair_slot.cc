@@ -15,10 +15,10 @@ constexpr Duration kRefusalLasts = 5s;
 
 // Two slots stay free, one for the plant and one for NoteMover(). With no limit, a slot that outlived its
 // sender would fill the plant's disk.
-constexpr const char* kCopy = R"(
-    SELECT pg_copy_physical_replication_slot($1, $2, false)
-    WHERE (SELECT count(*) + 3 FROM pg_replication_slots) <= current_setting('max_replication_slots')::int
-      AND current_setting('max_slot_wal_keep_size') <> '-1')";
+constexpr const char* kHasRoom = R"(
+    (SELECT count(*) + 4 FROM pg_replication_slots WHERE slot_name <> $1)
+      <= current_setting('max_replication_slots')::int
+    AND current_setting('max_slot_wal_keep_size') <> '-1')";
 
 // Drops one that has been lost. Returns 0 if there is none.
 Result<Lsn> Position(Connection& sql, const std::string& slot) {
@@ -29,16 +29,9 @@ Result<Lsn> Position(Connection& sql, const std::string& slot) {
 
 Result<Lsn> Step(const RepairSlot::Login& login, const std::string& slot, std::optional<Lsn> wanted) {
   Connection sql = TRY(login());
-  if (!wanted) {
-    TRY(DropRepairSlot(sql, slot));
-    return 0;
-  }
-  if (TRY(Position(sql, slot)) == 0) TRY(sql.Query(kCopy, {slot, RepairSlotName(slot)}));
-  TRY(
-      sql.Query("SELECT pg_replication_slot_advance(slot_name, $2) FROM pg_replication_slots"
-                " WHERE slot_name = $1 AND restart_lsn < $2",
-                {RepairSlotName(slot), FormatLsn(*wanted)}));
-  return Position(sql, slot);
+  if (wanted) return PlaceRepairSlot(sql, slot, *wanted);
+  TRY(DropRepairSlot(sql, slot));
+  return 0;
 }
 
 }  // namespace
@@ -55,12 +48,41 @@ Result<> DropRepairSlot(Connection& sql, const std::string& slot) {
   return {};
 }
 
+Result<> CheckRoomForRepairSlots(Connection& sql, const PrimaryConfig& config) {
+  const int64_t room = TRY(ParseInteger(TRY(sql.QueryValue(
+      "SELECT current_setting('max_replication_slots')::int - count(*) FROM pg_replication_slots"
+      " WHERE slot_name NOT IN ($1, $2, $3, $4) AND NOT starts_with(slot_name, 'pgdiode_proof_')",
+      {config.slot, RepairSlotName(config.slot), config.partner_slot,
+       RepairSlotName(config.partner_slot)}))));
+  const int needed = config.partner_slot.empty() ? 4 : 6;
+  if (room >= needed) return {};
+  return Fail(
+      fmt::format("max_replication_slots leaves room for {} slots, and with fewer than {} a cut near a "
+                  "bulk load can lose WAL",
+                  room, needed),
+      "drop slots that are unused, or raise max_replication_slots and restart the server");
+}
+
+Result<Lsn> PlaceRepairSlot(Connection& sql, const std::string& slot, Lsn lsn) {
+  if (TRY(Position(sql, slot)) == 0) {
+    TRY(sql.Query(fmt::format("SELECT pg_copy_physical_replication_slot($1, $2, false) WHERE {}", kHasRoom),
+                  {slot, RepairSlotName(slot)}));
+  }
+  TRY(
+      sql.Query("SELECT pg_replication_slot_advance(slot_name, $2) FROM pg_replication_slots"
+                " WHERE slot_name = $1 AND restart_lsn < $2",
+                {RepairSlotName(slot), FormatLsn(lsn)}));
+  return Position(sql, slot);
+}
+
 Result<Lsn> RepairSlot::Find(Connection& sql, const std::string& slot, Login login) {
   slot_ = slot;
   login_ = std::move(login);
   position_ = TRY(Position(sql, slot));
   may_exist_ = position_ != 0;
   if (may_exist_) wanted_ = position_;
+  if (!may_exist_ && TRY(sql.QueryValue(fmt::format("SELECT {}", kHasRoom), {slot})) != "t")
+    refused_until_ = Now() + kRefusalLasts;
   return position_;
 }
 

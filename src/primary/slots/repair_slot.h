@@ -3,13 +3,18 @@
 #include <future>
 
 #include "pgformat/lsn.h"
-#include "primary/connection.h"
+#include "primary/plant_config.h"
 
 namespace pgdiode {
 
 // The name of the slot for repair that goes with a sender's `slot`.
 std::string RepairSlotName(const std::string& slot);
+// Moves it forward to `lsn`. If it is missing, it is first made as a copy of `slot`. Returns where it is, or
+// 0 if the server has no room for it.
+Result<Lsn> PlaceRepairSlot(Connection& sql, const std::string& slot, Lsn lsn);
 Result<> DropRepairSlot(Connection& sql, const std::string& slot);
+// Fails unless the server will have room for the slots for repair of a sender and its partner, if any.
+Result<> CheckRoomForRepairSlots(Connection& sql, const PrimaryConfig& config);
 
 // A second slot, which stays behind the sender's own while WAL that has been sent awaits repair. The server
 // applies its limit to each slot by itself. So if the sender is down, this one is lost first, and takes
@@ -25,8 +30,10 @@ class RepairSlot {
 
   // Where it should be. With nothing, it is dropped.
   void Want(std::optional<Lsn> lsn) { wanted_ = lsn; }
-  // False for a while after the server has had no room for it.
-  bool available() const { return position_ != 0 || Now() >= refused_until_; }
+  enum class State { kNone, kMade, kRefused /* For a while after the server has had no room for it. */ };
+  State state() const {
+    return position_ != 0 ? State::kMade : Now() < refused_until_ ? State::kRefused : State::kNone;
+  }
   // Does the next step. Returns false while the sender's own slot must stay, since this one is made as its
   // copy.
   bool Tend(Instant now);

@@ -52,19 +52,27 @@ Result<> StandbySlots::ReadPrimary(Connection& sql) {
   has_slot_ = slot.has_value();
   has_partner_slot_ = config_.partner_slot.empty() || TRY(ReadSlot(sql, config_.partner_slot)).has_value();
   placed_ = position == layout_.SegmentStart(position) ? position : 0;
+  // It is made before the other moves on, so it is read after the other.
+  repair_lsn_ =
+      TRY(ReadSlot(sql, RepairSlotName(config_.slot))).value_or(SlotState{}).restart_lsn.value_or(0);
+  has_partner_repair_slot_ =
+      config_.partner_slot.empty() || TRY(ReadSlot(sql, RepairSlotName(config_.partner_slot))).has_value();
   return {};
 }
 
 Result<> StandbySlots::Follow(Connection& sql) const {
   const std::optional<SlotState> slot = TRY(ReadOwnSlot(sql));
-  for (const std::string& name : {config_.slot, config_.partner_slot})
-    TRY(Drop(sql, RepairSlotName(name), "a standby that was the primary"));
   // With no limit, a slot that outlived its sender would fill the standby's disk.
   if (!TRY(ReadSlotLimit(sql))) {
-    for (const std::string& name : {config_.slot, config_.partner_slot})
-      TRY(Drop(sql, name, "a standby that has no max_slot_wal_keep_size"));
+    for (const std::string& name : {config_.slot, config_.partner_slot}) {
+      for (const std::string& each : {name, RepairSlotName(name)})
+        TRY(Drop(sql, each, "a standby that has no max_slot_wal_keep_size"));
+    }
     return {};
   }
+  if (repair_lsn_ == 0) TRY(Drop(sql, RepairSlotName(config_.slot), "a standby, since the primary has none"));
+  if (!has_partner_repair_slot_)
+    TRY(Drop(sql, RepairSlotName(config_.partner_slot), "a standby, since the primary has none"));
   if (!has_slot_) return {};              // The sender may never come to use this plant.
   TRY(WriteMover(sql, config_.slot, 0));  // An old primary may have a record that would no longer be true.
   if (!has_partner_slot_) TRY(Drop(sql, config_.partner_slot, "a standby, since the primary has none"));
@@ -75,6 +83,15 @@ Result<> StandbySlots::Follow(Connection& sql) const {
     spdlog::info("created replication slot \"{}\" on the standby at {} port {}", config_.slot,
                  sql.server().address["host"], sql.server().address["port"]);
   }
+  const bool keeps_owed = repair_lsn_ == 0 || TRY(PlaceRepairSlot(sql, config_.slot, repair_lsn_)) != 0;
+  TRY(Advance(sql));
+  if (keeps_owed) return {};
+  return Fail(fmt::format("a failover may lose WAL that is owed, since there is no room for slot \"{}\"",
+                          RepairSlotName(config_.slot)),
+              "leave three of max_replication_slots free there");
+}
+
+Result<> StandbySlots::Advance(Connection& sql) const {
   // PostgreSQL would stop the slot where replay stands, and that position would bear no mark.
   const Lsn replayed = TRY(ParseLsn(TRY(sql.QueryValue("SELECT pg_last_wal_replay_lsn()"))));
   Lsn segment = std::min(placed_, layout_.SegmentStart(replayed));
@@ -138,6 +155,7 @@ void StandbySlots::LeaveUnlisted(const std::set<uint64_t>& listed, const std::st
     if (TRY(ReadHistory(config_.conninfo, host, stop)).system_id !=
         TRY(ReadHistory(config_.conninfo, config_.server.address, stop)).system_id)
       return {};
+    TRY(Drop(sql, RepairSlotName(config_.slot), "a standby that is no longer listed"));
     return Drop(sql, config_.slot, "a standby that is no longer listed");
   };
   const Path file = config_.data_dir / "listed-hosts";

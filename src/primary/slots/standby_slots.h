@@ -6,9 +6,9 @@
 
 namespace pgdiode {
 
-// Keeps the sender's slot on each listed standby too, where the primary has it or a little behind. So a
-// standby that is promoted has the WAL that the sender has yet to ship, even if the sender was down. A
-// standby gets a slot only under a max_slot_wal_keep_size of its own. For one thread at a time.
+// Keeps the sender's slots on each listed standby too, where the primary has them or a little behind. So a
+// standby that is promoted has the WAL that the sender has yet to ship or still owes, even if the sender was
+// down. A standby gets a slot only under a max_slot_wal_keep_size of its own. For one thread at a time.
 class StandbySlots {
  public:
   // A fault is reported once it has lasted this long, since a server that stops or starts shows many.
@@ -26,6 +26,7 @@ class StandbySlots {
  private:
   Result<> ReadPrimary(Connection& sql);
   Result<> Follow(Connection& sql) const;
+  Result<> Advance(Connection& sql) const;
   Result<std::optional<SlotState>> ReadOwnSlot(Connection& sql) const;
   void LeaveUnlisted(const std::set<uint64_t>& listed, const std::stop_token& stop) const;
   void Judge(const SlotSurvey& survey, Instant now);
@@ -36,7 +37,9 @@ class StandbySlots {
   WalLayout layout_;
   bool has_slot_ = false;
   bool has_partner_slot_ = false;
-  Lsn placed_ = 0;  // The first byte of the slot's segment, if a sender has put it there.
+  bool has_partner_repair_slot_ = false;
+  Lsn repair_lsn_ = 0;  // Of the slot for repair, if there is one.
+  Lsn placed_ = 0;      // The first byte of the slot's segment, if a sender has put it there.
 
   bool left_unlisted_ = false;
   std::map<std::string, Instant> faulty_since_;  // By what is at fault.

@@ -107,6 +107,43 @@ TEST_F(StandbySlotsTest, APromotedStandbyHasWhatThePrimarysSlotKept) {
   EXPECT_TRUE(promoted.HasWal(1, segment).value());
 }
 
+TEST_F(StandbySlotsTest, APromotedStandbyHasTheWalThatIsOwed) {
+  CatchUp();
+  Tend();
+  const Lsn owed = ParseLsn(Position(server)).value();
+  server.Sql("SELECT pg_copy_physical_replication_slot('diode', 'diode_for_repair')");
+  Place();
+  CatchUp();
+  EXPECT_EQ(Tend(), "");
+  EXPECT_EQ(Position(standby), Position(server));
+
+  server.Crash();
+  standby.Sql("SELECT pg_promote()");
+  standby.Sql("CHECKPOINT");
+  standby.Sql("CHECKPOINT");
+  List({&server, &standby});
+  Primary promoted = Primary::Connect(config, {}).value();
+  EXPECT_EQ(promoted.EnsureSlot().value().repair_lsn, owed);
+  EXPECT_TRUE(promoted.HasWal(1, promoted.layout().SegmentStart(owed)).value());
+}
+
+TEST_F(StandbySlotsTest, TheSlotForRepairGoesWithThePrimarysAndAStandbyWithNoRoomForItIsNamed) {
+  const std::string make = "SELECT pg_copy_physical_replication_slot('diode', 'diode_for_repair')";
+  server.Sql(make);
+  CatchUp();
+  EXPECT_EQ(Tend(), "");
+  EXPECT_EQ(StandbysSlots(), "diode diode_for_repair");
+  server.Sql("SELECT pg_drop_replication_slot('diode_for_repair')");
+  EXPECT_EQ(Tend(), "");
+  EXPECT_EQ(StandbysSlots(), "diode");
+
+  standby.Sql(
+      "SELECT count(pg_create_physical_replication_slot('other_' || i))"
+      " FROM generate_series(4, current_setting('max_replication_slots')::int) i");
+  server.Sql(make);
+  EXPECT_THAT(Tend(), HasSubstr("there is no room for slot \"diode_for_repair\""));
+}
+
 TEST_F(StandbySlotsTest, TheSlotOfAStandbyThatLagsStaysBehindItsReplayAndKeepsItsMark) {
   CatchUp();
   standby.Sql("SELECT pg_wal_replay_pause()");

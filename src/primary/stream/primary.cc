@@ -183,7 +183,6 @@ Result<> Primary::StartStreaming(Timeline timeline, Lsn start) {
   kept_ = TRY(Unmarked(position));
   received_ = start;
   held_ = {};
-  behind_slot_ = false;
 
   TRY(ProveInService());
 
@@ -205,12 +204,6 @@ Result<> Primary::StartStreaming(Timeline timeline, Lsn start) {
   shutdown_check_due_ = Now() + kShutdownCheckInterval;
   if (owner_ && owner_->Marked(layout(), kept_) != position) TRY(PlaceSlot());
   return ArmWatchdog();
-}
-
-Result<> Primary::StreamBehindSlot(Timeline timeline, Lsn start) {
-  TRY(StartStreaming(timeline, start));
-  behind_slot_ = true;
-  return {};
 }
 
 // The kernel has no timeout for a Unix-domain socket.
@@ -368,7 +361,7 @@ Result<> Primary::TakeMessage(ByteView message) {
   wal_at_ = last_heard_;
   status_due_ = std::min(status_due_, wal_at_ + kStatusInterval);
   // No checkpoint lies at a segment's first byte, and that is where a sender puts its slot.
-  if (!temporary_ && !behind_slot_ && replication_.server_version() >= kSlotMayGoBackFrom &&
+  if (!temporary_ && replication_.server_version() >= kSlotMayGoBackFrom &&
       start < layout().SegmentStart(kept_) && kept_ != layout().SegmentStart(kept_)) {
     kept_ = layout().SegmentStart(start);
     return PlaceSlot();

@@ -85,8 +85,6 @@ class Primary {
   // A new slot begins at the last checkpoint, which may be after WAL that is still needed. So one that has
   // never been moved goes back to `start`, once the server has shown that it has that WAL.
   Result<> StartStreaming(Timeline timeline, Lsn start);
-  // The same, but no slot goes back. So much WAL may lie between that the slot would pass its limit.
-  Result<> StreamBehindSlot(Timeline timeline, Lsn start);
   // Returns the next event, by `deadline` at the latest. It also answers the server, so call it at least
   // every few seconds: the server drops a client after 10 s of silence, lest it hold up a shutdown.
   Result<StreamEvent> Read(Instant deadline);
@@ -100,7 +98,9 @@ class Primary {
   // But a RepairSlot keeps the WAL from `lsn` on, which Keep() must not have passed before the first such
   // call. With nothing, it keeps none.
   void KeepForRepair(std::optional<Lsn> lsn) { repair_slot_.Want(lsn); }
-  bool CanKeepForRepair() const { return !temporary_ && repair_slot_.available(); }
+  RepairSlot::State repair_slot() const {
+    return temporary_ ? RepairSlot::State::kRefused : repair_slot_.state();
+  }
   // Records on the server that only this run of the log moves the slot from now on, or with 0 that any may. A
   // restore takes the record back with the slot. None is made if it would take the last free slot.
   Result<> NoteMover(uint64_t run);
@@ -135,7 +135,6 @@ class Primary {
   std::optional<SlotOwner> owner_;
 
   bool streaming_ = false;
-  bool behind_slot_ = false;
   std::unique_ptr<Watchdog> watchdog_;
   std::unique_ptr<Confirmer> confirmer_;
   Confirmer::Word word_;

@@ -223,13 +223,17 @@ TEST_F(RepairSlotTest, ItIsLostAloneWhileTheSenderIsDown) {
 }
 
 TEST_F(RepairSlotTest, ItLeavesThePlantItsLastSlots) {
+  Connection sql = Connection::Open(server.Conninfo("pgdiode")).value();
+  EXPECT_TRUE(CheckRoomForRepairSlots(sql, {.slot = "diode", .partner_slot = "spare"}));
   server.Sql(
       "SELECT count(pg_create_physical_replication_slot('other_' || i))"
       " FROM generate_series(4, current_setting('max_replication_slots')::int) i");
+  EXPECT_THAT(CheckRoomForRepairSlots(sql, {.slot = "diode"}).error().message, HasSubstr("room for 3 slots"));
   Start();
+  EXPECT_EQ(primary.repair_slot(), RepairSlot::State::kRefused);
   SendWithNoRepair(start, 2);
   EXPECT_EQ(Position("diode_for_repair"), 0);
-  EXPECT_TRUE(ReadUntil([&] { return !primary.CanKeepForRepair(); }));
+  EXPECT_TRUE(ReadUntil([&] { return primary.repair_slot() == RepairSlot::State::kRefused; }));
 }
 
 TEST_F(PrimaryTest, OnlyANewSlotGoesBackToWalThatIsReadAndOnlyWhereNoCheckpointCanDestroyIt) {
@@ -240,10 +244,6 @@ TEST_F(PrimaryTest, OnlyANewSlotGoesBackToWalThatIsReadAndOnlyWhereNoCheckpointC
   const Lsn made_at = primary.EnsureSlot().value().restart_lsn;
   ASSERT_GT(made_at, oldest + (3 << 20));
   const bool safe = std::stoi(server.Sql("SHOW server_version_num")) >= 180000;
-  ASSERT_TRUE(primary.StreamBehindSlot(1, start = oldest));
-  ASSERT_TRUE(ReadTo(Flushed(server)));
-  AwaitStatus();
-  EXPECT_EQ(SlotPosition(), made_at);
   for (const Lsn from : {oldest + (1 << 20), oldest}) {
     wal.clear();
     ASSERT_TRUE(primary.StartStreaming(1, start = from));

@@ -39,15 +39,12 @@ class PrimarySource final : public LogSource {
   Result<> StartStreaming(Timeline timeline, Lsn start) override {
     return primary_.StartStreaming(timeline, start);
   }
-  Result<> StreamBehindSlot(Timeline timeline, Lsn start) override {
-    return primary_.StreamBehindSlot(timeline, start);
-  }
   Result<StreamEvent> Read(Instant deadline) override { return primary_.Read(deadline); }
   std::function<void()> Interrupter() const override { return primary_.Interrupter(); }
   Result<StreamEvent> Pause(Instant deadline) override { return primary_.Pause(deadline); }
   void Keep(Lsn lsn) override { primary_.Keep(lsn); }
   void KeepForRepair(std::optional<Lsn> lsn) override { primary_.KeepForRepair(lsn); }
-  bool CanKeepForRepair() const override { return primary_.CanKeepForRepair(); }
+  RepairSlot::State repair_slot() const override { return primary_.repair_slot(); }
   Result<> NoteMover(uint64_t run) override { return primary_.NoteMover(run); }
   Instant heard() const override { return primary_.heard(); }
 
@@ -71,6 +68,7 @@ class SenderNode final : public Node {
     // All of these look for work beside each beacon, which costs no wake-up of its own.
     copying_.emplace(TakeCopies(*sender_, config_.primary.conninfo, server_, config_.backup,
                                 config_.settings.budget, desk_));
+    backfilling_.emplace(std::bind_front(&SenderNode::ShipBackfill, this));
     static_assert(Sender::kTick <= Transmitter::kLongestRest);
     repairing_.emplace([this](const std::stop_token&) {
       const Instant next = sender_->transmitter().Prepare(Now(), cpu_.is_short(Now()));
@@ -209,6 +207,21 @@ class SenderNode final : public Node {
     }
   }
 
+  Instant ShipBackfill(const std::stop_token& stop) {
+    const auto connect = [&] { return ConnectForOldWal(config_.primary.conninfo, server_.Get(), stop); };
+    const Result<Instant> next = sender_->backfill().Step(connect, Now(), WallNow());
+    if (next) {
+      if (!sender_->backfill().failing()) sender_->troubles().Set("backfill", "");
+      return *next == Instant::max() ? Task::NextPeriod(Sender::kTick) : *next;
+    }
+    // The two share a WAL sender if the plant has no other.
+    const bool waits_for_copy =
+        next.error().code == kNoWalSender &&
+        sender_->yard().board.With([](const Board& board) { return board.copy.run != 0; });
+    if (!stop.stop_requested() && !waits_for_copy) sender_->NoteError("backfill", next.error());
+    return Now() + 2 * kRetry;
+  }
+
   Result<std::unique_ptr<LogSource>> Connect(const std::stop_token& stop) {
     PrimaryConfig primary = config_.primary;
     if (connect_) return connect_(primary, stop);
@@ -263,14 +276,9 @@ class SenderNode final : public Node {
 
   void InterruptLog() { interrupt_log_.Get()(); }
 
-  // A lone log that streams is interrupted for all that it must heed. Turns, and room for a log that waits,
-  // come with no event.
-  Duration LongestRead() const {
-    const bool takes_turns = duty_ || sender_->yard().board.With([](const Board& board) {
-      return board.ledger.backfill.has_value();
-    });
-    return takes_turns || sender_->log().waiting() ? kLookInterval : 1s;
-  }
+  // A lone log that streams is interrupted for all that it must heed. A change of duty, and room for a log
+  // that waits, come with no event.
+  Duration LongestRead() const { return duty_ || sender_->log().waiting() ? kLookInterval : 1s; }
 
   // Returns only with an error.
   Result<> Stream(const std::stop_token& stop) {
@@ -327,6 +335,7 @@ class SenderNode final : public Node {
   std::optional<Task> maintaining_;
   std::jthread log_thread_;
   std::optional<Task> copying_;
+  std::optional<Task> backfilling_;
 };
 
 // Each plant would choose its sender by itself, and so both machines could use the whole fibre.

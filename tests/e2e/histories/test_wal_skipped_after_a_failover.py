@@ -7,21 +7,14 @@ from steps import brief, lsn_number, pgdiode, restart_cleanly, shows, state, wit
 from story import commit, wait_for_cause, wait_for_copy, wait_for_row
 from verdict import promise
 
-from lab import plant, wait_for
+from lab import plant
 from lab.disk import Snapshot
 from lab.plant import PATIENCE
-
-
-def is_backfilling(sender):
-    log = sender.log()
-    return log.rfind("shipping earlier WAL") > log.rfind("the earlier WAL has been shipped")
 
 
 def switch_over_and_lose_the_sender(h, standby):
     """Returns a row of the new primary's. The mirror has all of the old one's WAL."""
     wait_for_row(h.mirrors[0], commit(h))
-    # A shutdown waits only for a sender that streams, and a backfill's turns each take a new login.
-    wait_for(lambda: not is_backfilling(h.sender), "the backfill to end", PATIENCE)
     h.primary.stop()
     h.wait_for_lsn(standby.value("SELECT pg_last_wal_receive_lsn()::text"), PATIENCE)
     h.sender.kill()

@@ -6,7 +6,16 @@ from kits.damage import lose_wal
 from restore_tools import KEEPS_PAST, now, past_answer, wait_until_kept
 from small_labs import FOR_COPIES, bring_up
 from steps import noise, serving
-from story import commit, during, newest_row, send_a_copy, wait_for_cause, wait_for_row, wait_until_given_up
+from story import (
+    commit,
+    during,
+    newest_row,
+    refuse_slots_for_repair,
+    send_a_copy,
+    wait_for_cause,
+    wait_for_row,
+    wait_until_given_up,
+)
 from verdict import promise
 
 from lab import wait_for
@@ -21,6 +30,7 @@ def save(node):
 
 
 def outrun_the_spools(h):
+    refuse_slots_for_repair(h)
     for _ in range(16):
         noise(h, 8)
         h.sync()
