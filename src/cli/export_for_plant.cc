@@ -215,6 +215,24 @@ class Survey {
   std::set<RunId> only_at_siblings_;
 };
 
+// Runs that nobody has vouched for need not be the obstacle: the plant's own have to wait for a beacon that
+// names them. So the cures for a gap are always given.
+Error NotLeadingOn(const std::string& end, const Intervals& newer,
+                   const std::vector<std::string>& unvouched) {
+  Error error{fmt::format("the WAL after the last whole base copy ends at {}, and does not lead on to the "
+                          "newer WAL from {}",
+                          end, FormatLsnRanges(newer)),
+              "import the missing WAL, export with the file of a mirror that holds it, or add --partial to "
+              "rebuild the plant as of that time. Mirrors then need a reseed"};
+  if (unvouched.empty()) return error;
+  error.message += ". Nobody has said whether all of that is the plant's, or some is a clone's";
+  error.hint = fmt::format(
+      "if the plant sent it, as after a move or a failover, add --plant-run {}. If it "
+      "did not, or WAL is still missing, {}",
+      fmt::join(unvouched, " --plant-run "), error.hint);
+  return error;
+}
+
 }  // namespace
 
 Result<> ExportForPlant(const Path& config, const Path& out, bool partial, bool use_patches,
@@ -247,22 +265,7 @@ Result<> ExportForPlant(const Path& config, const Path& out, bool partial, bool 
   for (const RunId run : gathered.unvouched) {
     if (!survey.only_at_siblings().contains(run)) runs.push_back(FormatRun(run));
   }
-  if (!gathered.left_behind.empty() && !runs.empty() && !partial) {
-    return Fail(fmt::format("the WAL of the known plant ends at {}, and nobody has said whether the WAL from "
-                            "{} is the plant's or a clone's",
-                            end, FormatLsnRanges(gathered.left_behind)),
-                fmt::format("if the plant sent it, as after a move or a failover, add --plant-run {}. "
-                            "Otherwise add --partial",
-                            fmt::join(runs, " --plant-run ")));
-  }
-  if (!gathered.left_behind.empty() && !partial) {
-    return Fail(fmt::format("the WAL after the last whole base copy ends at {}, and does not lead on to the "
-                            "newer WAL from {}",
-                            end, FormatLsnRanges(gathered.left_behind)),
-                "import the missing WAL, export with the file of a mirror that holds it, or add --partial to "
-                "rebuild the plant as of that time. Mirrors then "
-                "need a reseed");
-  }
+  if (!gathered.left_behind.empty() && !partial) return Fail(NotLeadingOn(end, gathered.left_behind, runs));
   TRY(draft->Finish());
   fmt::print(
       "Wrote the base copy of {}, and the WAL up to {}, to {} ({}).\n"

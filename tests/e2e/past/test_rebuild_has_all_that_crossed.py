@@ -44,7 +44,7 @@ def test_the_wal_of_a_plant_that_nobody_has_named_yet(new_lab):
     fire = Fire(lab)
     refused = fire.export(check=False)
     assert refused.returncode == 1 and "a clone's" in refused.stderr
-    fire.export("--plant-run", re.search(r"--plant-run (\w+)", refused.stderr)[1])
+    fire.export(*re.search(r"(--plant-run \w+ ?)+", refused.stderr)[0].split())
     assert rebuilt_rows(fire) == rows
 
 

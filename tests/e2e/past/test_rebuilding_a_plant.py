@@ -93,19 +93,27 @@ def test_the_export_has_a_vaults_copy_a_failover_and_wal_that_only_a_sibling_hol
     assert compare.differences(h) == []
 
 
-def test_an_export_does_not_stop_at_a_gap_in_silence(start_lab):
+@pytest.mark.parametrize("moved", [False, True])
+def test_an_export_does_not_stop_at_a_gap_in_silence(start_lab, moved):
+    """After a move, no node has vouched for the newer WAL. Otherwise that depends on the last beacons."""
     lab = start_lab(add_readings, receivers=1, config={"sender": {"copy.patch_from_mb": 0}})
     h = lab.historian
     copies.wait_until_sent(h)
     h.sender.stop()
     plant.drop_slot(h.primary)
     plant.recycle_wal(h.primary)
+    h.sender.configure({"copy.max_mb_per_s": 1})  # A patch that had crossed would close the gap.
+    if moved:
+        h.sender.set_environment(PGDIODE_MACHINE="the-replacement")
+        h.primary.restart()
     h.sender.start()
-    h.mirrors[0].wait_for_state("halted")
+    h.mirrors[0].wait_until(lambda status: status["cause"] == ("two_plants" if moved else "gap"), "stop")
     plant.recycle_wal(h.primary)
     h.receivers[0].wait_until(lambda status: len(status["spool"]["wal"]) > 1, "get WAL beyond the gap")
     fire = Fire(lab)
-    assert "does not lead on to the newer WAL" in refusal(fire.export(node=h.receivers[0], check=False))
+    said = refusal(fire.export(node=h.receivers[0], check=False))
+    assert "does not lead on to the newer WAL" in said and "import the missing WAL" in said
+    assert "--plant-run" in said or not moved
     assert list(fire.media.parent.glob("north.*")) == []
 
 
