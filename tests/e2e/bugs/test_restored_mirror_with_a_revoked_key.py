@@ -46,4 +46,4 @@ def test_a_hub_with_only_the_revoked_key_stays_shut_out(new_lab):
     mirror.start()
     row = commit(h)
     wait_for_row(mirror, row)
-    promise(not within(15, lambda: newest_row(hub) == row), "the hub reads a row from after the revocation")
+    promise(not within(120, lambda: newest_row(hub) == row), "the hub reads a row from after the revocation")

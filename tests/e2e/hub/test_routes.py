@@ -286,12 +286,13 @@ def test_a_statement_that_waits_behind_another_is_strict_too(hub, lab):
         1
     ) as pool:
         mirror = mirror_of(lab, strict)
-        both = pool.submit(strict.execute, "SELECT pg_sleep(9); SELECT count(*) FROM tags")
-        wait_for(
-            lambda: mirror.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"), "the first"
-        )
-        lab.historian.proxy.cut()
         try:
+            with mirror.connect() as holder:
+                holder.execute("SELECT pg_advisory_lock(1)")
+                both = pool.submit(strict.execute, "SELECT pg_advisory_lock(1); SELECT count(*) FROM tags")
+                wait_for(lambda: mirror.sql("SELECT 1 FROM pg_locks WHERE NOT granted"), "the first")
+                lab.historian.proxy.cut()
+                wait_for(lambda: not strict_route(), "every mirror to be too old")
             with pytest.raises(psycopg.OperationalError, match="may be over 5 s old"):
                 both.result()
         finally:

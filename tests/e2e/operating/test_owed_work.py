@@ -15,7 +15,8 @@ def test_a_lab_settles_only_once_the_copy_has_crossed_and_the_vault_has_it(new_l
     commit(h)
     lab.start()
     lab.settle()
-    assert [node.status()["owed"] for node in (h.sender, *h.receivers, mirror)] == [[], [], []]
+    for node in h.sender, *h.receivers, mirror:
+        assert node.status()["owed"] in ([], ["holes"])  # The next burst may open a hole at any time.
     assert periods(mirror)[-1]["signed_copies"] == 1
 
     h.primary.stop()
