@@ -15,6 +15,7 @@
 #include "base/thread.h"
 #include "primary/login_turnstile.h"
 #include "primary/nudge.h"
+#include "primary/scram_login.h"
 #include "primary/waiting_logins.h"
 
 namespace pgdiode {
@@ -110,10 +111,15 @@ tl::unexpected<Error> NotConnected(PGconn* conn) {
               "put one parameter on each line of a service file, and one in each PG... environment variable");
 }
 
-tl::unexpected<Error> Unanswered(Keywords keywords, std::string_view how) {
-  return Fail(Error{
-      fmt::format("cannot log in to PostgreSQL at {} port {}: {}", keywords["host"], keywords["port"], how),
-      "check the server, the network, and whether a command has locked the database", kLoginUnanswered});
+std::string CannotLogIn(Keywords keywords, std::string_view why) {
+  return fmt::format("cannot log in to PostgreSQL at {} port {}: {}", keywords["host"], keywords["port"],
+                     why);
+}
+
+tl::unexpected<Error> Unanswered(const Keywords& keywords, std::string_view how) {
+  return Fail(Error{CannotLogIn(keywords, how),
+                    "check the server, the network, and whether a command has locked the database",
+                    kLoginUnanswered});
 }
 
 Result<Keywords> AllKeywords(const std::string& conninfo, const ConnectOptions& options) {
@@ -177,26 +183,34 @@ PostgresPollingStatusType ProvePassword(PGconn* conn, Turnstile& line, std::atom
   });
 }
 
-// Waits for a login to end, however long that takes. But one that has not even named its database by the
-// deadline waits for no lock: that is given up, with false.
-bool SeeThrough(PGconn* conn, Turnstile& line, std::atomic<Instant>& deadline) {
+// Takes a login that libpq has begun to its end, good or bad, and fails only for a reason that libpq does not
+// know. One that takes turns in a `line` is seen through, however long that takes. But one that has not even
+// named its database by the deadline waits for no lock, and is given up like any other.
+Result<> LogIn(PGconn* conn, Turnstile* line, std::atomic<Instant>& deadline) {
+  const auto wait = [&](int16_t events) -> Result<> {
+    const ConnStatusType status = PQstatus(conn);
+    const bool patient = line && status != CONNECTION_STARTED && status != CONNECTION_SSL_STARTUP &&
+                         status != CONNECTION_GSS_STARTUP;
+    for (pollfd socket{PQsocket(conn), events, 0}; poll(&socket, 1, kStopCheckInterval / 1ms) <= 0;) {
+      if (!patient && Now() >= deadline.load())
+        return Fail(Error{"timeout expired", "", line ? kLoginUnanswered : ""});
+    }
+    return {};
+  };
   bool proved = false;
+  bool greeted =
+      false;  // The startup packet has been sent. A second try, with or without TLS, sends another.
   PostgresPollingStatusType next = PGRES_POLLING_WRITING;
   while (PQstatus(conn) != CONNECTION_BAD && next != PGRES_POLLING_OK && next != PGRES_POLLING_FAILED) {
-    pollfd socket{PQsocket(conn), static_cast<int16_t>(next == PGRES_POLLING_READING ? POLLIN : POLLOUT), 0};
-    const ConnStatusType status = PQstatus(conn);
-    if (poll(&socket, 1, kStopCheckInterval / 1ms) > 0) {
-      // The proof is the step after the request for a password. By the next, the session's idle time counts.
-      const bool proves = status == CONNECTION_AWAITING_RESPONSE && PQconnectionUsedPassword(conn) &&
-                          !std::exchange(proved, true);
-      next = proves ? ProvePassword(conn, line, deadline) : PQconnectPoll(conn);
-    } else if (Now() >= deadline.load() &&
-               (status == CONNECTION_STARTED || status == CONNECTION_SSL_STARTUP ||
-                status == CONNECTION_GSS_STARTUP)) {
-      return false;
-    }
+    const bool awaits = PQstatus(conn) == CONNECTION_AWAITING_RESPONSE;
+    const bool first = !std::exchange(greeted, awaits) && awaits;
+    TRY(first ? LogInByScram(conn, wait) : wait(next == PGRES_POLLING_READING ? POLLIN : POLLOUT));
+    // libpq's proof is the step after the request for a password. By the next, the session's idle time
+    // counts.
+    const bool proves = line && awaits && PQconnectionUsedPassword(conn) && !std::exchange(proved, true);
+    next = proves ? ProvePassword(conn, *line, deadline) : PQconnectPoll(conn);
   }
-  return true;
+  return {};
 }
 
 Error ServerError(const PGresult* result) {
@@ -313,11 +327,13 @@ Result<Connection> Connection::Open(const std::string& conninfo, const ConnectOp
     return Unanswered(keywords, "given up due to lock timeout");
   };
   TRY(heed_locks());
-  Turnstile* const line = options.holds_up_wal ? &WalLoginTurnstile() : &LoginTurnstile();
-  auto connecting = TRY(InBackground(keywords, [ticket, line](auto keys, auto values) {
-    if (!ticket) return Handle(PQconnectdbParams(keys, values, /*expand_dbname=*/0));
+  Turnstile* const line = !ticket ? nullptr : options.holds_up_wal ? &WalLoginTurnstile() : &LoginTurnstile();
+  const bool in_steps = ticket || (keywords.contains("replication") && HasOneAddress(keywords));
+  const auto deadline = ticket ? ticket : std::make_shared<std::atomic<Instant>>(Now() + options.timeout);
+  auto connecting = TRY(InBackground(keywords, [=](auto keys, auto values) -> Result<Handle> {
+    if (!in_steps) return Handle(PQconnectdbParams(keys, values, /*expand_dbname=*/0));
     Handle begun(PQconnectStartParams(keys, values, /*expand_dbname=*/0));
-    if (!SeeThrough(begun.get(), *line, *ticket)) begun.reset();
+    TRY(LogIn(begun.get(), line, *deadline));
     return begun;
   }));
   for (Instant now = Now(); connecting.wait_for(kStopCheckInterval) != std::future_status::ready;
@@ -326,9 +342,11 @@ Result<Connection> Connection::Open(const std::string& conninfo, const ConnectOp
     if (ticket && now >= ticket->load()) return Unanswered(keywords, "timeout expired");
     TRY(heed_locks());
   }
-  connection.conn_ = connecting.get();
+  Result<Handle> ended = connecting.get();
+  if (!ended && ended.error().code == kLoginUnanswered) return Unanswered(keywords, ended.error().message);
+  if (!ended) return Fail(CannotLogIn(keywords, ended.error().message));
+  connection.conn_ = std::move(*ended);
   PGconn* conn = connection.conn_.get();
-  if (!conn && ticket && Now() >= ticket->load()) return Unanswered(keywords, "timeout expired");
   if (PQstatus(conn) != CONNECTION_OK || PQsetnonblocking(conn, 1) != 0) return NotConnected(conn);
   PQsetNoticeReceiver(conn, TakeNotice, connection.warnings_.get());
   connection.keywords_["host"] = PQhost(conn);

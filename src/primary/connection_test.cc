@@ -116,13 +116,13 @@ TEST(Connection, FrozenHostIsPassedOverForTheNext) {
             std::to_string(healthy.port()));
 }
 
-// Returns a connection string that has one.
+// Returns a connection string that has one. It is not ASCII, so libpq proves it.
 std::string RequirePassword(const PostgresServer& server) {
-  server.Sql("CREATE ROLE alice LOGIN PASSWORD 'sesame'");
+  server.Sql("CREATE ROLE alice LOGIN PASSWORD 's\u00e9same'");
   std::ofstream(server.data_directory() / "pg_hba.conf") << "host all all 127.0.0.1/32 scram-sha-256\n";
   kill(server.pid(), SIGHUP);
   CHECK(Eventually([&] { return !Connection::Open(server.Conninfo("alice")); }));
-  return server.Conninfo("alice") + " password=sesame";
+  return server.Conninfo("alice") + " hostaddr=127.0.0.1 password=s\u00e9same";
 }
 
 TEST(Connection, ALoginsWaitForItsTurnCountsAgainstNeitherTimeout) {

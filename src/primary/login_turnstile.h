@@ -6,9 +6,8 @@ namespace pgdiode {
 
 inline size_t LoginPlaces() { return std::max(2U, std::thread::hardware_concurrency() / 8); }
 
-// Proving a password takes milliseconds of CPU, and more when threads contend for OpenSSL's locks. That is
-// nearly all that a survey of a plant costs. Hundreds of plants may need a login at the same moment, and must
-// leave cores for their WAL. So all of a process's logins take turns.
+// libpq takes milliseconds of CPU to prove a password. Hundreds of plants may need a login at the same
+// moment, and must leave cores for their WAL. So the logins that LogInByScram() leaves to libpq take turns.
 inline Turnstile& LoginTurnstile() {
   // A login may outlive main().
   static auto* const kTurnstile = new Turnstile(LoginPlaces(), 100ms);
