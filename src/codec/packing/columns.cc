@@ -18,7 +18,6 @@ enum Predictor : uint8_t {
 
 constexpr size_t kSampleRows = 256;
 constexpr size_t kCheapRowBits = 8 * 16;
-constexpr size_t kOwnBlockBits = 8 * 200;  // A Huffman code takes tens of bytes to describe.
 
 // The compiler maps these to SSE2 or NEON.
 constexpr size_t kTile = 16;
@@ -204,12 +203,12 @@ void WriteColumns(ByteView table, size_t width, Payload& out) {
     const Choice choice = Choose(column, grid.pitch(), rows);
     out.bytes[predictors + c] = choice.predictor;
     if (choice.predictor == kConstant) continue;
-    if (choice.bits >= kOwnBlockBits) out.EndBlock();
+    if (choice.bits >= 8 * out.own_block_bytes) out.EndBlock();
     const size_t at = out.bytes.size();
     out.bytes.resize(at + rows + kTile);
     Subtract(choice.predictor, column, grid.pitch(), rows, &out.bytes[at]);
     out.bytes.resize(at + rows);
-    if (choice.bits >= kOwnBlockBits) out.EndBlock();
+    if (choice.bits >= 8 * out.own_block_bytes) out.EndBlock();
     bits += choice.bits;
   }
   if (bits + 8 * width < rows * kCheapRowBits) out.cheap_bytes += table.size();

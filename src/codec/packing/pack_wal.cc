@@ -24,6 +24,10 @@ enum Method : uint8_t { kPlain, kTables, kLifted };
 constexpr int kZstdLevel = 1;
 constexpr size_t kZstdOverhead = 32;  // About what it spends on the simplest input.
 constexpr size_t kMinTrialBytes = 8192;
+// A Huffman code takes tens of bytes to describe, and as long to make as several kilobytes of WAL take to
+// pack.
+constexpr size_t kHardBlockBytes = 200;
+constexpr size_t kQuickBlockBytes = 500;
 
 size_t MaxPayload(size_t size) { return 2 * size + 64; }
 
@@ -146,6 +150,7 @@ Result<Tabulated> Tabulate(const WalLayout& layout, Lsn start, ByteView wal, Eff
   payload.bytes.clear();
   payload.block_ends.clear();
   payload.cheap_bytes = 0;
+  payload.own_block_bytes = hard ? kHardBlockBytes : kQuickBlockBytes;
   ByteWriter out(payload.bytes);
   out.U32(framing.page_bytes);
   out.U32(framing.first_record);

@@ -11,6 +11,7 @@ struct Payload {
   Bytes bytes;
   std::vector<size_t> block_ends;  // Each block has its own Huffman code.
   size_t cheap_bytes = 0;          // Of the input, in tables whose rows cost only a few bytes each.
+  size_t own_block_bytes = 0;      // A column that should pack to this much gets a block to itself.
 
   // Seven bits to a byte, lowest first.
   void Varint(uint64_t value) {
