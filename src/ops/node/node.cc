@@ -1,8 +1,10 @@
 #include "ops/node/node.h"
 
 #include <strings.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
+#include <bit>
 #include <fstream>
 
 #include "base/allocator.h"
@@ -31,6 +33,18 @@ std::uint64_t ResidentBytes() {
   std::uint64_t file_pages = 0;
   if (!(std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages >> file_pages)) return UINT64_MAX;
   return (resident_pages - file_pages) * static_cast<std::uint64_t>(getpagesize());
+}
+
+// From Linux 6.17 on, a process has only four lists of sleeping threads for each core, and each wake-up
+// searches one under a lock. Hundreds of historians have thousands of such threads. Earlier kernels refuse
+// this call.
+void WidenFutexHash(size_t historians) {
+  constexpr int kFutexHash = 78;  // PR_FUTEX_HASH and PR_FUTEX_HASH_SET_SLOTS.
+  constexpr size_t kSetSlots = 1;
+  constexpr size_t kLeastHistorians = 16;
+  constexpr size_t kSlotsEach = 16;
+  if (historians >= kLeastHistorians)
+    prctl(kFutexHash, kSetSlots, std::bit_ceil(kSlotsEach * historians), size_t{0}, size_t{0});
 }
 
 }  // namespace
@@ -78,6 +92,7 @@ std::jthread WatchSiteTrouble() {
 Result<> RunNodes(const std::vector<Path>& paths, const Loader& load, const HostOptions& options) {
   const std::vector<Path> files = TRY(ListConfigFiles(paths));
   TuneAllocator(NodeArenas(files.size()));
+  WidenFutexHash(files.size());
   sigset_t signals = BlockEndingSignalsAndHangup();
   const std::function<void()> wake = AddNudge(signals);
   const std::jthread site_watch = WatchSiteTrouble();
