@@ -166,6 +166,7 @@ Result<bool> CopyShipper::Finish(Lsn consistent_at, Instant now, uint64_t read_a
     if (!carrier_ && !yard_.frame_fits()) return false;
     TRY(Cut(now));
   }
+  pending_.shrink_to_fit();  // Hundreds of copies may wait here for the link.
   const Board board = yard_.board.Get();
   if (!ended_) {
     TRY(CheckRuns());

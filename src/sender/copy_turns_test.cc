@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <span>
+
 namespace pgdiode {
 namespace {
 
@@ -22,6 +25,20 @@ TEST(CopyTurnsTest, ACopyKeepsItsTurnOnlyWhileItMakesProgress) {
   EXPECT_FALSE(turns.Take(&one, now));
   turns.GiveBack(&two, now);
   EXPECT_TRUE(turns.Take(&one, now));
+}
+
+TEST(ReadingTurnsTest, FewCopiesAreReadAtOnceButASmallOneDoesNotWaitForLargeOnes) {
+  ReadingTurns turns;
+  const std::array<int, 200> sites{};
+  const auto begun = [&](uint64_t bytes, std::span<const int> those) {
+    return std::ranges::count_if(those,
+                                 [&](const int& site) { return turns.ForSize(bytes).Take(&site, {}); });
+  };
+  constexpr uint64_t kTerabyte = uint64_t{1} << 40;
+  EXPECT_EQ(begun(kTerabyte, std::span(sites).first(100)), ReadingTurns::kAtOnce);
+  EXPECT_EQ(begun(24 << 20, std::span(sites).last(100)), ReadingTurns::kAtOnce);
+  turns.ForSize(kTerabyte).GiveBack(sites.data(), {});
+  EXPECT_EQ(begun(kTerabyte, std::span(sites).subspan(50, 50)), 1);
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include "base/units.h"
 #include "primary/backup/backup_watch.h"
+#include "primary/plant_checks.h"
+#include "primary/plant_session.h"
 #include "sender/copy_retry.h"
 #include "sender/copy_turns.h"
 
@@ -12,6 +14,7 @@ namespace {
 constexpr double kMostCompression = 8;
 constexpr uint64_t kAllBufferedBytes = 24 << 20;
 constexpr uint64_t kBufferedForDisks = 8 << 20;
+constexpr Duration kLookInterval = 5ms;
 constexpr Duration kLastWaves =
     3s;  // The queue and the waves of a failed pass take about this long to leave.
 constexpr Duration kLastCommits = 30s;  // What was written to a disk in a link's backlog is worth this wait.
@@ -23,15 +26,26 @@ auto Interruptions(const Board& board) {
   return std::tuple(board.log_run, board.plant ? board.plant->life : 0, board.file_copies.size());
 }
 
-Result<> ShipCopy(CopyPass& copy, const std::string& conninfo, const BackupOptions& options,
-                  CopyRetry::Attempt& attempt, const std::function<void()>& on_progress,
-                  const std::stop_token& stop) {
-  const auto until = [&](const auto& done) -> Result<> {
-    while (!TRY(done())) {
-      if (!Sleep(5ms, stop)) return Fail("stopping");
-    }
-    return {};
-  };
+// As far as the sender's role may know.
+Result<int64_t> AskSize(const std::string& conninfo, const ServerLife& server, const std::stop_token& stop) {
+  Connection sql = TRY(OpenPlantSession(conninfo, PlantSession(server), Need::kOptional, stop));
+  return ParseInteger(
+      TRY(sql.QueryValue("SELECT coalesce(sum(pg_database_size(oid)), 0) FROM pg_database WHERE "
+                         "has_database_privilege(oid, 'CONNECT')")));
+}
+
+Result<> Await(const std::function<Result<bool>()>& done, Duration pause, const std::stop_token& stop) {
+  while (!TRY(done())) {
+    if (!Sleep(pause, stop)) return Fail("stopping");
+  }
+  return {};
+}
+
+// Returns the backup's end.
+Result<Lsn> ReadCopy(CopyPass& copy, const std::string& conninfo, const BackupOptions& options,
+                     CopyRetry::Attempt& attempt, const std::function<void()>& on_progress,
+                     uint64_t& read_ahead, const std::stop_token& stop) {
+  const auto await_room = [&] { return Await([&] { return copy.HasRoom(Now()); }, kLookInterval, stop); };
   const auto begin = [&](const BackupStart& start) {
     attempt.estimated_bytes = start.estimated_bytes;
     return copy.Begin(start);
@@ -40,7 +54,7 @@ Result<> ShipCopy(CopyPass& copy, const std::string& conninfo, const BackupOptio
     const TarEntry& entry = piece.entry;
     if (entry.kind == TarEntry::Kind::kDirectory) return copy.AddDirectory(entry.path), Result<>();
     const Instant ready = Now();
-    TRY(until([&] { return copy.HasRoom(Now()); }));
+    TRY(await_room());
     attempt.held_back += Now() - ready;
     attempt.bytes += piece.bytes.size();
     on_progress();
@@ -51,9 +65,9 @@ Result<> ShipCopy(CopyPass& copy, const std::string& conninfo, const BackupOptio
                     Now());
   };
   if (copy.MayBePatch()) copy.NoteRelations(RelationFiles::Survey(conninfo, options.server, stop));
-  uint64_t read_ahead = 0;
   const Lsn end = TRY(ReadBaseBackup(conninfo, options, begin, add, stop, &read_ahead));
-  return until([&] { return copy.Finish(end, Now(), read_ahead); });
+  TRY(await_room());
+  return end;
 }
 
 class CopyRunner {
@@ -65,13 +79,14 @@ class CopyRunner {
         server_(server),
         for_disks_(options),
         for_link_(options),
-        desk_(desk) {
+        desk_(desk),
+        takes_turns_at_reading_(link.historians > ReadingTurns::kAtOnce) {
     for_disks_.buffered_bytes = kBufferedForDisks;
     for_link_.max_bytes_per_second = std::min(
         options.max_bytes_per_second, static_cast<uint64_t>(kMostCompression * link.bytes_per_second));
-    // At their first start, all historians copy at once.
+    const size_t most_at_once = std::min<size_t>(link.historians, 3 * ReadingTurns::kAtOnce);
     for_link_.buffered_bytes =
-        std::clamp(kAllBufferedBytes / link.historians, BackupPace::kSipBytes, options.buffered_bytes);
+        std::clamp(kAllBufferedBytes / most_at_once, BackupPace::kSipBytes, options.buffered_bytes);
     options_ = for_link_;
   }
 
@@ -84,7 +99,8 @@ class CopyRunner {
     }
     if (Relieved()) ForgetFailures();
     options_.server = server_.Get();  // First, so that the inventory is of no earlier one.
-    if (!Due()) return;
+    if (!Due()) return ForgetTurnAtReading();
+    if (!MayRead(stop)) return;
     // A courier does not wait for a copy over the link.
     std::stop_source either;
     const std::stop_callback on_stop(stop, [&] { either.request_stop(); });
@@ -97,6 +113,17 @@ class CopyRunner {
   static CopyTurns& Turns() {
     static CopyTurns turns;
     return turns;
+  }
+
+  // Somebody waits for a copy on disks, so that takes no turn.
+  bool MayRead(const std::stop_token& stop) {
+    static ReadingTurns turns;
+    if (courier_ || !takes_turns_at_reading_) return ForgetTurnAtReading(), true;
+    if (!reading_) reading_ = &turns.ForSize(AskSize(conninfo_, options_.server, stop).value_or(0));
+    return reading_->Take(&sender_, Now());
+  }
+  void ForgetTurnAtReading() {
+    if (reading_) std::exchange(reading_, nullptr)->GiveBack(&sender_, Now());
   }
 
   template <typename Use>
@@ -137,14 +164,27 @@ class CopyRunner {
     return false;
   }
 
+  Result<> Ship(CopyPass& pass, CopyRetry::Attempt& attempt, const std::stop_token& stop) {
+    const auto on_progress = [&] {
+      Turns().NoteProgress(&sender_, Now());
+      if (reading_) reading_->NoteProgress(&sender_, Now());
+    };
+    uint64_t read_ahead = 0;
+    const Result<Lsn> read = ReadCopy(pass, conninfo_, options_, attempt, on_progress, read_ahead, stop);
+    ForgetTurnAtReading();
+    const Lsn end = TRY(read);
+    // Hundreds may wait here for the link.
+    const Duration pause = takes_turns_at_reading_ ? Sender::kTick / 2 : kLookInterval;
+    return Await([&] { return pass.Finish(end, Now(), read_ahead); }, pause, stop);
+  }
+
   void TakePass(const std::stop_token& stop, const std::stop_token& interrupted) {
     const uint64_t requests_before = Requests();
     const Instant began = Now();
     CopyRetry::Attempt attempt;
     auto pass = sender_.NewCopyPass(WallNow(), courier_.get());
     auto interruptions = FromBoard(Interruptions);
-    const auto on_progress = [&] { Turns().NoteProgress(&sender_, Now()); };
-    Result<> sent = ShipCopy(*pass, conninfo_, options_, attempt, on_progress, interrupted);
+    Result<> sent = Ship(*pass, attempt, interrupted);
     if (!sent) {
       for (const Instant limit = Now() + (courier_ ? kLastCommits : kLastWaves);
            !pass->AllHasLeft(Now()) && Now() < limit && Sleep(10ms, courier_ ? stop : interrupted);) {
@@ -186,6 +226,8 @@ class CopyRunner {
   BackupOptions for_link_;
   BackupOptions options_;  // One of those, with the rate that the next pass may have.
   CourierDesk& desk_;
+  const bool takes_turns_at_reading_;
+  CopyTurns* reading_ = nullptr;  // Those that it waits for, or has one of.
   CopyRetry retry_;
   std::shared_ptr<Courier> courier_;
   RunId resumes_ = 0;  // The copy that its disks have the start of.
