@@ -13,11 +13,16 @@ class Turnstile {
  public:
   Turnstile(size_t places, Duration patience) : places_(places), patience_(patience) {}
 
-  // Waits for a place, and returns what `work()` returns.
+  // Waits for a place, and returns what `work()` returns. It goes ahead of those that wait with a later
+  // `since`.
   template <typename Work>
-  auto Pass(Work work) {
+  auto Pass(Work work, Instant since = Instant::max()) {
     std::unique_lock lock(mutex_);
-    const auto mine = line_.emplace(line_.end());
+    auto behind = line_.end();
+    while (behind != line_.begin() && std::prev(behind)->Waits() && std::prev(behind)->since > since)
+      --behind;
+    const auto mine = line_.emplace(behind);
+    mine->since = since;
     // Only the first that waits looks at the time, since there may be a thousand.
     while (!MayEnter(mine)) mine->called.wait_for(lock, std::prev(mine)->Waits() ? 1h : patience_ / 4);
     mine->expiry = Now() + patience_;
@@ -30,8 +35,19 @@ class Turnstile {
     return result;
   }
 
+  // The earliest `since` of all that wait or are inside.
+  Instant Earliest() const {
+    const std::lock_guard lock(mutex_);
+    return line_.empty() ? Instant::max() : std::ranges::min_element(line_, {}, &Visitor::since)->since;
+  }
+  size_t waiting() const {
+    const std::lock_guard lock(mutex_);
+    return std::ranges::count_if(line_, &Visitor::Waits);
+  }
+
  private:
   struct Visitor {
+    Instant since;
     Instant expiry = Instant::max();  // When it stops counting, which one that still waits never does.
     std::condition_variable called;
 
@@ -48,7 +64,7 @@ class Turnstile {
 
   const size_t places_;
   const Duration patience_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::list<Visitor> line_;
 };
 

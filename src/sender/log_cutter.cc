@@ -1,32 +1,18 @@
 #include "sender/log_cutter.h"
 
-#include "base/turnstile.h"
-
 namespace pgdiode {
 namespace {
 
 // One thread packs and checks 200 to 400 MB/s. The cutter's own, which hashes and signs, keeps four busy.
 constexpr size_t kMaxPackers = 4;
-constexpr size_t kLeastKeptBytes = 64 << 10;
+constexpr size_t kMostExpectedBytes = 256 << 10;
 constexpr size_t kMaxAhead = 2 * kMaxPackers;
 // Each takes up to 2.5 MB, and after a stop all historians have a backlog at once.
 constexpr size_t kMaxAheadInAll = 4 * kMaxAhead;
-constexpr size_t kSmallFrameBytes = 32 << 10;
-// Among 128 historians or more, no frame is larger. The busiest has over a hundred a second, but gets only
-// one turn in each round of a line. And a place stays taken while its holder waits for a core. So these
-// frames have many places, and no line forms while there are cores to spare.
-constexpr size_t kMiddlingFrameBytes = 256 << 10;
-constexpr size_t kMostMiddling = 32;
 
-// Packing takes several times a frame's size in working space, so few large frames are packed at once. They
-// also leave half of the cores alone, since all frames then wait for the link's one thread.
-FrameBody Pack(const FrameNotes& notes, const WalLayout& layout, Lsn start, ByteView wal, Effort effort) {
-  static auto* const kLarge =  // Packers may outlive main().
-      new Turnstile(std::clamp<size_t>(std::thread::hardware_concurrency() / 2, 2, 2 * kMaxPackers), 1s);
-  static auto* const kMiddling = new Turnstile(kMostMiddling, 1s);
-  const auto pack = [&] { return FrameBody(notes, layout, start, wal, effort); };
-  if (wal.size() <= kSmallFrameBytes) return pack();
-  return (wal.size() <= kMiddlingFrameBytes ? kMiddling : kLarge)->Pass(pack);
+FrameBody Pack(const PackingTurns::Turn& turn, const FrameNotes& notes, const WalLayout& layout, Lsn start,
+               ByteView wal, Effort effort) {
+  return turn.Take([&] { return FrameBody(notes, layout, start, wal, effort); });
 }
 
 }  // namespace
@@ -84,11 +70,14 @@ bool LogCutter::MayOverflow() const {
 }
 
 void LogCutter::Keep(ByteView wal) {
-  if (taken_ >= Pending()) {
-    const size_t taken = std::exchange(taken_, 0);
-    pending_.erase(pending_.begin(), pending_.begin() + static_cast<ptrdiff_t>(taken));
-    // What a flood took would otherwise stay with each historian in the process.
-    if (pending_.capacity() > std::max(kLeastKeptBytes, 8 * taken)) pending_.shrink_to_fit();
+  if (taken_ >= Pending())
+    pending_.erase(pending_.begin(), pending_.begin() + static_cast<ptrdiff_t>(std::exchange(taken_, 0)));
+  // Left to itself a vector would double, and hundreds of historians may have a flood at once.
+  if (const size_t needed = Pending() + wal.size(); taken_ + needed > pending_.capacity()) {
+    Bytes roomier;
+    roomier.reserve(std::max(needed + needed / 2, std::min(last_cut_bytes_, kMostExpectedBytes)));
+    ByteWriter(roomier).Raw(ByteView(pending_).subspan(std::exchange(taken_, 0)));
+    pending_ = std::move(roomier);
   }
   ByteWriter(pending_).Raw(wal);
 }
@@ -114,19 +103,19 @@ Lsn LogCutter::ChooseEnd(Lsn from, size_t target) const {
   return has_record ? *std::prev(beyond) : limit - limit % layout_.page_bytes;
 }
 
-LogCutter::Ahead LogCutter::MarkOut(Lsn from, Lsn to, Effort effort) const {
+LogCutter::Ahead LogCutter::MarkOut(Lsn from, Lsn to, Effort effort) {
   CHECK(to > from);
   const ByteView content = Content(from, to);
-  return {to, std::async(std::launch::deferred,
-                         [layout = layout_, from, effort, wal = Bytes(content.begin(), content.end())] {
-                           return Pack({}, layout, from, wal, effort);
-                         })};
+  return {to, std::async(std::launch::deferred, [turn = turns_.Next(content.size()), layout = layout_, from,
+                                                 effort, wal = Bytes(content.begin(), content.end())] {
+            return Pack(turn, {}, layout, from, wal, effort);
+          })};
 }
 
 void LogCutter::PackAhead(const RunWriter& writer, WorkPool& packers) {
   for (Lsn from = ahead_.empty() ? start() : ahead_.back().end;
        ahead_.size() < kMaxAhead && FullFrom(from, writer); from = ahead_.back().end) {
-    std::shared_ptr<void> ticket = packers.Ticket();
+    std::shared_ptr<void> ticket = turns_.DeservesHelp() ? packers.Ticket() : nullptr;
     has_tickets_ = ticket != nullptr;
     if (!has_tickets_) break;
     ahead_.push_back(MarkOut(from, ChooseEnd(from, writer.TargetContent()), writer.effort()));
@@ -165,7 +154,8 @@ Result<Frame> LogCutter::Cut(RunWriter& writer, FrameNotes notes, WallTime time)
     end = next ? next->end : ChooseEnd(start(), writer.TargetContent());
     CHECK(end > start());
     return next ? next->body.get().With(notes)
-                : Pack(notes, layout_, start(), Content(start(), end), writer.effort());
+                : Pack(turns_.Next(end - start()), notes, layout_, start(), Content(start(), end),
+                       writer.effort());
   };
   FrameBody body = pack_next();
   while (!writer.Fits(body)) {
@@ -186,14 +176,15 @@ Result<Frame> LogCutter::Cut(RunWriter& writer, FrameNotes notes, WallTime time)
   FrameHeader header{
       .system_id = layout_.system_id, .start = start(), .end = end, .time = time, .timeline = timeline_};
   hasher_.Add(Content(start(), end));
-  taken_ += header.end - header.start;
-  // A switch of segments is a flood too, and no more WAL may come for long.
-  if (Pending() == 0 && end == layout_.SegmentStart(end)) {
-    pending_ = Bytes();
-    taken_ = 0;
-  }
-  for (; !record_ends_.empty() && record_ends_.front() <= end; record_ends_.pop_front()) {
-    last_record_end_ = record_ends_.front();
+  taken_ += last_cut_bytes_ = header.end - header.start;
+  const auto uncut = std::ranges::upper_bound(record_ends_, end);
+  if (uncut != record_ends_.begin()) last_record_end_ = *std::prev(uncut);
+  record_ends_.erase(record_ends_.begin(), uncut);
+  // No more WAL may come for long, and other historians can use this memory while it is still in the cache.
+  if (!Ready() && taken_ >= Pending()) {
+    const ByteView rest = ByteView(pending_).subspan(std::exchange(taken_, 0));
+    pending_ = Bytes(rest.begin(), rest.end());
+    record_ends_.shrink_to_fit();
   }
   if (end == record_end()) last_record_end_ = end;
   header.mark = last_record_end_;

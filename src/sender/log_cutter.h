@@ -7,6 +7,7 @@
 #include "link/spool/run_writer.h"
 #include "pgformat/record_scanner.h"
 #include "sender/overflow.h"
+#include "sender/packing_turns.h"
 
 namespace pgdiode {
 
@@ -56,6 +57,8 @@ class LogCutter {
   // As LogHasher::Learn(), for the first segment.
   void Learn(const std::optional<LogDigest::Hash>& earlier) { hasher_.Learn(earlier); }
 
+  PackingTurns& turns() { return turns_; }
+
   // Up to what has been cut.
   const LogHasher& hasher() const { return hasher_; }
 
@@ -77,7 +80,7 @@ class LogCutter {
   Lsn CuttableEnd() const;
   bool FullFrom(Lsn from, const RunWriter& writer) const;
   Lsn ChooseEnd(Lsn from, size_t target) const;
-  Ahead MarkOut(Lsn from, Lsn to, Effort effort) const;
+  Ahead MarkOut(Lsn from, Lsn to, Effort effort);
   void Split(Lsn end, size_t target, Effort effort);
 
   WalLayout layout_;
@@ -85,9 +88,11 @@ class LogCutter {
   Timeline timeline_ = 0;
   RecordScanner scanner_;
   LogHasher hasher_;
+  PackingTurns turns_;
   Bytes pending_;
-  size_t taken_ = 0;                  // Of `pending_`.
-  std::deque<Lsn> record_ends_;       // Beyond what has been cut.
+  size_t taken_ = 0;  // Of `pending_`.
+  size_t last_cut_bytes_ = 0;
+  std::vector<Lsn> record_ends_;      // Beyond what has been cut.
   Lsn last_record_end_ = 0;           // Within it.
   std::deque<Ahead> ahead_;           // One after another, from what has been cut.
   bool has_tickets_ = true;           // The packers had, at the last PackAhead().

@@ -20,5 +20,17 @@ TEST(LogLagTest, ItIsTheAgeOfTheOldestUncutWalAndNotOfTheBacklog) {
   EXPECT_EQ(lag.age(now + 5s), 0s);
 }
 
+TEST(LogLagTest, WalThatIsLearntOfAtOnceWasWrittenEvenlySinceTheAnswerBefore) {
+  LogLag lag;
+  lag.Note(1000, 0, kBegin);
+  lag.Note(2000, 500, kBegin + 400ms);
+  EXPECT_NEAR(Seconds(lag.WrittenAt(1000) - kBegin), 0, 0.001);
+  EXPECT_NEAR(Seconds(lag.WrittenAt(1750) - kBegin), 0.3, 0.001);
+  EXPECT_EQ(lag.WrittenAt(2000), Instant::max());
+  // A plant that was idle has been asked meanwhile.
+  lag.Note(3000, 2000, kBegin + 1h);
+  EXPECT_GT(lag.WrittenAt(2000), kBegin + 1h - 1s);
+}
+
 }  // namespace
 }  // namespace pgdiode

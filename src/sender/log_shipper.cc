@@ -16,6 +16,7 @@ constexpr Duration kFirstInventoryInterval = 1s, kInventoryInterval = 60s;
 // A frame takes in all the WAL that the primary has ready, so frames grow when the sender is busy. But it
 // does not wait for a stream that has stalled for this long.
 constexpr Duration kLongestPause = 5ms;
+static_assert(pg::kRmXlogId < pg::kRmDbaseId && pg::kRmXactId < pg::kRmDbaseId);
 constexpr Duration kShortestNap = 5ms;
 // A new sender's live log goes back to a promotion by this many WAL segments, and this many bytes at most.
 // There may be no mirror yet that needs that WAL, and the first would have to wait for all of it. More is
@@ -328,6 +329,7 @@ Result<> LogShipper::Take(LogSource& source, const StreamEvent& event, Instant n
   if (leftovers_ && checks_.empty()) TRY(Reissue(source, event.server_end, now, wall));
   const bool idle = event.kind == StreamEvent::Kind::kIdle;
   const bool due = napped_ ? idle && now >= gather_until_ : now >= CutDue();
+  lag_.Note(event.server_end, cutter_->cut_to(), now);
   TRY(CutFrames(due, idle ? 1 : 0, now, wall));
   napped_ = napped_ && !due;
   lag_.Note(event.server_end, cutter_->cut_to(), now);
@@ -357,6 +359,8 @@ Result<> LogShipper::TakeWal(LogSource& source, const StreamEvent& event, Instan
     TRY(Check(wal, wall));
     const int major = yard_.board.With([](const Board& board) { return board.major_version; });
     Result<> added = cutter_->Add(timeline_, wal, [&](const WalRecord& record) {
+      // Nearly all records are changes to tables and indexes.
+      if (record.rmid > pg::kRmDbaseId) return;
       yard_.NoteRecord(record, RedoPoint(layout_, record, from, wal));
       if (auto commit = ScopeOfCommit(layout_, major, record, from, wal))
         yard_.board.With([&](Board& board) { board.NoteCatalogCommit(std::move(*commit)); });
@@ -418,6 +422,7 @@ std::optional<Instant> LogShipper::BeginNap(Instant now) {
 
 Result<> LogShipper::CutFrames(bool everything, size_t waits, Instant now, WallTime wall) {
   while (!waiting_ && (cutter_->Full(*writer_) || (everything && cutter_->Ready()))) {
+    cutter_->turns().NoteOldest(lag_.WrittenAt(cutter_->cut_to()), yard_.transmitter.historians(), now);
     if (packers_) cutter_->PackAhead(*writer_, *packers_);
     if (cutter_->Packing() && waits-- == 0) break;
     if (yard_.transmitter.progress(Lane::kLog).queued > yard_.quota / 2 || !yard_.frame_fits()) {

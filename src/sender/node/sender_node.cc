@@ -266,8 +266,7 @@ class SenderNode final : public Node {
     return std::min(began + PrimaryFinder::kReviewInterval, Task::NextPeriod(PrimaryFinder::kReviewInterval));
   }
 
-  // Each thread gets an equal share of the cores, so a shortage falls on the busiest log. All the others then
-  // make fewer and larger frames.
+  // While any log is short of CPU, all make fewer and larger frames.
   void SpareCpu(const std::stop_token& stop) {
     const Instant now = Now();
     sender_->log().SetLeastInterval(cpu_.was_short(now) ? kIntervalForCpu : 0s);
