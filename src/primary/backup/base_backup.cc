@@ -21,6 +21,7 @@ constexpr auto kSilenceLimit = 2min;
 // While we do not read, a command on the server may be waiting for us. None may wait for 5 s.
 constexpr Duration kBreakUnreadAfter = 4s;
 constexpr Duration kQuestionLimit = 2s;
+static_assert(BackupPace::kLongestPause + kQuestionLimit < kBreakUnreadAfter);
 
 Result<Connection> OpenSource(const std::string& conninfo, const ServerLife& server,
                               const std::stop_token& stop) {
@@ -226,6 +227,31 @@ Result<std::jthread> BreakIfFrozen(const Connection& replication) {
   });
 }
 
+// The thread that reads the backup must not wait long for an answer. But a login that timed out so soon would
+// keep all others out, as one that waits for a lock does. So the question goes on by itself, and the next
+// call waits for the same one.
+class CommandQuestion {
+ public:
+  explicit CommandQuestion(BackupAuditor::Server server) : server_(std::move(server)) {}
+
+  Result<bool> Ask() {
+    // An answer that came after its call had ended is out of date.
+    if (!answer_.valid() || answer_.wait_for(0s) == std::future_status::ready) {
+      answer_ = TRY(Detached([server = server_]() -> Result<bool> {
+        Connection sql = TRY(server.Connect());
+        return CommandMayWait(sql);
+      }));
+    }
+    if (answer_.wait_for(kQuestionLimit) != std::future_status::ready)
+      return Fail("the server is slow to answer");
+    return answer_.get();
+  }
+
+ private:
+  const BackupAuditor::Server server_;
+  std::future<Result<bool>> answer_;
+};
+
 }  // namespace
 
 Result<Lsn> ReadBaseBackup(const std::string& conninfo, const BackupOptions& options,
@@ -240,12 +266,13 @@ Result<Lsn> ReadBaseBackup(const std::string& conninfo, const BackupOptions& opt
   replication.LimitReceiveBuffer(BackupPace::kSipBytes);
   BackupAuditor::Server server{conninfo, PlantSessionBeside(replication), over.get_token()};
   server.options.keywords["target_session_attrs"] = "any";
-  server.options.timeout = kQuestionLimit;
   BackupStart start{.layout = TRY(IdentifyServer(replication)).layout};
   start.has_checksums = TRY(replication.QueryValue("SHOW data_checksums")) != "off";
   const CheckpointPlan checkpoint = TRY(PlanCheckpoint(conninfo, replication, options, stop));
   const bool map = NeedsTablespaceMap(server).value_or(false);
 
+  CommandQuestion question(server);
+  server.options.timeout = kQuestionLimit;
   BackupAuditor auditor(replication, server);
   TRY(replication.Send(BackupCommand(version, options, checkpoint.fast, map)));
   std::jthread watchdog = TRY(BreakIfFrozen(replication));
@@ -263,11 +290,7 @@ Result<Lsn> ReadBaseBackup(const std::string& conninfo, const BackupOptions& opt
   TRY(auditor.Begin(std::move(tablespaces)));
 
   // No command of PostgreSQL 14 waits for a backup.
-  const auto command_may_wait = [&]() -> Result<bool> {
-    if (version < 150000) return false;
-    Connection sql = TRY(server.Connect());
-    return CommandMayWait(sql);
-  };
+  const auto command_may_wait = [&] { return version < 150000 ? false : question.Ask(); };
   BackupBuffer buffer(BackupPace(options.max_bytes_per_second, options.buffered_bytes),
                       BackupWatch(options.max_bytes_per_second, Now()), command_may_wait, over.get_token());
   Lsn end = 0;

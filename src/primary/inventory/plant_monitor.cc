@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kSurveyInterval = 5s;
 constexpr Duration kSurveySpacing = kSurveyInterval - 100ms;  // Polls are not exactly on time.
+// Only the next poll's heartbeat lets mirrors go by a new inventory, so that poll takes no other.
+constexpr Duration kRestAfterSurvey = 2s;
 constexpr Duration kShutdownCheckInterval = 2s;
 constexpr Duration kUntilQuiet =
     1500ms;  // After a sign of change, this poll and the next check the catalogs.
@@ -175,7 +177,8 @@ Result<> PlantMonitor::Survey(const std::function<void(Instant)>& unchanged) {
     if (!outdated_) unchanged(asked);
   };
   Result<Inventory> taken = survey_.Take(sql_, meanwhile, outdated_ ? Instant::max() : catalogs_quiet_from_);
-  survey_allowed_at_ = (taken ? began : Now()) + kSurveySpacing;
+  survey_allowed_at_ =
+      taken ? std::max(began + kSurveySpacing, Now() + kRestAfterSurvey) : Now() + kSurveySpacing;
   if (!taken) return Fail(taken.error());
   if (*taken != health_.inventory) ++health_.inventories;
   health_.inventory = std::move(*taken);

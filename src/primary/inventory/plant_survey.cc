@@ -168,7 +168,7 @@ bool PlantSurvey::HasMoreToFind(Instant quiet_from) const {
   });
 }
 
-// Unless the pass is `routine`, a change is waiting to cross, so few zones get their turn.
+// Unless the pass is `routine`, a start or a change waits for it, so no zone gets its turn.
 Result<> PlantSurvey::AddZones(Inventory& inventory, Connection& sql, const LocalServer& local, bool routine,
                                const std::function<void()>& meanwhile) {
   const Rows settings = TRY(ZoneSettings(inventory, sql));
@@ -182,12 +182,13 @@ Result<> PlantSurvey::AddZones(Inventory& inventory, Connection& sql, const Loca
     Inventory found{.settings = inventory.settings};
     const bool catches_up = !sees_files_ && expired && routine;
     const Instant began = Now();
-    TRY(zones_.AddTo(found, fresh, local.zones, catches_up ? kUnseenZonesInTurn : ZoneSurvey::kZonesAtOnce,
-                     meanwhile));
+    const size_t in_turn = !routine ? 0 : catches_up ? kUnseenZonesInTurn : ZoneSurvey::kZonesAtOnce;
+    TRY(zones_.AddTo(found, fresh, local.zones, in_turn, meanwhile));
     found.settings.clear();
     last_zones_ = std::move(found);
     if (zones_.complete()) zones_hold_for_ = settings;
-    if (sees_files_ || catches_up) zones_expire_at_ = began + (sees_files_ ? kLongestLife : kUnseenZonesLife);
+    if (sees_files_ || catches_up || zones_expire_at_ == Instant())
+      zones_expire_at_ = began + (sees_files_ ? kLongestLife : kUnseenZonesLife);
     zone_files_due_ = Now() + kZoneFilesAge;
   }
   inventory.zones = last_zones_.zones;

@@ -27,20 +27,21 @@ constexpr std::array<std::string_view, 3> kBadEntry = {"58P01", "42501", "XX000"
 constexpr const char* kListable = R"(name !~ '^posix/|[:;,<\s]|[.]dpkg-')";
 
 // $1 has the zones' names, and the others are a ZoneGrid. Each zone is made the session's own, since AT TIME
-// ZONE would take a name such as CET for an abbreviation. A zone's periods come as lines of one value, which
-// costs the sender far less than a row for each.
+// ZONE would take a name such as CET for an abbreviation. This gives the steps in which the offset changes.
+constexpr const char* kStepsWithChange = R"(
+    SELECT s - $4::int8 s, was FROM (SELECT *, lag(now) OVER (ROWS 1 PRECEDING) was FROM (
+        SELECT s, date_part('timezone', to_timestamp(s)) now FROM (SELECT generate_series(
+            $2::int8 + 0 * length(set_config('timezone', name, true)), $3::int8, $4::int8)::float8 s) grid
+        OFFSET 0) offsets) steps WHERE was <> now)";
+// One subquery for each halving takes the server half as long as a recursive query does.
+constexpr const char* kHalving = R"(
+    SELECT s + {0} * (date_part('timezone', to_timestamp(s + {0})) = was)::int s, was FROM ({1} OFFSET 0) h)";
+// A zone's periods come as lines of one value, which costs the sender far less than a row for each.
 constexpr const char* kPeriods = R"(
     SELECT name, lines FROM string_to_table($1, ':') name, LATERAL (
-        WITH RECURSIVE grid AS (
-            SELECT s, date_part('timezone', to_timestamp(s)) was FROM generate_series(
-                $2::int8 + 0 * length(set_config('timezone', name, true)), $3::int8, $4::int8) s),
-        search (s, width, was) AS (
-            SELECT s, $4::int8, was FROM (SELECT *, lead(was) OVER () later FROM grid) steps WHERE was <> later
-            UNION ALL SELECT s + width / 2 * (date_part('timezone', to_timestamp(s + width / 2)) = was)::int,
-                width / 2, was FROM search WHERE width > 1)
         SELECT string_agg(concat(since, ' ', date_part('timezone', to_timestamp(since))::int, ' ',
             to_char(to_timestamp(since), 'TZ')), chr(10)) lines
-        FROM unnest($2::int8 || ARRAY(SELECT s + 1 FROM search WHERE width = 1 ORDER BY s)) since OFFSET 0) periods)";
+        FROM unnest($2::int8 || ARRAY(SELECT s::int8 + 1 FROM ({}) found ORDER BY s)) since OFFSET 0) periods)";
 
 // As MeaningAsFound(). The arguments are a ZoneGrid.
 constexpr const char* kAbbreviations = R"(
@@ -71,10 +72,12 @@ Result<std::vector<std::string>> ValuesInUse(const char* setting, const Inventor
 
 Result<std::map<std::string, ZoneRules>> AskZones(Connection& sql, const std::vector<std::string>& names,
                                                   const ZoneGrid& grid) {
+  std::string search = kStepsWithChange;
+  for (int64_t half = grid.step / 2; half > 0; half /= 2) search = fmt::format(kHalving, half, search);
   std::map<std::string, ZoneRules> zones;
-  for (const Row& row :
-       TRY(sql.Query(kPeriods, {fmt::to_string(fmt::join(names, ":")), std::to_string(grid.from),
-                                std::to_string(grid.to), std::to_string(grid.step)}))) {
+  for (const Row& row : TRY(sql.Query(fmt::format(kPeriods, search),
+                                      {fmt::to_string(fmt::join(names, ":")), std::to_string(grid.from),
+                                       std::to_string(grid.to), std::to_string(grid.step)}))) {
     ZoneRules& rules = zones[row.at(0)];
     std::string_view rest = row.at(1);
     const auto field = [&](char end) {
