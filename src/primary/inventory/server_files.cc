@@ -122,7 +122,9 @@ std::shared_ptr<const Digests> RecentDigests(const Path& directory, Duration age
   return kReadings->With([&](auto& readings) { return &readings[directory]; })->With([&](Reading& reading) {
     if (!reading.digests || Now() - reading.began >= age) {
       reading.began = Now();
-      reading.digests = std::make_shared<Digests>(reading.files.Take(directory));
+      Digests taken = reading.files.Take(directory);
+      if (!reading.digests || taken != *reading.digests)
+        reading.digests = std::make_shared<Digests>(std::move(taken));
     }
     return reading.digests;
   });

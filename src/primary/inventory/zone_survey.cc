@@ -187,7 +187,7 @@ Result<> ZoneSurvey::AddTo(Inventory& inventory, Connection& sql, const Path& di
   in_use_.emplace_back("localtime");  // It differs between machines, and pg_timezone_names lists it.
   if (session_ != sql.server_pid()) TRY(ReadSigns(sql));
   session_ = sql.server_pid();
-  if (to_do_.empty()) TRY(ListZones(sql));
+  if (to_do_ == 0) TRY(ListZones(sql));
   TRY(Digest(sql, TRY(ChooseZones(sql, in_turn)), meanwhile));
   if (digests_ != before.first) abbreviations_as_of_.clear();  // Some follow a zone.
   inventory.zone_digests = PackDigests(digests_);
@@ -254,16 +254,16 @@ Result<> ZoneSurvey::ReadSigns(Connection& sql) {
        at.increment(error)) {
     if (std::error_code ignored; at->is_directory(ignored)) directories_[*at] = TimeOfChange(*at);
   }
-  const Digests before = std::exchange(file_digests_, files_.Take(directory_));
+  const auto before = std::exchange(file_digests_, RecentDigests(directory_, 0s));
   const auto same_name = [](const auto& a, const auto& b) { return a.first == b.first; };
-  if (to_do_.empty() || !std::ranges::equal(before, file_digests_, same_name)) TRY(ListZones(sql));
+  if (to_do_ == 0 || !std::ranges::equal(*before, *file_digests_, same_name)) TRY(ListZones(sql));
 
   auto zones = AskZones(sql, listed_, NearestYears());
   if (!zones && zones.error().code == kNoSuchValue) {
     TRY(ListZones(sql));
     zones = AskZones(sql, listed_, NearestYears());
   }
-  signs_ = file_digests_;
+  signs_ = *file_digests_;
   for (const auto& [name, rules] : TRY(std::move(zones))) signs_[name] ^= DigestOf(name, EncodeZone(rules));
   return {};
 }
@@ -279,7 +279,7 @@ Result<std::vector<std::string>> ZoneSurvey::ChooseZones(Connection& sql, size_t
       chosen.insert(name);
   }
   signs_unheeded_ = changed > kChangedAtOnce;
-  for (size_t i = 0; i < in_turn && !to_do_.empty(); ++i, to_do_.pop_back()) chosen.insert(to_do_.back());
+  for (size_t i = 0; i < in_turn && to_do_ > 0; ++i) chosen.insert(listed_[--to_do_]);
   return std::vector(chosen.begin(), chosen.end());
 }
 
@@ -311,6 +311,7 @@ Result<> ZoneSurvey::ListZones(Connection& sql) {
   const Rows rows = TRY(refused ? TryLikelyZones(sql) : list);
   list_refused_ = refused;
   listed_.clear();
+  listed_.reserve(rows.size());
   Digests digests;
   Digests signs;
   for (const Row& row : rows) {
@@ -318,7 +319,7 @@ Result<> ZoneSurvey::ListZones(Connection& sql) {
     digests.insert(digests_.extract(row[0]));
     signs.insert(signs_when_asked_.extract(row[0]));
   }
-  to_do_ = listed_;
+  to_do_ = listed_.size();
   digests_ = std::move(digests);
   signs_when_asked_ = std::move(signs);
   abbreviations_as_of_.clear();

@@ -36,7 +36,7 @@ class ZoneSurvey {
   // once read, so the next call needs a new one. It is cheap.
   bool Outdated() const;
   // Whether a file in the last call's directory had been overwritten `age` ago.
-  bool Overwritten(Duration age) const { return *RecentDigests(directory_, age) != file_digests_; }
+  bool Overwritten(Duration age) const { return *RecentDigests(directory_, age) != *file_digests_; }
   // Makes the next call ask for the sets of abbreviations again.
   void ExpireAbbreviations() { abbreviations_as_of_.clear(); }
   // Whether the server could list its zones.
@@ -57,16 +57,15 @@ class ZoneSurvey {
   std::vector<std::string> in_use_;
   Digests digests_;
   std::vector<std::string> listed_;
-  bool list_refused_ = false;       // So the server may have more than listed_.
-  std::vector<std::string> to_do_;  // In this round.
+  bool list_refused_ = false;  // So the server may have more than listed_.
+  size_t to_do_ = 0;           // The first so many of them, in this round.
   // A zone's sign is a digest of its rules for the nearest years, and of its file in directory_ if there is
   // one. The file alone would not do, since nothing proves that the server reads it.
   Digests signs_;
   Digests signs_when_asked_;
   int session_ = 0;  // In which signs_ were read, before it had any zone.
   bool signs_unheeded_ = false;
-  FileDigests files_;
-  Digests file_digests_;
+  std::shared_ptr<const Digests> file_digests_ = std::make_shared<Digests>();
   std::map<Path, std::filesystem::file_time_type> directories_;  // An update renames files into them.
   std::map<std::string, std::string> abbreviations_;
   // When the server had last read them, the sets, and their present meanings. They are found again if these
