@@ -5,14 +5,18 @@ namespace {
 
 // One thread packs and checks 200 to 400 MB/s. The cutter's own, which hashes and signs, keeps four busy.
 constexpr size_t kMaxPackers = 4;
-constexpr size_t kMostExpectedBytes = 256 << 10;
 constexpr size_t kMaxAhead = 2 * kMaxPackers;
 // Each takes up to 2.5 MB, and after a stop all historians have a backlog at once.
 constexpr size_t kMaxAheadInAll = 4 * kMaxAhead;
+// Packing takes up to ten times a frame's size in working space, and on a busy machine it outlasts a turn.
+constexpr size_t kLargeFrameBytes = 256 << 10;
+constexpr size_t kMostLarge = kMaxPackers + 2;
 
 FrameBody Pack(const PackingTurns::Turn& turn, const FrameNotes& notes, const WalLayout& layout, Lsn start,
                ByteView wal, Effort effort) {
-  return turn.Take([&] { return FrameBody(notes, layout, start, wal, effort); });
+  static auto* const kLarge = new Turnstile(kMostLarge, 1s);  // Packers may outlive main().
+  const auto pack = [&] { return FrameBody(notes, layout, start, wal, effort); };
+  return turn.Take([&] { return wal.size() > kLargeFrameBytes ? kLarge->Pass(pack, turn.since) : pack(); });
 }
 
 }  // namespace
@@ -69,15 +73,19 @@ bool LogCutter::MayOverflow() const {
   return overflow_ && record_end() >= overflow_from_ && !scanner_.in_padding();
 }
 
+// Hundreds of historians may have a backlog at once, so each keeps little more room than it has lately used.
 void LogCutter::Keep(ByteView wal) {
-  if (taken_ >= Pending())
+  const size_t needed = Pending() + wal.size();
+  const bool mostly_cut = taken_ > 0 && taken_ >= Pending();
+  const bool too_roomy = mostly_cut && pending_.capacity() > 2 * (pending_.size() + wal.size());
+  if (mostly_cut && !too_roomy)
     pending_.erase(pending_.begin(), pending_.begin() + static_cast<ptrdiff_t>(std::exchange(taken_, 0)));
-  // Left to itself a vector would double, and hundreds of historians may have a flood at once.
-  if (const size_t needed = Pending() + wal.size(); taken_ + needed > pending_.capacity()) {
-    Bytes roomier;
-    roomier.reserve(std::max(needed + needed / 2, std::min(last_cut_bytes_, kMostExpectedBytes)));
-    ByteWriter(roomier).Raw(ByteView(pending_).subspan(std::exchange(taken_, 0)));
-    pending_ = std::move(roomier);
+  if (too_roomy || taken_ + needed > pending_.capacity()) {
+    const size_t expected = last_cut_bytes_ + wal.size();
+    Bytes moved;
+    moved.reserve(needed <= expected ? expected : needed + needed / 2);
+    ByteWriter(moved).Raw(ByteView(pending_).subspan(std::exchange(taken_, 0)));
+    pending_ = std::move(moved);
   }
   ByteWriter(pending_).Raw(wal);
 }
