@@ -1,18 +1,32 @@
 #include <iostream>
 
 #include "cli/commands.h"
+#include "ops/commission/check.h"
 #include "site/acting_as.h"
 #include "site/delivery.h"
 #include "site/enrolment.h"
 #include "site/machine_plan.h"
 #include "site/peoples_settings.h"
+#include "site/subprocess.h"
 
 namespace pgdiode {
 namespace {
 
+// Only a machine of the site has receivers to ask, and only with their keys.
+Result<> CheckRoomOfThisMachine(const SitePlan& plan) {
+  SitePrograms programs = ProgramsOf(plan, FindThisMachine(plan, "").value_or(""), {});
+  std::vector<ReceiverConfig> receivers;
+  for (const auto& [path, text] : programs["receivers"].files) {
+    const Fd file = TRY(MemoryFile(text));
+    if (auto config = LoadReceiverConfig(PathOf(file))) receivers.push_back(std::move(*config));
+  }
+  return CheckReceiversRoom(receivers);
+}
+
 Result<> Check(const SiteOptions& options) {
   const SitePlan plan = TRY(SitePlan::Load(options.file));
   TRY(CheckPeoplesSettings(plan));
+  TRY(CheckRoomOfThisMachine(plan));
   fmt::print("{} is sound. Machines: {}. Historians: {}. Services: {}.\n", plan.path.string(),
              plan.machines.size(), plan.historians.size(), plan.Services().size());
   return {};

@@ -24,6 +24,10 @@ Checkup CheckNode(const Path& config_file);
 // Measures the plants of these senders for a second, and judges each fibre by all that it must carry.
 Checklist CheckFibres(const std::vector<Path>& sender_files);
 
+// Fails if these receivers of one machine cannot all hold the quotas that they have heard from their senders.
+// One that is not running has heard none.
+Result<> CheckReceiversRoom(const std::vector<ReceiverConfig>& receivers);
+
 // The parts that depend on the role. Each adds to `checkup`.
 void CheckSender(const SenderConfig& config, Checkup& checkup);
 void CheckReceiver(const ReceiverConfig& config, Checkup& checkup);

@@ -109,6 +109,17 @@ class Neighbours {
   std::vector<std::pair<Endpoint, Catalog>> catalogs_;
 };
 
+// Notes that the disk must hold the sender's quota. Returns the most that the receiver could take of it.
+uint64_t NeedRoomForRepair(const ReceiverSettings& settings, const std::optional<HeardBeacon>& heard,
+                           Checkup& checkup) {
+  const SpaceNeed space = checkup.space.value_or(SpaceNeed{});
+  if (heard && checkup.space) {
+    const uint64_t senders = heard->beacon.limits.spool_quota_bytes;
+    checkup.space->repair_bytes = senders - std::min(senders, space.used_bytes);
+  }
+  return settings.loan.Quota(settings.quota, UINT64_MAX, space.used_bytes, space.free_bytes);
+}
+
 // As a node with no privileges would get it.
 void CheckSocketBuffer(Checklist& found) {
   const Fd probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
@@ -242,14 +253,36 @@ void CheckReceiver(const ReceiverConfig& config, Checkup& checkup) {
   if (checkup.running) neighbours.AskReceivers("channel", {config.channel}, true, found);
   if (config.link && !neighbours.beacon()) CheckReversePathFilter(found);
   neighbours.AskReceivers("peer", config.peers, !config.link, found);
-  const ReceiverSettings& settings = config.settings;
-  const SpaceNeed space = checkup.space.value_or(SpaceNeed{});
-  const uint64_t most = settings.loan.Quota(settings.quota, UINT64_MAX, space.used_bytes, space.free_bytes);
-  if (const auto heard = neighbours.beacon(); heard && checkup.space) {
-    const uint64_t senders = heard->beacon.limits.spool_quota_bytes;
-    checkup.space->repair_bytes = senders - std::min(senders, space.used_bytes);
-  }
+  const uint64_t most = NeedRoomForRepair(config.settings, neighbours.beacon(), checkup);
   found.Add(JudgeBeacon(neighbours.beacon(), most, neighbours.began()));
+}
+
+Result<> CheckReceiversRoom(const std::vector<ReceiverConfig>& receivers) {
+  const auto room_of = [](const ReceiverConfig& config) -> Result<std::optional<SpaceNeed>> {
+    Checkup checkup;
+    Neighbours neighbours(config.keys, config.settings.max_skew);
+    neighbours.AskReceivers("channel", {config.channel}, false, checkup.found);
+    const auto heard = neighbours.beacon();
+    if (!heard) return std::nullopt;
+    NeedSpace(config, config.settings.quota, checkup);
+    const uint64_t most = NeedRoomForRepair(config.settings, heard, checkup);
+    auto trouble = QuotaTrouble(heard->beacon.limits.spool_quota_bytes, most);
+    if (!trouble) return checkup.space;
+    trouble->message.insert(0, fmt::format("for the receiver in {}, ", config.data_dir.string()));
+    return Fail(*trouble);
+  };
+  std::vector<std::future<Result<std::optional<SpaceNeed>>>> asked;
+  asked.reserve(receivers.size());
+  for (const ReceiverConfig& config : receivers)
+    asked.push_back(std::async(std::launch::async, room_of, std::cref(config)));
+  std::vector<SpaceNeed> needs;
+  for (auto& answer : asked) {
+    if (const std::optional<SpaceNeed> need = TRY(answer.get())) needs.push_back(*need);
+  }
+  for (const Finding& finding : JudgeSpace(needs).all) {
+    if (finding.level == Finding::kFailure) return Fail(finding.message, finding.hint);
+  }
+  return {};
 }
 
 void CheckMirror(const MirrorConfig& config, Checkup& checkup) {

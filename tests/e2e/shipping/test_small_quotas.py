@@ -55,6 +55,32 @@ def test_a_receiver_that_may_not_borrow_says_that_its_quota_is_below_the_senders
     assert status["trouble"] == status["plant"]["trouble"] == ""
 
 
+def test_site_check_fails_for_a_receiver_that_cannot_hold_the_senders_quota(new_lab):
+    lab = new_lab(FOR_LINK)
+    (receiver,) = lab.historian.receivers
+    bring_up(lab)
+    receiver.wait_for_state("live")
+    config, site_file = receiver.config(), lab.site.home / "site.toml"
+    (lab.site.home / "h1.receiver.key").symlink_to(receiver.directory / config["key_file"])
+
+    def check(quota):
+        site_file.write_text(
+            f"""key_dir = '{lab.site.home}'
+            machine.a.address = '127.0.0.1'
+            receiver = {{machines = 'a', spool.quota_mb = {quota}, spool.borrow_percent = 0}}
+            [historian.h1]
+            number = 1
+            receiver = {{channel.listen = '{config["channel.listen"]}', data_dir = '{receiver.data_dir}'}}"""
+        )
+        return lab.site.run([lab.site.program("pgdiode"), "site", "check", "-c", site_file], check=False)
+
+    assert check(256).returncode == 0
+    refused = check(128)
+    assert refused.returncode == 1 and BELOW_THE_SENDERS in refused.stderr
+    receiver.stop()
+    assert check(128).returncode == 0
+
+
 def test_both_quotas_can_be_lowered_while_the_sender_is_stopped(new_lab):
     lab = new_lab(FOR_PLANT)
     h, (receiver,) = lab.historian, lab.historian.receivers
