@@ -90,12 +90,16 @@ void Blender::Skip(Instant now) {
 Instant Blender::due() {
   return sent_.With([&](const SentLog& sent) {
     Instant first = Instant::max();
+    const uint64_t begin = sent.begin();
+    const Instant begin_sent = begin < sent.end() ? sent.TimeOf(begin) : Instant();
     for (Tap& tap : taps_) {
       // Ages come from the spool's stamps, so a restart puts each tap back where it was.
       if (!tap.offset) tap.offset = sent.SentBy(started_ - tap.age - kLostInFlight);
-      outrun_ |= &tap == &taps_.front() && *tap.offset < sent.begin();
-      tap.offset = std::max(*tap.offset, sent.begin());
-      tap.due = *tap.offset < sent.end() ? sent.TimeOf(*tap.offset) + tap.age : Instant::max();
+      outrun_ |= &tap == &taps_.front() && *tap.offset < begin;
+      tap.offset = std::max(*tap.offset, begin);
+      if (*tap.offset < sent.end() && std::exchange(tap.timed, *tap.offset) != *tap.offset)
+        tap.sent = *tap.offset == begin ? begin_sent : sent.TimeOf(*tap.offset);
+      tap.due = *tap.offset < sent.end() ? tap.sent + tap.age : Instant::max();
       tap.due = std::max(tap.due, tap.rests_until);
       first = std::min(first, tap.due);
     }

@@ -54,6 +54,8 @@ class Blender {
     Duration age;
     int strand = 0;
     std::optional<uint64_t> offset;  // Of the next frame.
+    std::optional<uint64_t> timed;   // The offset that `sent` is the time of.
+    Instant sent;
     Instant due;
     Instant rests_until;
     Spool::Cursor cursor;

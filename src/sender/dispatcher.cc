@@ -13,6 +13,7 @@ constexpr double kForbearanceSeconds = 1;
 // Repair gives way to another historian's flood, but not to a storm, nor until its blends are late.
 constexpr Duration kStorm = 2s;
 constexpr Duration kStarvationMemory = 10s;
+constexpr Duration kAfterTakeover = 6s;  // Two visits to the spare's newest WAL.
 // A copy whose frames have had no end for this long is held up by the link. It counts as such for a while.
 constexpr Duration kCopyBacklog = 500ms;
 constexpr Duration kCopyBacklogMemory = 2s;
@@ -88,8 +89,6 @@ void Dispatcher::Collect() {
   // What it has just sent counts against no share, so it must not meet the first batch on the link.
   if (!std::exchange(muted_, hatch_.muted)) spare_may_send_at_ = asked_at_ + 2 * kSparesBatch;
   waiting_wire_bytes_ = hatch_.waiting_wire_bytes;
-  if (const Instant late = hatch_.blends_late_at; late != Instant())
-    starved_until_ = std::max(starved_until_, late + kStarvationMemory);
 }
 
 // Gives each flow of repair the claim that its present work has.
@@ -108,7 +107,10 @@ void Dispatcher::Rank() {
   // They are meant to overtake large blocks, but are an extra all the same.
   rank(small_repair_, extras_.third_wave ? log_repair_.claim : Claim::kSurplus, kSmallRepairWeight,
        kSmallRepairFloor);
-  owed(Errand::kVisit) ? rank(visits_, Claim::kBulk, weight, kRepairFloor)
+  if (muted_) muted_at_ = asked_at_;
+  // What the other sender lost as it failed is in no blend of this one, and mirrors wait for it.
+  const bool took_over = muted_at_ != Instant() && asked_at_ < muted_at_ + kAfterTakeover;
+  owed(Errand::kVisit) ? rank(visits_, took_over ? log_repair_.claim : Claim::kBulk, weight, kRepairFloor)
                        : rank(visits_, Claim::kSurplus, kLogRepairWeight, kSurplusFloor);
   copy_repair_is_owed_ = owed(Errand::kCopy) || hatch_.copy_waits_for_repair;
   copy_repair_is_owed_ ? rank(copy_repair_, Claim::kBulk, kCopyWeight, kCopyFloor)
@@ -118,6 +120,7 @@ void Dispatcher::Rank() {
 void Dispatcher::Book(WaveBlock& block) {
   if (block.type == PacketType::kExpress) return express_.Push(block);
   if (block.type == PacketType::kFragment) return (block.of_copy ? copy_frames_ : log_frames_).Push(block);
+  if (!block.joined.empty()) return second_waves_.waves.Add(block.main, block.main.due);
   Flow& repair = FlowOf(block.errand);
   const bool is_new = block.main.sent == 0;
   repair.new_blocks += is_new;
@@ -148,7 +151,7 @@ Dispatcher::Wants Dispatcher::wants(Instant now) {
                         : copy_frames_.front()                            ? CopyWork::kSending
                         : copy_repair_.waves.due() != Instant::max()      ? CopyWork::kFurtherRound
                                                                           : CopyWork::kNone;
-  return {planner_.wants(now), hatch_.log_repair_is_short, copy, now - drained_at_ > kStorm};
+  return {planner_.wants(now), hatch_.log_repair_is_short, copy, now - drained_at_ > kStorm, hatch_.frugal};
 }
 
 void Dispatcher::SetShare(const Share& share) {
@@ -156,8 +159,12 @@ void Dispatcher::SetShare(const Share& share) {
   planner_.SetCrowding(share.load, share.extras.third_wave);
   const LogCost cost = planner_.wants(asked_at_).recent;
   floor_base_ = std::max(share.equal, std::min(share.attainable, cost.wave + cost.burst_wave));
+  // On a link with room, late blends wait only for those of other logs, which have the same right.
+  if (const Instant late = hatch_.blends_late_at; share.overloaded && late != Instant())
+    starved_until_ = std::max(starved_until_, late + kStarvationMemory);
   if (share.beside_storm) starved_until_ = asked_at_ + kStarvationMemory;
   if (hatch_.log_repair_is_short) planner_.NoteLateBlends();
+  planner_.AllowJointWaves(hatch_.joint_waves_pay && !muted_);
   extras_ = share.extras;
   affords_blend_ = planner_.AffordsBlend();
   hatch_.strands.store(extras_.strands, std::memory_order_relaxed);
@@ -381,7 +388,7 @@ void Dispatcher::Rebook(Flow& flow, Booking& booking, Instant now) {
   }
   booking.last_wave = now;
   booking.due = now + waves.gap - (done == 1 ? waves.haste : 0s);
-  if (flow.weight > 0) {
+  if (block.type != PacketType::kFragment || block.of_copy) {
     if (block.releases_waves) block.symbols.ReleaseBefore(booking.sent);
     block.finished = done == waves.count || (done + 1 == waves.count && now < block.spare_before);
     block.spilled.held_before = held_;

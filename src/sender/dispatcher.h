@@ -33,6 +33,8 @@ struct Hatch {
   std::atomic<bool> copy_waits_for_repair = false;
   std::array<std::atomic<bool>, kBookedErrands> owed{};  // As Repairer::Owes(), until those blocks have left.
   std::atomic<bool> log_repair_is_short = false;
+  std::atomic<bool> joint_waves_pay = true;
+  std::atomic<bool> frugal = false;  // Extras would take CPU that the logs lack.
   std::atomic<Instant> blends_late_at;
   std::atomic<Instant> offered_at;               // The log's latest frame.
   std::atomic<uint64_t> offered_wire_bytes = 0;  // Of all the log's frames so far,
@@ -101,12 +103,14 @@ class Dispatcher {
     bool late = false;  // Its blends have lately been.
     CopyWork copy = CopyWork::kNone;
     bool storm = false;  // Its new frames have had no end for some time.
+    bool frugal = false;
   };
   Wants wants(Instant now);
   struct Share {  // In bytes a second.
     double attainable = 0;
     double equal = 0;
-    double load = 0;  // As for Planner::SetCrowding().
+    double load = 0;          // As for Planner::SetCrowding().
+    bool overloaded = false;  // The logs need more than the link has.
     bool beside_storm = false;
     Extras extras;
   };
@@ -198,6 +202,7 @@ class Dispatcher {
 
   Instant asked_at_;
   Instant spare_may_send_at_;
+  Instant muted_at_;    // The last time that it was.
   Duration stalled_{};  // For how long the link has stood still in all,
   Duration held_{};     // and the part of that in which it held packets of this historian.
   Extras extras_;

@@ -61,24 +61,29 @@ void Link::Detach(Transmitter& transmitter) {
   });
 }
 
-// Early waves follow the latest rates, so that they return soon after a flood. Strands follow the lasting
-// ones while they are on time, since a few shared blends make a long outage much harder to take apart.
-Extras Link::ChooseExtras(double capacity) const {
+Dispatcher::Wants Link::AllWants() const {
   Dispatcher::Wants all;
   for (const Member& member : members()) {
     all.latest += member.wants.latest;
     all.recent += member.wants.recent;
     all.lasting += member.wants.lasting;
     all.late |= member.wants.late;
+    all.frugal |= member.wants.frugal;
     all.copy = std::max(all.copy, member.wants.copy);
   }
+  return all;
+}
+
+// Early waves follow the latest rates, so that they return soon after a flood. Strands follow the lasting
+// ones while they are on time, since a few shared blends make a long outage much harder to take apart.
+Extras Link::ChooseExtras(const Dispatcher::Wants& all, double capacity) const {
   const bool copy_waits = all.copy == Dispatcher::CopyWork::kWaiting;
   Extras extras = AffordableExtras(all.recent, capacity, copy_waits);
   if (!all.late) extras.strands = AffordableExtras(all.lasting, capacity, copy_waits).strands;
   const double left = all.copy == Dispatcher::CopyWork::kNone ? 1 : 1 - kForFurtherRounds;
   const bool yields = all.late || all.copy >= Dispatcher::CopyWork::kSending;
   extras.early_waves = yields ? 0 : AffordableExtras(all.latest, left * bytes_per_second_).early_waves;
-  return extras;
+  return all.frugal ? Frugal(extras) : extras;
 }
 
 double Link::WeightOf(const Member& member) const {
@@ -127,21 +132,19 @@ void Link::ShareOut(Instant now) {
   std::ranges::sort(crew_->by_want, {},
                     [](const Member* member) { return member->needed() / member->weight; });
   double weights = 0;
-  double waves = 0;
-  for (const Member& member : members()) {
-    weights += member.weight;
-    waves += member.wants.recent.wave;
-  }
+  for (const Member& member : members()) weights += member.weight;
+  const Dispatcher::Wants all = AllWants();
   const double capacity = bytes_per_second_ - std::min(missed_, bytes_per_second_ / 2);
   const auto everybody = static_cast<double>(members().size());
   const auto storms =
       std::ranges::count_if(members(), [](const Member& member) { return member.wants.storm; });
-  const Extras extras = ChooseExtras(capacity);
+  const Extras extras = ChooseExtras(all, capacity);
   early_waves_ = extras.early_waves;
   for (const Member& member : members()) {
     member.dispatcher->SetShare({.attainable = Attainable(member, capacity, weights),
                                  .equal = bytes_per_second_ / everybody,
-                                 .load = waves / capacity,
+                                 .load = all.recent.wave / capacity,
+                                 .overloaded = all.recent.needed() > capacity,
                                  .beside_storm = storms > (member.wants.storm ? 1 : 0),
                                  .extras = extras});
   }

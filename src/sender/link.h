@@ -66,7 +66,8 @@ class Link {
 
   void Change(const std::function<void(Crew&)>& change);
   auto members() const { return boost::adaptors::indirect(crew_->members); }
-  Extras ChooseExtras(double capacity) const;
+  Dispatcher::Wants AllWants() const;
+  Extras ChooseExtras(const Dispatcher::Wants& all, double capacity) const;
   double WeightOf(const Member& member) const;
   void Weigh();
   double Attainable(const Member& member, double capacity, double weights) const;

@@ -6,6 +6,7 @@
 // part of the link is in proportion to its rate.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 namespace pgdiode {
@@ -36,6 +37,12 @@ struct Extras {
 
 // The part of a link that can be planned for. The rest is for beacons, visits and the pacer's margin.
 inline constexpr double kSustainableLoad = 0.96;
+
+// What is left of `extras` for a sender that is short of CPU. Two strands heal an outage in less than its
+// length, as three do, so the spool that was sized for those still suffices.
+inline Extras Frugal(const Extras& extras) {
+  return {.third_wave = false, .strands = std::min(extras.strands, 2)};
+}
 
 // A base copy that `waits` for the link gets nearly all that the logs do not need.
 Extras AffordableExtras(const LogCost& logs, double link_bytes_per_second, bool copy_waits = false);

@@ -89,7 +89,7 @@ class LinkTest : public ::testing::Test {
     for (const Instant end = now + time; now < end; now += 1ms) {
       for (Site& site : sites) {
         if ((now - kStart) % kFrameEvery == 0s) site.Write(now);
-        if (!site.disk_stalled) site.transmitter.Prepare(now, short_of_cpu);
+        if (!site.disk_stalled) site.transmitter.Prepare(now, cpu);
       }
       Datagrams batch;
       link.Poll(now, batch);
@@ -120,7 +120,7 @@ class LinkTest : public ::testing::Test {
 
   Instant now = kStart;
   Duration next_send_takes{};
-  bool short_of_cpu = false;
+  Cpu cpu = Cpu::kAmple;
   const std::shared_ptr<SymbolPool> pool = std::make_shared<SymbolPool>();
   Symbols of_others;
   std::list<Site> sites;
@@ -272,10 +272,10 @@ TEST_F(LinkTest, TheRepairOfManyQuietSitesLeavesABacklogMostOfTheLink) {
 }
 
 TEST_F(LinkTest, ABusySiteBorrowsWhatTheOthersLeave) {
-  const Site& busy = Add(0.19);  // Its two waves and its blend take four times that.
+  const Site& busy = Add(0.3);
   for (int i = 0; i < 7; ++i) Add(0.004);
   Run(10s);
-  EXPECT_GT(ShareOfLink(busy.transmitter.counters().wire_bytes), 0.65);
+  EXPECT_GT(ShareOfLink(busy.transmitter.counters().live_bytes), 0.6);
   EXPECT_LE(busy.Slowest(1), 60ms);
 }
 
@@ -287,9 +287,10 @@ TEST_F(LinkTest, TheBusiestLogGetsItsBlendBeforeAnyOtherGetsAThirdWave) {
   EXPECT_LE(busy.Slowest(1), 60ms);
 }
 
-TEST_F(LinkTest, ALogTakesSlowerWavesToMakeRoomForItsBlend) {
+TEST_F(LinkTest, ALogTakesCheaperWavesToMakeRoomForItsBlendAndItsFirstStayWhole) {
   const Site& site = Add(0.3);
   Run(45s);
+  EXPECT_LE(site.Slowest(1), 60ms);
   EXPECT_LT(site.Unblended(now), 5s);
   EXPECT_FALSE(site.transmitter.repair_falls_behind());
 }
@@ -358,16 +359,35 @@ TEST_F(LinkTest, RepairGivesWayToAShortageOfCpuButKeepsAFloorAndComesBack) {
   };
   Run(5s);
   const uint64_t usual = repair_in(3s);
-  short_of_cpu = true;
+  cpu = Cpu::kShort;
   Run(2500ms);  // What was encoded has left.
   const uint64_t spared = repair_in(3s);
   EXPECT_LT(spared, usual / 2);
   EXPECT_GT(spared, 0);
   Run(10s);
   EXPECT_TRUE(site.transmitter.Repaired(site.written.begin()->first.segment, Repairer::kLeastRepairAge));
-  short_of_cpu = false;
+  cpu = Cpu::kAmple;
   Run(3s);
   EXPECT_GT(repair_in(3s), usual);
+}
+
+TEST_F(LinkTest, WhileCpuIsScarceALogKeepsWhatItNeedsAndLosesMostExtras) {
+  const Site& site = Add(0.02, 30);
+  const auto sent_in = [&](Duration time) {
+    const Transmitter::Counters before = site.transmitter.counters();
+    Run(time);
+    const Transmitter::Counters after = site.transmitter.counters();
+    return std::pair(after.live_bytes - before.live_bytes, after.repair_bytes - before.repair_bytes);
+  };
+  Run(8s);
+  const auto [usual_live, usual_repair] = sent_in(4s);
+  cpu = Cpu::kScarce;
+  Run(4s);
+  const auto [live, repair] = sent_in(4s);
+  EXPECT_LT(live, usual_live / 2);
+  EXPECT_LT(repair, usual_repair * 6 / 10);
+  EXPECT_LT(site.Unblended(now), 4s);
+  EXPECT_LE(site.Slowest(2), 345ms);
 }
 
 TEST_F(LinkTest, ABacklogBehindAStalledDiskHoldsUpNobodyElseAndLeavesOnceItIsRead) {

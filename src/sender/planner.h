@@ -32,6 +32,8 @@ struct Waves {
   bool whole = false;
   // With a third wave to fall back on, the second follows the burst this much more closely.
   Duration haste{};
+  // If not zero, a frame has one wave of its own, and so many frames share the second. See JointWaves.
+  uint32_t joint = 0;
 
   uint32_t symbols() const { return count * size; }
   // Of a frame. Each whole wave suffices alone, so all can be the same symbols.
@@ -83,7 +85,11 @@ class Planner {
   // What blends that cost so many bytes a second hold on average, while their waves wait.
   size_t BlendsInFlight(double cost) const;
 
-  void NoteLateBlends() { makes_room_ = true; }
+  // Until its own averages have had their time, the log is taken to fill the spool as fast as before the
+  // start.
+  void Resume(double symbol_bytes_per_second, Instant now);
+  void NoteLateBlends() { blends_late_ = true; }
+  void AllowJointWaves(bool allowed) { allows_joint_ = allowed; }
   void NoteFrame(size_t wire_bytes, Instant now);
   // For a live frame, with `backlog` wire bytes waiting behind it, and second waves `overdue`.
   Waves Live(uint32_t source_symbols, uint64_t backlog, Duration overdue, Instant now);
@@ -91,6 +97,8 @@ class Planner {
   EarlyWaves Early(uint32_t source_symbols, const Waves& live, uint32_t count) const;
   // The fewest symbols that still meet the loss budget: for base copies and repair.
   Waves Cheapest(uint32_t symbols_needed) const { return CheapestOf(symbols_needed, kMaxWaves); }
+  // For a joint wave whose longest frame has that many symbols.
+  Waves JointWave(uint32_t symbols) const { return {1, Enough(symbols + kFountainMargin)}; }
   // For a blend of that many symbols. The last wave is a spare.
   Waves BlendWaves(uint32_t symbols_needed) const;
   // What to allow on the wire for one strand, if the log fills so many bytes of symbols a second.
@@ -120,7 +128,8 @@ class Planner {
   double Cost(uint32_t waves) const;
   uint32_t MostLiveWaves() const;
   double RoomBeside(uint32_t waves) const;
-  uint32_t FewestLiveWaves();
+  uint32_t FewestLiveWaves(Instant now);
+  bool JoinsWaves() const;
   double Slack() const;
   double Harm(uint32_t waves, double queue, Duration stood, Duration overdue) const;
   void Choose(uint64_t backlog, Duration overdue, Instant now);
@@ -132,7 +141,10 @@ class Planner {
   double share_;
   double link_load_ = 0;
   bool third_wave_ = true;
-  bool makes_room_ = false;  // For blends, by slower waves.
+  bool blends_late_ = false;
+  uint32_t fewest_waves_ = 2;  // That leave room for the blend,
+  Instant had_room_at_;        // and when they last did.
+  bool allows_joint_ = true;
   Duration gap_;
   std::vector<uint32_t> enough_;     // Enough(), for all that a frame can need.
   std::vector<uint32_t> early_;      // The same for an early wave.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 #include <utility>
 
 namespace pgdiode {
@@ -13,6 +12,7 @@ constexpr Duration kLeastBase = 500ms;  // So the first visit comes at an age of
 constexpr double kMergeRatio = 2.5;     // Of the ages of the oldest and newest frames in one range.
 constexpr uint32_t kMostSmallSymbols = 64;
 constexpr Duration kMostYoungBase = 6s;
+constexpr double kOverAnyGrowth = 1e10;  // So expedited ranges go first, the oldest before the others.
 
 }  // namespace
 
@@ -29,7 +29,7 @@ int RepairSchedule::Unit::Level() const {
 Instant RepairSchedule::Unit::Due() const { return expedited ? kExpedited : newest + 2 * Base(); }
 
 double RepairSchedule::Unit::Urgency(Instant now) const {
-  return expedited ? std::numeric_limits<double>::max() : Seconds(now - newest) / Seconds(Base());
+  return expedited ? kOverAnyGrowth + Seconds(now - newest) : Seconds(now - newest) / Seconds(Base());
 }
 
 bool RepairSchedule::Unit::IsSmallAndYoung() const {

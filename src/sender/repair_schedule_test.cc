@@ -28,6 +28,13 @@ TEST_F(RepairScheduleTest, VisitsThatStartLateBeginWithTheYoungest) {
   EXPECT_EQ(schedule.due(), kStart + 32s);
 }
 
+TEST_F(RepairScheduleTest, HastenedVisitsBeginWithTheOldest) {
+  schedule.Add(Range(0), kStart, kStart + 8s);
+  schedule.Add(Range(1), kStart + 10s, kStart + 11s);
+  for (const uint32_t segment : {1, 0}) schedule.Hasten({1, segment}, 10s);
+  for (const uint32_t segment : {0, 1}) EXPECT_EQ(Visit(kStart + 30s), Range(segment));
+}
+
 TEST_F(RepairScheduleTest, AgesDouble) {
   schedule.Add(Range(0), kStart);
   for (Duration age = 1s; age < 100h; age *= 2) {

@@ -19,6 +19,21 @@ constexpr Duration kSmallCredit = 2s;
 constexpr int kGapsOfThreeBursts = 11;  // A blend whose waves take that long gets its spare wave.
 constexpr double kCreditBytes = 400e6;
 constexpr double kMostCreditSeconds = 16;  // Of the link.
+// By then the link has heard of the other logs, and has said how many strands it affords.
+constexpr Duration kBeforeFirstBlend = 300ms;
+constexpr Duration kEarlierRateSpan = 16s;
+constexpr double kBlendsPerOrderedVisit = 1.5;  // On the least link that heals, this is about one strand.
+
+// The oldest piece has no time for its start.
+double LatestRate(std::span<const SentLog::Piece> pieces) {
+  uint64_t bytes = 0;
+  Duration span{};
+  for (size_t i = pieces.size(); i > 1 && span < kEarlierRateSpan; --i) {
+    bytes += pieces[i - 1].bytes;
+    span = pieces.back().last - pieces[i - 2].last;
+  }
+  return span < 1s ? 0 : static_cast<double>(bytes) / Seconds(span);
+}
 
 }  // namespace
 
@@ -41,6 +56,7 @@ Repairer::Repairer(Lane lane, Spool& spool, uint64_t spool_quota, const LinkBudg
       planner_(planner),
       pool_(pool),
       clock_origin_(clock_origin),
+      first_blend_at_(now + kBeforeFirstBlend),
       random_(seed),
       visits_(lane == Lane::kLog
                   ? kVisitShare * std::min(1.0, kMostWithFullShare / static_cast<double>(budget.historians))
@@ -67,6 +83,7 @@ Repairer::Repairer(Lane lane, Spool& spool, uint64_t spool_quota, const LinkBudg
   blender_.emplace(spool, planner.limits(), BlendReach(spool_quota), now);
   std::ranges::stable_sort(pieces, {}, &SentLog::Piece::last);
   for (const SentLog::Piece& piece : pieces) blender_->Add(piece);
+  earlier_rate_ = LatestRate(pieces);
 }
 
 // Schedules what the spool holds of the segment, short of the frames that still wait their turn. Returns when
@@ -144,7 +161,8 @@ Instant Repairer::VisitDue() const {
 }
 
 Instant Repairer::Due(Errand errand) {
-  if (errand == Errand::kLog) return Expedited() ? RepairSchedule::kExpedited : BlendDue();
+  if (errand == Errand::kLog)
+    return Expedited() ? RepairSchedule::kExpedited : std::max(BlendDue(), first_blend_at_);
   return errand == Errand::kVisit && Expedited() ? Instant::max() : VisitDue();
 }
 
@@ -156,19 +174,59 @@ bool Repairer::Owes(Errand errand, Instant now) const {
 
 std::unique_ptr<WaveBlock> Repairer::Encode(Errand errand, Instant now, int strands) {
   if (Due(errand) > now) return nullptr;
-  return errand == Errand::kLog && !Expedited() ? Blend(now, strands) : Visit(now);
+  if (errand != Errand::kLog) return Visit(now);
+  const bool blends = IsBlendsTurn(now);
+  auto block = blends ? Blend(now, strands) : Visit(now);
+  if (!block) return nullptr;
+  if (blends && blend_credit_ > 0) blend_credit_ -= block->range.count;
+  if (!blends && !IsBackfillRun(block->range.segment.run))
+    blend_credit_ = std::min(blend_credit_, 0.0) + kBlendsPerOrderedVisit * block->range.count;
+  return block;
+}
+
+// Blends take turns with the visits that pay for WAL before its eviction. If they waited, the WAL that they
+// should pay for would need such visits too, without end. A flood's rounds carry all of it, so those go
+// first.
+bool Repairer::IsBlendsTurn(Instant now) {
+  if (!Expedited()) return true;
+  const Instant due = BlendDue();
+  return blend_credit_ > 0 && due <= now && due > now - kLatestBlend;
 }
 
 std::unique_ptr<WaveBlock> Repairer::Blend(Instant now, int strands) {
   auto blend = blender_->Next(now, strands);
   if (!blend) return nullptr;
   for (const auto& [id, at] : blend->passed) NoteBlended(id, at);
+  const Waves waves =
+      planner_.BlendWaves(blend->symbols.size() / planner_.limits().symbol_size + kFountainMargin);
+  auto block = Blend(blend->recipe, std::move(blend->symbols), waves);
+  block->spare_before = now + kGapsOfThreeBursts * waves.gap;
+  return block;
+}
+
+std::unique_ptr<WaveBlock> Repairer::EncodeJoint(const JointWaves::Group& group) {
   const uint32_t symbol_size = planner_.limits().symbol_size;
-  const auto size = static_cast<uint32_t>(blend->symbols.size() / symbol_size);
+  Recipe recipe;
+  Bytes sum(size_t{group.symbols} * symbol_size);
+  for (const SymbolRange& frame : group.frames) {
+    const auto read = spool_.ReadBlock(frame);
+    if (!read || read->held.empty() || frame.symbol_size != symbol_size) continue;
+    XorInto(sum, read->symbols);
+    recipe.parts.push_back({frame});
+  }
+  if (recipe.parts.empty()) return nullptr;
+  auto block = Blend(recipe, std::move(sum), planner_.JointWave(group.symbols));
+  block->joined = group.frames;
+  block->main.due = group.due;
+  return block;
+}
+
+std::unique_ptr<WaveBlock> Repairer::Blend(const Recipe& recipe, Bytes symbols, const Waves& waves) {
+  const uint32_t symbol_size = planner_.limits().symbol_size;
+  const auto size = static_cast<uint32_t>(symbols.size() / symbol_size);
   const SymbolRange name{{std::max<RunId>(random_(), 1), 0}, 0, size, symbol_size};
-  auto block = Fountain(PacketType::kBlend, name, std::move(blend->symbols));
-  block->spare_before = now + kGapsOfThreeBursts * block->main.waves.gap;
-  block->payload = blend->recipe.Encode();
+  auto block = Fountain(PacketType::kBlend, name, std::move(symbols), waves);
+  block->payload = recipe.Encode();
   block->recipes_left = block->recipe_copies = planner_.Cheapest(1).size;
   return block;
 }
@@ -220,7 +278,8 @@ std::unique_ptr<WaveBlock> Repairer::Visit(Visits& visits, const SymbolRange& ra
     return nullptr;
   }
   unreadable_ = {};
-  auto block = Fountain(PacketType::kFountain, range, std::move(read->symbols));
+  auto block = Fountain(PacketType::kFountain, range, std::move(read->symbols),
+                        planner_.Cheapest(range.count + kFountainMargin));
   lock.lock();
   if (!is_free) {
     visits.paid_at = std::max(visits.paid_at, now) +
@@ -229,10 +288,9 @@ std::unique_ptr<WaveBlock> Repairer::Visit(Visits& visits, const SymbolRange& ra
   return block;
 }
 
-// Enough fresh symbols to rebuild `symbols` from nothing.
-std::unique_ptr<WaveBlock> Repairer::Fountain(PacketType type, const SymbolRange& range, Bytes symbols) {
-  const uint32_t needed = range.count + kFountainMargin;
-  const Waves waves = type == PacketType::kBlend ? planner_.BlendWaves(needed) : planner_.Cheapest(needed);
+// Fresh symbols for all the `waves`.
+std::unique_ptr<WaveBlock> Repairer::Fountain(PacketType type, const SymbolRange& range, Bytes symbols,
+                                              const Waves& waves) {
   // Random ids are fresh ones, with nothing to remember across a restart: of 16 million, few will meet.
   const uint32_t first_id = range.count + random_() % (kMaxRaptorQId - range.count - waves.symbols());
   const RaptorQEncoder encoder(symbols, range.symbol_size);

@@ -5,6 +5,7 @@
 
 #include "sender/blender.h"
 #include "sender/frame_queue.h"
+#include "sender/joint_waves.h"
 #include "sender/repair_schedule.h"
 #include "sender/spare_run.h"
 
@@ -16,7 +17,7 @@ enum class Lane { kLog, kCopy };
 //
 // Both get plain visits, which any receiver can use. A log never ends, so no link could afford all of its
 // visits: they get an allowance, and blends do the rest. A spare's runs and a backfill are in no blend, and
-// have a larger one. Due(), Owes(), BlendDue(), Short(), Behind(), KeepUp() and the two that encode are for
+// have a larger one. Due(), Owes(), BlendDue(), Short(), Behind(), KeepUp() and those that encode are for
 // one thread at a time, and the others are thread-safe.
 class Repairer {
  public:
@@ -25,6 +26,8 @@ class Repairer {
   // A spool must hold this much of the log. That repair lasts as long again, and the rest lets a backlog
   // drain.
   static constexpr Duration kLeastSpoolLife = 10s;
+  // Blends give way to a flood, or to a shortage of CPU, until they are this late.
+  static constexpr Duration kLatestBlend = 8s;
   // The bytes of log that are blended. A receiver with the sender's quota keeps this much, even beside a base
   // copy's share.
   static uint64_t BlendReach(uint64_t spool_quota) { return spool_quota / 8 * 5; }
@@ -33,6 +36,9 @@ class Repairer {
   // is asked only what never changes.
   Repairer(Lane lane, Spool& spool, uint64_t spool_quota, const LinkBudget& budget, const Planner& planner,
            SymbolPool& pool, uint64_t seed, Instant clock_origin, Instant now);
+
+  // The bytes a second with which the log filled the spool shortly before the start. Zero if that is unknown.
+  double earlier_rate() const { return earlier_rate_; }
 
   // A frame whose first wave is leaving, or never will.
   void Add(const FrameSpot& frame, Instant now);
@@ -66,6 +72,8 @@ class Repairer {
   std::unique_ptr<WaveBlock> Encode(Errand errand, Instant now, int strands);
   // Begins a small visit to the log that other repair is holding up, if there is one.
   std::unique_ptr<WaveBlock> EncodeSmall(Instant now);
+  // Leaves out the frames that cannot be read. Nothing if that is all of them.
+  std::unique_ptr<WaveBlock> EncodeJoint(const JointWaves::Group& group);
   // All of its waves have left.
   void Finish(const WaveBlock& block);
   // Some of its waves never will. A visit is then due again.
@@ -99,16 +107,23 @@ class Repairer {
   void NoteBlended(const SegmentId& id, Instant at);
   Instant Resume(const SegmentId& id, const SegmentIndex& index, Instant now);
   Instant VisitDue() const;
+  bool IsBlendsTurn(Instant now);
   std::unique_ptr<WaveBlock> Blend(Instant now, int strands);
   std::unique_ptr<WaveBlock> Visit(Instant now);
   std::unique_ptr<WaveBlock> Visit(Visits& visits, const SymbolRange& range, bool is_free, Instant now);
-  std::unique_ptr<WaveBlock> Fountain(PacketType type, const SymbolRange& range, Bytes symbols);
+  std::unique_ptr<WaveBlock> Blend(const Recipe& recipe, Bytes symbols, const Waves& waves);
+  std::unique_ptr<WaveBlock> Fountain(PacketType type, const SymbolRange& range, Bytes symbols,
+                                      const Waves& waves);
 
   Spool& spool_;
   const Planner& planner_;
   SymbolPool& pool_;
   const Instant clock_origin_;
+  const Instant first_blend_at_;
+  double earlier_rate_ = 0;
   std::optional<Blender> blender_;
+  double blend_credit_ =
+      0;  // The symbols that blends may take before the next visit that somebody waits for.
   std::mt19937_64 random_;
   std::atomic<bool> muted_ = false;
   std::atomic<Duration> owed_age_ = Duration::max();

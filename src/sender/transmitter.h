@@ -17,6 +17,13 @@ namespace pgdiode {
 inline const Error kRepairFallsBehind{"it falls behind the log, so a cut can leave a gap",
                                       "raise link.rate_mbit"};
 
+// How the sender's process is off for CPU.
+enum class Cpu {
+  kAmple,
+  kScarce,  // It has lately been short, so a link with many historians sends few extras.
+  kShort,   // Some log is behind for lack of it, so even their blends wait.
+};
+
 // One historian's end of the link. It makes blocks of its frames, beacons and repair, and lends them to its
 // Dispatcher, which runs on the link's thread. Each call first takes in what has become of them, so that
 // thread has no books to keep and nobody to wake. Thread-safe.
@@ -43,8 +50,7 @@ class Transmitter {
 
   // Reads frames that wait in the spool, and encodes a range for repair if one is due and the link can use
   // it. That waits for the disk, so it belongs on a thread of its own. Returns when to call again.
-  // While some log of the process is `short_of_cpu`, it encodes little.
-  Instant Prepare(Instant now, bool short_of_cpu = false);
+  Instant Prepare(Instant now, Cpu cpu = Cpu::kAmple);
   static constexpr Duration kLongestRest = 200ms;
   // Whether the log's blends have been far behind for a while, so that an outage might not heal.
   bool repair_falls_behind() const { return repair_falls_behind_; }
@@ -89,7 +95,6 @@ class Transmitter {
   struct LaneState {
     FrameQueue frames;
     Repairer repairer;
-    Instant booked_at;  // When Prepare() last lent a block of its repair.
   };
   // The repair of one Errand.
   struct Bookings {
@@ -97,6 +102,7 @@ class Transmitter {
     WaveQueue spilled;        // Blocks whose next wave must first be loaded.
     uint64_t new_blocks = 0;  // That have been lent.
     size_t owed_blocks = 0;   // That have yet to finish.
+    Instant booked_at;        // When the last was lent.
 
     size_t index() const { return static_cast<size_t>(errand); }
     Lane lane() const { return errand == Errand::kCopy ? Lane::kCopy : Lane::kLog; }
@@ -118,10 +124,14 @@ class Transmitter {
   bool PassFrames(Instant now);
   void LoadFrames(LaneState& lane);
   void NoteEnded(const WaveBlock& repair) const;
+  Instant BookJointWaves(Instant now);
+  void FinishJoined(const std::vector<SymbolRange>& frames) const;
   Instant LoadWaves(Bookings& bookings, Instant now);
   bool MayBookRepair(const Bookings& bookings, Instant now) const;
-  bool BookRepair(Bookings& bookings, Instant now);
-  Instant PrepareRepair(Bookings& bookings, Instant now, bool short_of_cpu);
+  bool BookRepair(Bookings& bookings, bool owed, Instant now);
+  Duration RestOf(Errand errand, Instant due, bool owed, Cpu cpu, Instant now) const;
+  Instant PrepareRepair(Bookings& bookings, Instant now, Cpu cpu);
+  bool is_crowded() const;
   bool BookSmallRepair(Instant now);
   void BreakLocked(LaneState& lane, RunId run);
 
@@ -145,6 +155,7 @@ class Transmitter {
   mutable Hatch hatch_;
   mutable std::array<LaneState, 2> lanes_;
   mutable std::array<Bookings, kBookedErrands> bookings_{{{Errand::kLog}, {Errand::kVisit}, {Errand::kCopy}}};
+  mutable JointWaves joint_waves_;
   SymbolRange copy_end_;  // The last frame of the latest base copy.
   std::set<RunId> broken_;
   Lsn passed_to_ = 0;

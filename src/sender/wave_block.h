@@ -78,6 +78,8 @@ struct WaveBlock {
   uint32_t recipes_left = 0;  // In this wave.
   Instant spare_before;       // The last wave is left out if the others have gone by then.
 
+  std::vector<SymbolRange> joined;  // The frames whose joint wave this blend is, if it is one.
+
   // Frames only.
   std::atomic<Start> start = Start::kWaiting;
   Instant started_at;

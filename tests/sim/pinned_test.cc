@@ -157,8 +157,10 @@ TEST(PinnedScenarioTest, ASenderWhoseAnchorIsGoneFindsAnotherInWhatItsNewSlotKee
 }
 
 TEST(PinnedScenarioTest, ACopyWhosePiecesRotOnTheMirrorIsFetchedAgain) {
-  ExpectToPassThrough(WithOtherLoss(13004551),
-                      {"FAULT mirror-1: flipped bits", "base/1/5 is lost", "built a database"});
+  Plan plan = WithOtherLoss(13004551);
+  plan.copy_bytes += plan.copy_bytes / 2;  // So that it is still arriving when the bits flip.
+  ExpectToPassThrough(plan, {"FAULT mirror-1: flipped bits", " is lost. Hint: run `pgdiode resend --copy`",
+                             "built a database"});
 }
 
 TEST(PinnedScenarioTest, AClockThatIsSetForwardAsADelayBeginsMakesNoMirrorLiveOnOldData) {

@@ -172,8 +172,11 @@ class Rehearsal {
     backlog_ -= planner_.WireBytes(frame.size.symbols, frame.size.symbol_bytes);
     const Waves waves = planner_.Live(frame.size.symbols, backlog_, overdue, now_);
     Send(frame.size.WireBytes(waves.whole ? waves.size : waves.symbols()));
+    if (waves.joint > 0) Send(frame.size.WireBytes(waves.size) / waves.joint);
     const Instant rebuilt = now_ + (waves.whole || waves.count < 2 ? 0s : (waves.count - 2) * waves.gap);
-    if (waves.whole) {
+    if (waves.joint > 0) {
+      NoteBurstLag(frame.written, rebuilt + waves.joint * waves.gap);
+    } else if (waves.whole) {
       seconds_.push_back({frame.written, frame.size, waves.size, now_ + waves.gap});
     } else {
       NoteBurstLag(frame.written, rebuilt + waves.gap);
@@ -186,7 +189,8 @@ class Rehearsal {
   }
 
   double Load(const FrameSize& size, const Waves& waves) const {
-    return size.WireBytes(waves.symbols()) / (link_.bytes_per_second * Seconds(kSteadyFor));
+    const double joint = waves.joint > 0 ? size.WireBytes(waves.size) / waves.joint : 0;
+    return (size.WireBytes(waves.symbols()) + joint) / (link_.bytes_per_second * Seconds(kSteadyFor));
   }
 
   void Send(double wire_bytes) {

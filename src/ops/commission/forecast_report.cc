@@ -38,7 +38,10 @@ std::string LagSection(const Demand& demand, const LinkBudget& link) {
          Line("At worst, after a checkpoint", Time(lag->worst)) +
          Line("Live frames take",
               fmt::format("{:.0f}% of the link, in {} {}wave{}", 100 * std::min(lag->load, 1.0), waves.count,
-                          waves.whole ? "whole " : "", waves.count > 1 ? "s" : ""));
+                          waves.whole ? "whole " : "",
+                          waves.joint > 0   ? " and a joint one"
+                          : waves.count > 1 ? "s"
+                                            : ""));
 }
 
 std::string OutageSection(const Demand& demand, const LinkBudget& link, Duration longest) {

@@ -48,6 +48,8 @@ class CpuWatch {
   bool is_short(Instant now) const { return now < short_until_.load(); }
   // The same, or lately.
   bool was_short(Instant now) const { return is_short(now - 2s); }
+  // The same, or so lately that it may come again, as with each minute's autovacuums.
+  bool is_scarce(Instant now) const { return short_until_.load() != Instant() && is_short(now - 150s); }
 
   // Call a few times a second.
   void Tend(Instant now);

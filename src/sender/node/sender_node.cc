@@ -71,7 +71,9 @@ class SenderNode final : public Node {
     backfilling_.emplace(std::bind_front(&SenderNode::ShipBackfill, this));
     static_assert(Sender::kTick <= Transmitter::kLongestRest);
     repairing_.emplace([this](const std::stop_token&) {
-      const Instant next = sender_->transmitter().Prepare(Now(), cpu_.is_short(Now()));
+      const Instant now = Now();
+      const Cpu cpu = cpu_.is_short(now) ? Cpu::kShort : cpu_.is_scarce(now) ? Cpu::kScarce : Cpu::kAmple;
+      const Instant next = sender_->transmitter().Prepare(now, cpu);
       return std::min(next, Task::NextPeriod(Sender::kTick));
     });
     maintaining_.emplace(Sender::kTick, [this] { Maintain(); });

@@ -1,0 +1,46 @@
+// Fleets with chosen faults. SimulatorFleets runs those that seeds choose.
+#include <gmock/gmock.h>
+
+#include "tests/sim/fleet.h"
+
+namespace pgdiode::sim {
+namespace {
+
+using enum FleetPlan::Fault;
+
+class FleetScenarioTest : public ::testing::Test {
+ protected:
+  FleetScenarioTest() { spdlog::set_level(spdlog::level::off); }
+};
+
+TEST_F(FleetScenarioTest, JointWavesCarryALogThroughBurstsOnALinkThatCannotAffordTwoWavesAndABlend) {
+  Fleet fleet({.rates = {1e6}, .link_over_log = 4.1, .copy_seconds = 0.1, .calm = 70s});
+  ASSERT_EQ(fleet.Run(), "");
+  std::vector<Duration>& lags = fleet.lags.front();
+  std::ranges::sort(lags);
+  EXPECT_LT(lags.at(lags.size() / 2), 100ms);
+  EXPECT_GT(lags.back(), 300ms);  // So it has met a burst.
+  EXPECT_LT(lags.back(), 2s);     // Blends and visits take longer.
+}
+
+TEST_F(FleetScenarioTest, AfterTheSendersRestartQuietLogsDoNotTakeTheBusiestOnesRepair) {
+  FleetPlan plan{.rates = {368e3}, .sized_outage = 10s, .calm = 48s};
+  plan.rates.resize(14, 15e3);
+  plan.episodes = {{{kSenderRestart, 0s, 500ms}, {kCut, 7s, 3s}}};
+  Fleet fleet(plan);
+  ASSERT_EQ(fleet.Run(), "");
+  EXPECT_LT(fleet.healing.at(0), 11s);
+}
+
+TEST_F(FleetScenarioTest, AfterATakeoverTheVisitsThatAreOwedLeaveBlendsTheirTurn) {
+  Fleet fleet({.rates = {200e3},
+               .sized_outage = 10s,
+               .spare = true,
+               .calm = 48s,
+               .episodes = {{{kTakeover, 0s, 200ms}, {kCut, 6s, 2s}}}});
+  ASSERT_EQ(fleet.Run(), "");
+  EXPECT_LT(fleet.healing.at(0), 9s);
+}
+
+}  // namespace
+}  // namespace pgdiode::sim
