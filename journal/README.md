@@ -196,6 +196,7 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [History by days](history-by-days.md). *Partly superseded:* closed days now [follow the plant](which-days-have-changed.md).
 - [History in SQL](history-in-sql.md). *Partly superseded:* a new history now [waits for its siblings](which-days-have-changed.md#a-history-that-began-later).
 - [Which days have changed](which-days-have-changed.md)
+- [Retention, correction or move](retention-correction-or-move.md)
 - [History and rewritten columns](history-and-rewritten-columns.md). *Partly superseded:* [all closed days](what-a-kept-column-means.md) are now compared.
 - [What a kept column means](what-a-kept-column-means.md)
 - [The past through a hub](the-past-through-a-hub.md)

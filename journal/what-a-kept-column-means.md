@@ -35,10 +35,10 @@ The filled column failed from the first query on, and was right once it was sett
 
 ## What remains
 
-- A `USING` that changes no row which the plant still has cannot be seen.
+- A `USING` that changes no row which the plant still has [cannot be seen](retention-correction-or-move.md#what-no-mirror-can-tell).
 - If 0.6.0 took one column for another across a fork, that column now awaits a decision, but no decision can give it its neighbour's values. What 0.6.0 missed of labels, fields and formulas stays wrong in the days that the plant has dropped, since nothing recorded them.
 - A moment of another history is placed by two plants' clocks. If the abandoned primary's clock was ahead, a halted mirror can use a step from within that difference.
-- The columns of a hypertable or of a pattern's tables are not compared.
+- In a pattern, a `USING` that keeps the type is seen only as an `UPDATE` is: if it covers the plant's oldest day.
 
 ## What the first comparison got wrong
 

@@ -95,7 +95,7 @@ TEST(HistoryFormat, TheStartAndRevisedDaysOpen) {
   const List& list = shelf.list();
   EXPECT_THAT(Verify(config.directory, "readings", list, [](uint64_t) {}), ElementsAre());
   EXPECT_EQ(list.start(), sample::kStart);
-  EXPECT_EQ(list.RecurringAge(), 3);
+  EXPECT_EQ(list.FindRecurringRemovals().last_days.begin()->first, 3);
   for (int day = 0; day < 2; ++day) {
     const Slice& slice = list.slices().at(sample::kFirstDay + day * kDay);
     EXPECT_THAT(std::tie(slice.dropped, slice.moment.run, slice.moment.period_name),

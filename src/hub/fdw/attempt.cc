@@ -433,7 +433,7 @@ void Attempt::TakeState(const PGresult* result) {
   // there.
   const bool is_later = !answer_.data_from.isnull &&
                         DatumGetInt64(answer_.data_from.value) > seen.data_from + kCommitDisorderUs;
-  if (question_->is_survey && is_later) return;
+  if ((question_->is_survey && is_later) || question_->only_mirror != nullptr) return;
   const bool same_mirror = strcmp(seen.mirror.data(), answer_.mirror) == 0;
   const bool must_pass = seen.replaying && !same_mirror;
   // A server replays one history for as long as it runs, through more runs of the sender than it can show.
@@ -571,7 +571,8 @@ void Attempt::Complete() {
   Historian* const historian = question_->historian;
   // A reader who has only learnt that a mirror is not live has seen none of its rows.
   const bool is_only_state = question_->reads_catalog && !question_->is_survey;
-  if (Includes(Step::kPosition) && !(is_only_state && answer_.outcome == Outcome::kAnsweredStale)) {
+  if (Includes(Step::kPosition) && question_->only_mirror == nullptr &&
+      !(is_only_state && answer_.outcome == Outcome::kAnsweredStale)) {
     // A mirror that is not live may never get another record, so its siblings need not be beyond it.
     historian->seen = {answer_.position, replaying_ && answer_.outcome == Outcome::kAnswered, last_commit_};
     historian->seen.history = history_;

@@ -54,6 +54,13 @@ class Inquiry {
       return End({.historian = &historian,
                   .reason = settings.use_audit_mirrors ? "it has no audit mirror" : "it has no live mirror"});
 
+    if (question.only_mirror != nullptr) {
+      if (IsUnhealthy(*question.only_mirror)) return End({.historian = &historian, .reason = "it is down"});
+      candidates_ = NewArray<Candidate>(1);
+      candidates_[0] = {.mirror = question.only_mirror};
+      return Proceed();
+    }
+
     // Sessions spread over the mirrors, and each stays with the one that answered it last.
     candidates_ = NewArray<Candidate>(list_length(mirrors));
     size_t place = pg_prng_uint32(&pg_global_prng_state);

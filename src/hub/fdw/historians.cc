@@ -144,6 +144,10 @@ int PlaceOfHistorian(Datum name, std::span<Historian*> historians) {
   return found == nullptr ? -1 : static_cast<int>(As<Historian*>(found) - historians.data());
 }
 
+const char* FleetOption(const char* name) {
+  return TextOption(GetForeignServerByName(kFleetServerName, false)->options, name);
+}
+
 bool IsOrWasHistorian(const char* name) {
   const auto is_named = [&](const Historian* historian) { return strcmp(historian->name, name) == 0; };
   return std::ranges::any_of(Historians(), is_named) ||

@@ -48,6 +48,9 @@ std::span<Historian*> Historians();
 // The place of the one whose name is that text, or -1. `historians` is sorted as by Historians().
 int PlaceOfHistorian(Datum name, std::span<Historian*> historians);
 
+// An option of the server that stands for all historians.
+const char* FleetOption(const char* name);
+
 // Whether the hub has a historian of that name, or lists it as retired.
 bool IsOrWasHistorian(const char* name);
 

@@ -1,5 +1,6 @@
 #include "hub/fdw/history.h"
 
+#include "hub/fdw/historians.h"
 #include "hub/fdw/sql_text.h"
 
 namespace pgdiode::hub {
@@ -14,15 +15,15 @@ const char* HistorySettingsSql(bool on) {
   // The plant may have turned it on for the role.
   if (!on) return "pg_catalog.set_config('pgdiode.history', 'off', true)";
   SqlList expected;
+  expected.Add(FleetOption("kept_tables"));
   for (const char* names : Each<char>(kept_tables)) expected.Add(names);
   return psprintf(
       "pg_catalog.set_config('pgdiode.history', 'on', true), "
       "pg_catalog.set_config('pgdiode.history_expected', %s, true), "
-      "pg_catalog.jsonb_path_query_array(pg_catalog.current_setting('pgdiode.history_coverage', true)"
-      "::pg_catalog.jsonb, '$.table_name')::pg_catalog.text AS kept_tables, "
+      "%s AS kept_tables, "
       "pg_catalog.jsonb_path_exists(pg_catalog.current_setting('pgdiode.history_coverage', true)"
       "::pg_catalog.jsonb, '$.lacks_days')::pg_catalog.text AS lacks_days",
-      quote_literal_cstr(expected.sql()));
+      quote_literal_cstr(expected.sql()), kKeptTablesSql);
 }
 
 const char* TakeKeptTables(const PGresult* result, const char* mirror) {

@@ -8,7 +8,7 @@ CREATE FUNCTION pgdiode.handler() RETURNS fdw_handler LANGUAGE c AS 'pgdiode_hub
 CREATE FUNCTION pgdiode.validator(text[], oid) RETURNS void LANGUAGE c STRICT AS 'pgdiode_hub', 'pgdiode_validator';
 REVOKE ALL ON FUNCTION pgdiode.handler, pgdiode.validator FROM PUBLIC;
 CREATE FOREIGN DATA WRAPPER pgdiode HANDLER pgdiode.handler VALIDATOR pgdiode.validator;
-CREATE SERVER "all historians" FOREIGN DATA WRAPPER pgdiode OPTIONS (retired '{}');
+CREATE SERVER "all historians" FOREIGN DATA WRAPPER pgdiode OPTIONS (retired '{}', kept_tables '[]');
 
 -- A value of a type that the hub lacks, as the plant writes it. It has no comparisons, since those of text would
 -- differ from the plant's. PostgreSQL offers || and to_json() for every type, so those two are made to fail.

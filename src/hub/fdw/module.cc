@@ -124,6 +124,32 @@ Datum AskCoverage(FunctionCallInfo call) {
                      {.sql = psprintf("SELECT %s", HistorySettingsSql(true))});
 }
 
+// A row for each mirror, with its answer or null.
+Datum AskKeptTables(FunctionCallInfo call) {
+  InitMaterializedSRF(call, 0);
+  const std::span<Historian*> historians = Historians();
+  const auto questions = NewArray<Question>(historians.size());
+  for (int place = 0;; ++place) {
+    size_t count = 0;
+    for (Historian* historian : historians) {
+      if (place >= list_length(historian->mirrors)) continue;
+      questions[count++] = {.historian = historian,
+                            .only_mirror = As<MirrorAddress>(list_nth(historian->mirrors, place)),
+                            .reads_catalog = true,
+                            .is_survey = true,
+                            .rows_sql = psprintf("SELECT coalesce(%s, '[]')", kKeptTablesSql)};
+    }
+    if (count == 0) return 0;
+    auto* const rows = New<RowStore>(lappend_oid(NIL, TEXTOID));
+    for (const Answer* answer : Each<Answer>(AskAll(questions.first(count), kAnyAnswer, *rows))) {
+      if (!answer->HasRows()) ReturnRow(call, {{answer->historian->name_as_text}, TextOrNull(nullptr)});
+    }
+    while (const Historian* historian = rows->Next())
+      ReturnRow(call, {{historian->name_as_text}, rows->Value(0)});
+    rows->End();
+  }
+}
+
 // The one of the plants' types that holds the values of all, or InvalidOid.
 Oid WidestType(ArrayType* plant_types) {
   Datum* items = nullptr;
@@ -216,6 +242,9 @@ Datum pgdiode_ask_states(PG_FUNCTION_ARGS) { return pgdiode::hub::AskStates(fcin
 
 PG_FUNCTION_INFO_V1(pgdiode_ask_coverage);
 Datum pgdiode_ask_coverage(PG_FUNCTION_ARGS) { return pgdiode::hub::AskCoverage(fcinfo); }
+
+PG_FUNCTION_INFO_V1(pgdiode_ask_kept_tables);
+Datum pgdiode_ask_kept_tables(PG_FUNCTION_ARGS) { return pgdiode::hub::AskKeptTables(fcinfo); }
 
 PG_FUNCTION_INFO_V1(pgdiode_ask);
 Datum pgdiode_ask(PG_FUNCTION_ARGS) { return pgdiode::hub::Ask(fcinfo); }

@@ -38,7 +38,8 @@ bool ListsMirrors(const char* name) { return IsOneOf(name, {"mirrors", "audit_mi
 bool IsAllowed(const char* name, Oid catalog) {
   switch (catalog) {
     case ForeignServerRelationId:
-      return ListsMirrors(name) || IsOneOf(name, {"dbname", "key_file", "may_lack", "retired"});
+      return ListsMirrors(name) ||
+             IsOneOf(name, {"dbname", "key_file", "may_lack", "retired", "kept_tables"});
     case UserMappingRelationId:
       return IsOneOf(name, {"user"});
     case ForeignTableRelationId:

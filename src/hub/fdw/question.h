@@ -44,6 +44,8 @@ struct Question {
   const Answer* EarlierAnswer() const { return reading == nullptr || begins_anew ? nullptr : reading->first; }
 
   Historian* historian = nullptr;
+  // Asks this one about itself, however far it is behind, and no sibling.
+  const MirrorAddress* only_mirror = nullptr;
   const char* table = "";  // For messages.
   // Names all the statement's tables. It is only parsed, which waits for their locks, just before a snapshot
   // that is kept. So that snapshot comes after a change that is under way, as it would on the plant.

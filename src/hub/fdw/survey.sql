@@ -233,6 +233,40 @@ CREATE VIEW pgdiode.current_tables AS
   SELECT historian, schema_name, table_name, jsonb_path_query_array(columns, '$[*].name') AS column_names
   FROM pgdiode.plant_tables;
 
+-- The tables whose history any mirror of a historian keeps. With pgdiode.history on, the others must not pass off
+-- today's rows of those for all. history.cc names them to each mirror.
+CREATE TABLE pgdiode.kept_tables (historian text COLLATE "C", table_name text COLLATE "C");
+CREATE FUNCTION pgdiode.ask_kept_tables() RETURNS TABLE (historian text, names text)
+  LANGUAGE c AS 'pgdiode_hub', 'pgdiode_ask_kept_tables';
+REVOKE ALL ON FUNCTION pgdiode.ask_kept_tables FROM PUBLIC;
+
+-- Returns whether it has found a change. A name stays until all of its historian's mirrors have answered without it.
+CREATE FUNCTION pgdiode.survey_kept_tables() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  changed boolean;
+  wanted text;
+BEGIN
+  -- One historian's mirrors tell each other.
+  WITH answers AS MATERIALIZED (SELECT * FROM pgdiode.ask_kept_tables() WHERE (
+    SELECT count(*) > 1 FROM pg_foreign_server JOIN pg_foreign_data_wrapper w ON w.oid = srvfdw
+    WHERE fdwname = 'pgdiode' AND srvname <> 'all historians')
+  ), kept AS (
+    SELECT historian COLLATE "C", jsonb_array_elements_text(names::jsonb) COLLATE "C" FROM answers
+    UNION SELECT * FROM pgdiode.kept_tables WHERE historian IN (SELECT historian FROM answers WHERE names IS NULL)
+  ), gone AS (
+    DELETE FROM pgdiode.kept_tables WHERE (historian, table_name) NOT IN (TABLE kept) RETURNING true
+  ), added AS (
+    INSERT INTO pgdiode.kept_tables TABLE kept EXCEPT TABLE pgdiode.kept_tables RETURNING true
+  )
+  SELECT EXISTS (TABLE gone) OR EXISTS (TABLE added) INTO changed;
+  wanted := 'kept_tables=' || to_json(ARRAY(SELECT DISTINCT table_name FROM pgdiode.kept_tables ORDER BY 1));
+  IF (SELECT wanted <> ALL (srvoptions) FROM pg_foreign_server WHERE srvname = 'all historians') THEN
+    EXECUTE 'ALTER SERVER "all historians" ' || pgdiode.options_sql(ARRAY[wanted], 'SET');
+  END IF;
+  RETURN changed;
+END
+$$;
+
 -- The supervisor keeps this text, and gives it to the next database before that asks any plant. So a hub that starts
 -- while a historian is down has its tables.
 CREATE VIEW pgdiode.last_survey AS SELECT json_build_object(
@@ -241,6 +275,7 @@ CREATE VIEW pgdiode.last_survey AS SELECT json_build_object(
                                  FROM pgdiode.plant_tables GROUP BY 2, 3, 4, 5, 6) t),
   'members', ARRAY(SELECT t FROM (SELECT array_agg(historian) AS historians, family, encoding, columns
                                   FROM pgdiode.plant_members GROUP BY 2, 3, 4) t),
+  'kept', ARRAY(SELECT k FROM pgdiode.kept_tables k),
   'lost', ARRAY(SELECT t FROM (SELECT array_agg(historian) AS historians, schema_name, table_name, column_names
                                FROM pgdiode.former_tables GROUP BY 2, 3, 4) t))::text;
 -- It also takes the known-tables.json of 0.5.1, which counted a table as lost for one day.
@@ -253,6 +288,7 @@ BEGIN ATOMIC
   INSERT INTO pgdiode.plant_members
     SELECT unnest(historians), family, encoding, columns FROM json_to_recordset(known -> 'members')
       AS (historians text[], family text, encoding text, columns jsonb);
+  INSERT INTO pgdiode.kept_tables SELECT * FROM json_populate_recordset(NULL::pgdiode.kept_tables, known -> 'kept');
   INSERT INTO pgdiode.former_tables
     SELECT unnest(historians), schema_name, table_name, column_names FROM json_to_recordset(known -> 'lost')
       AS (historians text[], schema_name text, table_name text, column_names jsonb, lost_at timestamptz)

@@ -15,6 +15,9 @@ namespace {
 // For this long, a change of a table gives way to the queries that are running on it.
 constexpr Duration kRunningQueryGrace = 5min;
 
+constexpr Duration kBetweenSurveysOfKeptTables = 30s;
+constexpr const char* kSurveyKeptTables = "SELECT pgdiode.survey_kept_tables()";
+
 constexpr const char* kSurveyFile = "last-survey";
 // Of 0.5.1 and of 0.6.0. Each is read once, and removed.
 constexpr std::array kOlderSurveyFiles = {"known-tables.json", "last-survey.json"};
@@ -39,6 +42,11 @@ Result<HistorianLooks> HubCatalog::Look(const std::vector<std::string>& historia
   TRY(Query("SET statement_timeout = '15s'"));
   HistorianLooks looks;
   for (const Row& row : TRY(Query(sql, {Dump(historians)}))) looks[row[0]] = {row[1], row[2], row[3] == "t"};
+  if (recalled_ && Now() >= kept_tables_due_) {
+    const Result<Rows> changed = Query(kSurveyKeptTables);
+    survey_unsaved_ |= changed && (*changed)[0][0] == "t";
+    kept_tables_due_ = Now() + kBetweenSurveysOfKeptTables;
+  }
   TRY(Query("RESET statement_timeout"));
   return looks;
 }
@@ -190,6 +198,10 @@ Result<> HubCatalog::Change(const Declarations& declared, const std::vector<SqlF
   TRY(ChangeRoles(declared, next));
   TRY(Query("CALL pgdiode_supervisor.declare_servers($1, $2, $3)",
             {Dump(declared.servers), Dump(declared.mappings), Dump(declared.retired)}));
+  if (declared.servers != old.servers) {
+    TRY(Query(kSurveyKeptTables));
+    kept_tables_due_ = Now() + kBetweenSurveysOfKeptTables;
+  }
   const bool new_families = declared.families != old.families;
   if (new_families) TRY(Query("CALL pgdiode.declare_families($1)", {Dump(declared.families)}));
   for (const auto& [name, options] : declared.servers) {

@@ -105,6 +105,7 @@ class HubCatalog {
   const Path data_dir_;
   bool recalled_ = false;
   bool survey_unsaved_ = false;
+  Instant kept_tables_due_;
   std::optional<Connection> session_;
   std::optional<Connection> second_session_;
   Applied applied_;

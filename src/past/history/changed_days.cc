@@ -11,13 +11,13 @@ std::span<const Zone> ZonesOf(std::span<const Zone> zones, uint64_t file) {
 }
 
 // Adds what is left of the zone outside the changed ranges. Returns whether rows were removed from it.
-bool KeepUnchanged(const Zone& zone, std::span<const uint8_t> changes, std::vector<Zone>& kept) {
+bool KeepUnchanged(const Zone& zone, std::span<const ChangedPages::Range> changes, std::vector<Zone>& kept) {
   bool removed = false;
   Zone rest = zone;
   const size_t end = std::min<size_t>(zone.last_page / kRangePages + 1, changes.size());
   for (uint32_t range = zone.first_page / kRangePages; range < end; ++range) {
-    if (changes[range] == 0) continue;
-    removed |= (changes[range] & ChangedPages::kRemoved) != 0;
+    if (changes[range].changes == 0) continue;
+    removed |= (changes[range].changes & (ChangedPages::kDeleted | ChangedPages::kUpdatedFrom)) != 0;
     if (rest.first_page < range * kRangePages)
       kept.push_back({zone.file, zone.day, rest.first_page, range * kRangePages - 1});
     rest.first_page = (range + 1) * kRangePages;
@@ -81,22 +81,28 @@ Result<ChangedDays> FindChangedDays(PlantTable& table, const List& list,
   ChangedPages pages =
       TRY(FindChangedPages(wal, earlier ? std::optional(earlier->head) : std::nullopt, open, stop));
   const std::span<const Zone> before = pages.continues ? earlier->zones : std::span<const Zone>();
+  std::optional<Deletions> deletions;
+  if (pages.continues) {
+    std::set<ChangedPages::File> present;
+    for (const PlantTable::Heap& heap : table.heaps()) present.emplace(heap.database, heap.file);
+    deletions.emplace(pages, before, present);
+  }
   Days days;
   std::vector<Zone> zones;
   std::set<uint64_t> files;
   for (const PlantTable::Heap& heap : table.heaps()) {
     files.insert(heap.file);
     const std::span<const Zone> own = ZonesOf(before, heap.file);
-    std::vector<uint8_t>& changes = pages.ranges[{heap.database, heap.file}];
+    std::vector<ChangedPages::Range>& changes = pages.ranges[{heap.database, heap.file}];
     const uint32_t ranges = (heap.pages + kRangePages - 1) / kRangePages;
     // A file that is new to the table may have been filled long ago, or by whole pages.
-    if (own.empty()) changes.assign(ranges, ChangedPages::kAdded);
+    if (own.empty()) changes.assign(ranges, {ChangedPages::kAdded});
     for (const Zone& zone : own) {
       if (KeepUnchanged(zone, changes, zones)) days.insert(zone.day);
     }
     std::vector<uint32_t> changed;
     for (uint32_t range = 0; range < std::min<size_t>(ranges, changes.size()); ++range) {
-      if (changes[range] != 0) changed.push_back(range);
+      if (changes[range].changes != 0) changed.push_back(range);
     }
     for (const Zone& zone : TRY(table.FindZones(heap, changed))) {
       zones.push_back(zone);
@@ -110,8 +116,10 @@ Result<ChangedDays> FindChangedDays(PlantTable& table, const List& list,
   for (const auto& [from, slice] : list.slices()) {
     if (pages.continues
             ? slice.moment.lsn > earlier->head.end_of_wal && slice.moment.time >= earlier->head.time
-            : slice.RowsOnPlant() > 0)
+            : slice.RowsOnPlant() > 0) {
       days.insert(from / list.day());
+      if (deletions) deletions->LeaveOut(from / list.day());
+    }
   }
   const PageDays head{.time = moment.time,
                       .end_of_wal = wal.stop,
@@ -119,7 +127,8 @@ Result<ChangedDays> FindChangedDays(PlantTable& table, const List& list,
                       .since = pages.since,
                       .oldest_xid = open.oldest_xid,
                       .last_record_crc = pages.last_record_crc};
-  return ChangedDays{std::move(days), PageMap{head, Joined(std::move(zones)), table.watched()}};
+  return ChangedDays{std::move(days), PageMap{head, Joined(std::move(zones)), table.watched()},
+                     std::move(deletions)};
 }
 
 bool MayHaveChanged(const std::optional<PageMap>& earlier, const WalOfMoment& wal,

@@ -1,7 +1,7 @@
 // Finds the days whose rows may have changed since the last step, by reading only the pages that have.
 #pragma once
 
-#include "past/history/changed_pages.h"
+#include "past/history/deletions.h"
 #include "past/history/plant_table.h"
 
 namespace pgdiode::history {
@@ -20,7 +20,8 @@ struct PageMap {
 struct ChangedDays {
   // Their numbers since 1970. Nothing if any may have changed, since the WAL does not show this table's rows.
   std::optional<Days> days;
-  std::optional<PageMap> map;  // For the next step.
+  std::optional<PageMap> map;          // For the next step.
+  std::optional<Deletions> deletions;  // Nothing without the WAL since the last step.
 };
 
 // `earlier` is the last step's map. Without one, or across a gap or a fork, it reads every page.

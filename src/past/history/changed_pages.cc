@@ -10,14 +10,18 @@ constexpr size_t kLongestRecord = 1 << 20;  // One that changes rows has a few p
 
 bool Precedes(uint32_t xid, uint32_t other) { return static_cast<int32_t>(xid - other) < 0; }
 
-uint8_t ChangeOf(const WalRecord& record) {
+uint8_t ChangeOf(const WalRecord& record, ByteView whole) {
   const uint8_t operation = record.info & pg::kXlogHeapOpmask;
   if (record.rmid == pg::kRmHeap2Id) return operation == pg::kXlogHeap2MultiInsert ? ChangedPages::kAdded : 0;
   if (record.rmid != pg::kRmHeapId) return 0;
   if (operation == pg::kXlogHeapInsert) return ChangedPages::kAdded;
-  if (operation == pg::kXlogHeapDelete) return ChangedPages::kRemoved;
+  if (operation == pg::kXlogHeapDelete) {
+    const auto deletion = Leading<pg::XlHeapDelete>(MainData(whole));
+    return deletion && (deletion->flags & PageDays::kPartitionMove) != 0 ? ChangedPages::kUpdatedFrom
+                                                                         : ChangedPages::kDeleted;
+  }
   const bool updates = operation == pg::kXlogHeapUpdate || operation == pg::kXlogHeapHotUpdate;
-  return updates ? ChangedPages::kAdded | ChangedPages::kRemoved : 0;
+  return updates ? ChangedPages::kUpdatedFrom | ChangedPages::kUpdatedInto : 0;
 }
 
 class PageNoter {
@@ -56,17 +60,22 @@ class PageNoter {
       for (uint32_t locks = ReadNative(in); locks > 0 && in.ok(); --locks)
         found_.locked.insert(ReadNative<pg::XlStandbyLock>(in).relation);
     }
-    const uint8_t change = ChangeOf(record);
+    const uint8_t change = ChangeOf(record, whole);
     if (change == 0 || (earlier_ && record.start < earlier_->since)) return true;
     if (!Precedes(record.xid, open_.oldest_xid))
       first_open_write_ = std::min(first_open_write_, record.start);
     if (!decoded_.Decode(whole, format_->bkpimage)) return false;
     for (const BlockReference& block : decoded_) {
       if (block.fork() != pg::kMainForknum) continue;
-      std::vector<uint8_t>& ranges = found_.ranges[{block.relation[1], block.relation[2]}];
+      std::vector<ChangedPages::Range>& ranges = found_.ranges[{block.relation[1], block.relation[2]}];
       const size_t range = block.block / PageDays::kRangePages;
       if (range >= ranges.size()) ranges.resize(range + 1);
-      ranges[range] |= change;
+      // An UPDATE's first block has the new version, and the old one too unless there is a second.
+      const bool has_two = (change & ChangedPages::kUpdatedInto) != 0 && decoded_.Find(1) != nullptr;
+      ranges[range].changes |= !has_two        ? change
+                               : block.id == 0 ? uint8_t{ChangedPages::kUpdatedInto}
+                                               : uint8_t{ChangedPages::kUpdatedFrom};
+      if (change == ChangedPages::kDeleted && ranges[range].deleted < UINT32_MAX) ++ranges[range].deleted;
     }
     return true;
   }

@@ -12,10 +12,14 @@ namespace pgdiode::history {
 
 struct ChangedPages {
   using File = std::pair<uint32_t, uint64_t>;  // A database's OID, and a relfilenode.
-  enum Change : uint8_t { kAdded = 1, kRemoved = 2 };
+  enum Change : uint8_t { kAdded = 1, kDeleted = 2, kUpdatedFrom = 4, kUpdatedInto = 8 };
+  // Of PageDays::kRangePages.
+  struct Range {
+    uint8_t changes = 0;
+    uint32_t deleted = 0;  // Rows, whether or not their transactions have committed.
+  };
 
-  // For each range of PageDays::kRangePages, the Changes that it has had.
-  std::map<File, std::vector<uint8_t>> ranges;
+  std::map<File, std::vector<Range>> ranges;
   std::set<uint32_t> locked;  // The OIDs of relations, as when they are altered, rewritten or dropped.
   // Whether this WAL has the last record of the earlier moment. If not, the above say nothing of the changes
   // since.

@@ -239,7 +239,11 @@ class ShelfTest : public ::testing::Test {
     return slice = At(day);
   }
   std::vector<uint32_t> Rewritten(const Samples& rows, int day = 0) {
-    return Reviser(*shelf, Now(), {}).FindRewritten({Day(day), Day(day + 1)}, Write(rows, day)).value();
+    std::vector<uint32_t> ids;
+    std::ranges::transform(
+        Reviser(*shelf, Now(), {}).FindRewritten({Day(day), Day(day + 1)}, Write(rows, day)).value(),
+        std::back_inserter(ids), &Reviser::Rewritten::id);
+    return ids;
   }
   const Slice& At(int day) const { return shelf->list().slices().at(Day(day)); }
   const Slice& Put(Slice next) {
@@ -371,7 +375,7 @@ TEST_F(ShelfTest, ARemovalThatRecursAtOneAgeIsDisputedHoweverSmall) {
   };
   for (const int day : {0, 1, 2, 3, 4}) EXPECT_EQ(remove(day, day == 2 ? 2 : 3), "") << day;
   EXPECT_THAT(remove(5, 3), HasSubstr("same age"));
-  EXPECT_EQ(shelf->list().RecurringAge(), 3);
+  EXPECT_THAT(shelf->list().FindRecurringRemovals().last_days, ElementsAre(std::pair(3, kToday + 5)));
   for (const int day : {0, 1, 3, 4, 5}) {
     EXPECT_NE(At(day).dispute, "");
     Put(Settle(At(day), true));
@@ -400,6 +404,56 @@ TEST_F(ShelfTest, ThinningOldDaysIsARetentionOnceItRecurs) {
     Read(Purpose::kRevise, WithoutTimes(Rows(0, 100), 7, 100), day);
   }
   for (int day = 0; day < 4; ++day) EXPECT_TRUE(Shows(Rows(0, 100), day)) << day;
+}
+
+TEST_F(ShelfTest, ARemovalFromADayThatARetentionHasPassedIsNoPartOfIt) {
+  for (int day = -5; day < 9; ++day) Read(Purpose::kClose, Rows(0, 100), day);
+  const auto thin = [&](int day) { return Read(Purpose::kRevise, WithoutTimes(plant[day], 50, 60), day).dispute; };
+  for (const int day : {0, 1, 2, 3}) {
+    today = day + 20;
+    if (day == 1) thin(-4);
+    if (day == 3) thin(-2);
+    thin(day);
+  }
+  today = 27;  // It has missed three nights.
+  for (const int day : {4, 5, 6, 7}) EXPECT_EQ(thin(day), "") << day;
+  for (int day = -5; day < 9; ++day) EXPECT_EQ(Shows(Rows(0, 100), day), day != -4 && day != -2) << day;
+}
+
+TEST_F(ShelfTest, ACleanupThatAnOperatorHasLeftOutNeedsNoFurtherDecision) {
+  Samples rows = Rows(0, 2000);
+  for (int day = -1; day < 7; ++day) Read(Purpose::kDraft, rows, day);
+  const auto remove = [&](int day, int64_t end) {
+    today = day + 2;
+    return Read(Purpose::kDraft, WithoutTimes(plant[day], 700, end), day).dispute;
+  };
+  for (const int day : {0, 1, 2}) remove(day, 701);
+  for (const int day : {0, 1, 2}) Put(Settle(At(day), false));
+  for (const int day : {3, 4}) {
+    EXPECT_EQ(remove(day, 701), "");
+    EXPECT_TRUE(Shows(plant[day], day));
+  }
+  EXPECT_NE(remove(5, 800), "");
+  Put(Settle(At(5), false));
+  rows.push_back({99, 700, 0});  // The oldest row of its key.
+  Read(Purpose::kDraft, rows, 6);
+  EXPECT_NE(remove(6, 701), "");
+}
+
+TEST_F(ShelfTest, RowsThatAreDeletedAndWrittenUnderOtherKeysAreNoBackfill) {
+  const auto revise = [&](int day, const Sample& added) {
+    Read(Purpose::kClose, Rows(0, 100), day);
+    Samples rows = Rows(10, 100);
+    rows.push_back(added);
+    today = day + 9;
+    CHECK(Reviser(*shelf, Now(), {})
+              .TakeIn({Day(day), Day(day + 1), Purpose::kRevise, {rows.size()}, false, 10}, Write(rows, day)));
+    return At(day).dispute;
+  };
+  EXPECT_EQ(revise(0, {99, 5, -1}), "");
+  EXPECT_EQ(At(0).VisibleRows(), 101);
+  EXPECT_NE(revise(20, {99, 5, 5}), "");
+  EXPECT_THAT(Faults(), IsEmpty());
 }
 
 TEST_F(ShelfTest, RowsForADroppedDayAreLateUnlessAFileHasThemWithTheSameValues) {

@@ -26,7 +26,7 @@ HistoryIndex::Moment Brief(const Moment& moment) {
 }
 
 // A slice's own rows come first.
-std::vector<Entry> EntriesOf(const Slice& slice) {
+std::vector<Entry> EntriesOf(const Slice& slice, bool is_due) {
   Entry entry{slice.from, slice.to, slice.dispute.empty() ? Entry::Kind::kLate : Entry::Kind::kDisputed};
   if (slice.AwaitsOperator()) return {entry};
   std::vector<Entry> entries;
@@ -36,7 +36,8 @@ std::vector<Entry> EntriesOf(const Slice& slice) {
       entries.push_back({slice.from, slice.to, role == Role::kRows ? Entry::Kind::kRows : Entry::Kind::kAdded,
                          file.table, file.bytes, file.rows, Brief(slice.moment), file.rewrites,
                          Padded<sizeof entry.sha256>(file.sha256), slice.dropped ? 1U : 0U,
-                         file.unescaped ? 1U : 0U});
+                         file.unescaped ? 1U : 0U, entries.empty() ? slice.RowsOnPlant() : 0,
+                         slice.HasOutlastedRows() ? 1U : 0U, is_due ? 1U : 0U});
     }
   }
   return entries;
@@ -53,7 +54,6 @@ std::string IndexOf(const List& list) {
                      .expired_until = list.expired_until(),
                      .lacks_until = start.lacks_until,
                      .unvouched_until = start.unvouched_until,
-                     .recurring_age = list.RecurringAge(),
                      .cut = list.step().value_or(Step()).closed_until,
                      .moment = Brief(list.step().value_or(Step()).moment),
                      .table_seen = Brief(list.table_seen()),
@@ -88,8 +88,11 @@ std::string IndexOf(const List& list) {
                                  before.first, before.second, after.first, after.second,
                                  Padded<sizeof HistoryIndex::Rewrite().expression>(expression.value_or(""))});
   }
-  for (const auto& slice : list.slices()) {
-    for (const Entry& entry : EntriesOf(slice.second)) {
+  const RecurringRemovals recurring = list.FindRecurringRemovals();
+  const int64_t tomorrow = list.step().value_or(Step()).moment.time / list.day() + 1;
+  for (const auto& [from, slice] : list.slices()) {
+    const int64_t day = from / list.day();
+    for (const Entry& entry : EntriesOf(slice, recurring.Include(day, tomorrow - day))) {
       Append(rest, entry);
       ++index.entry_count;
     }

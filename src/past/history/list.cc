@@ -213,18 +213,27 @@ std::string List::Put(const Start& start) {
                    {"settled", start.settled}}}});
 }
 
-int64_t List::RecurringAge() const {
+bool RecurringRemovals::Include(int64_t day, int64_t age) const {
+  std::optional<int64_t> reached;
+  for (const auto& [own_age, last_day] : last_days) {
+    if (own_age == age && last_day >= day - 1) return true;  // A plant may have several jobs.
+    if (own_age <= age) reached = std::max(reached.value_or(0), last_day);
+  }
+  return reached && day >= *reached;
+}
+
+RecurringRemovals List::FindRecurringRemovals() const {
   constexpr int64_t kLatelyDays = 8;  // A weekly job has run again by then.
   const int64_t today = step_.value_or(Step()).moment.time / day_;
-  int64_t least = 0;
+  RecurringRemovals found;
   for (const auto& [from, slice] : slices_) {
     for (const RowFile& file : slice.files) {
-      if (file.recurs && file.age > 0 && from / day_ + file.age >= today - kLatelyDays &&
-          (least == 0 || file.age < least))
-        least = file.age;
+      if (!file.recurs || file.age == 0 || from / day_ + file.age < today - kLatelyDays) continue;
+      found.last_days[file.age] = from / day_;
+      if (file.role == RowFile::Role::kLeftOut) found.last_days.erase(file.age);
     }
   }
-  return least;
+  return found;
 }
 
 std::string List::Put(const TableIdentity& table, const std::vector<Rewrite>& rewrites) {
@@ -412,6 +421,7 @@ void List::Follow(const TableIdentity& table) {
       continue;
     }
     KnownColumn fresh{0, static_cast<uint32_t>(columns_.size()), column, table_ ? table_seen_.time : -1};
+    if (table_ && table_->oid == 0 && table_->columns.empty()) fresh.absent_until = -1;  // 0.6.0 listed none.
     if (lost && table.seen.lsn == 0) fresh.column.older = Older::kUnknown;
     KnownColumn& added = columns_.emplace_back(before.try_emplace(column.name, fresh).first->second);
     added.table = table.generation;

@@ -47,11 +47,12 @@ struct RowFile {
   uint64_t rows = 0;
   uint64_t digest = 0;        // The sum of the rows' hashes, so neither order nor compression changes it.
   std::vector<size_t> order;  // The positions of the columns by which it is sorted: the keys, then the time.
-  uint32_t table = 0;         // The generation of the table whose attnums it has. 0 for a pattern.
-  size_t rewrites = 0;        // How many of List::rewrites() there had been when its rows were read.
-  int64_t age = 0;            // Of removed rows: how many days old their day was then.
-  bool recurs = false;        // Other days have lost rows at that age too.
-  bool unescaped = false;     // It is known that all its text could be UTF-8, so none has its bytes escaped.
+  uint32_t table =
+      0;  // The generation of the table whose attnums it has. 0 for a pattern, which goes by names.
+  size_t rewrites = 0;     // How many of List::rewrites() there had been when its rows were read.
+  int64_t age = 0;         // Of removed rows: how many days old their day was then.
+  bool recurs = false;     // Other days have lost rows at that age too.
+  bool unescaped = false;  // It is known that all its text could be UTF-8, so none has its bytes escaped.
 
   bool visible() const { return role <= Role::kAdded; }
   bool operator==(const RowFile&) const = default;
@@ -74,6 +75,7 @@ struct Slice {
   }
   uint64_t Rows(RowFile::Role role) const;
   uint64_t VisibleRows() const;
+  bool HasOutlastedRows() const { return VisibleRows() > RowsOnPlant(); }
   bool AwaitsOperator() const { return !dispute.empty() || Rows(RowFile::Role::kLate) > 0; }
   // In the series' directory, whenever List::Visible() has that file.
   std::string NameOf(const RowFile& file) const;
@@ -108,7 +110,7 @@ struct TableIdentity {
   uint32_t oid = 0;
   std::vector<int32_t> attnums;      // Of the keys and the time.
   std::vector<std::string> names;    // Theirs, for when the table is made again.
-  std::vector<TableColumn> columns;  // None of a pattern or a small table.
+  std::vector<TableColumn> columns;  // None of a small table.
   // The OIDs of the table or of its newest partition, and of that one's file, which any rewrite replaces.
   std::array<uint32_t, 2> anchor{};
   // An OID or an attnum counts only within one unbroken history. So this number is another after a gap or a
@@ -149,6 +151,14 @@ struct Start {
   bool operator==(const Start&) const = default;
 };
 
+// The ages, in days, at which rows have lately been removed from day after day.
+struct RecurringRemovals {
+  std::map<int64_t, int64_t> last_days;  // By age, the number since 1970 of the last day that lost rows then.
+
+  // Whether a removal from that day goes on with them. They do not come back to a day that they have passed.
+  bool Include(int64_t day, int64_t age) const;
+};
+
 // As in 2027-01-05, or 2027-01-05T140000 if it is not midnight in UTC.
 std::string NameOfTime(Micros time);
 
@@ -182,8 +192,8 @@ class List {
   const std::optional<std::pair<Moment, Micros>>& first_packing() const { return first_packing_; }
   // It comes before the first step, except in a list of 0.6.0.
   const std::optional<Start>& start() const { return start_; }
-  // The least age, in days, at which rows have lately been removed from day after day. Or 0.
-  int64_t RecurringAge() const;
+  // Leaves out the ages at which an operator has found those rows to be corrections.
+  RecurringRemovals FindRecurringRemovals() const;
   // As of the last step at which the plant had it.
   const std::optional<TableIdentity>& table() const { return table_; }
   const Moment& table_seen() const { return table_seen_; }

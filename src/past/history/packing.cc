@@ -77,9 +77,10 @@ class SlicePacker {
                  stop) {}
 
   // False if it has listed a rewrite instead, which calls for another plan.
-  Result<bool> Pack(const StepPlan& plan) {
+  Result<bool> Pack(const StepPlan& plan, const std::optional<Deletions>& deletions) {
     const Census census = table_ ? TRY(table_->Count(plan.ranges(), moment_)) : Census();
-    const std::vector<Reading> readings = plan.Readings(census, !table_);
+    std::vector<Reading> readings = plan.Readings(census, !table_);
+    if (deletions) deletions->Explain(shelf_.list(), readings);
     all_rows_ = rows_;
     for (const Reading& reading : readings) all_rows_ += reading.tally.rows;
     bool singly = false;
@@ -112,13 +113,15 @@ class SlicePacker {
   }
 
   Result<bool> ListRewrites(const Reading& reading, const RowFile& read) {
-    const std::vector<uint32_t> ids = TRY(reviser_.FindRewritten(reading, read));
+    const std::vector<Reviser::Rewritten> found = TRY(reviser_.FindRewritten(reading, read));
     std::vector<Rewrite> rewrites;
     for (const List::KnownColumn& known : shelf_.list().columns()) {
-      if (known.table != read.table || std::ranges::count(ids, known.id) == 0) continue;
+      const auto column = std::ranges::find(found, known.id, &Reviser::Rewritten::id);
+      if (known.table != read.table || column == found.end()) continue;
       const auto type = TypeInRewrites(
           *std::ranges::find(table_->identity().columns, known.column.attnum, &TableColumn::attnum));
-      rewrites.push_back({known.id, moment_.time, type, type});
+      const auto [former, typmod] = read.table == 0 ? column->former_type.value_or(type) : type;
+      rewrites.push_back({known.id, moment_.time, TypeInRewrites({.type = former, .typmod = typmod}), type});
     }
     if (!rewrites.empty()) TRY(shelf_.Put(table_->identity(), rewrites));
     return !rewrites.empty();
@@ -167,7 +170,9 @@ Result<uint64_t> PackStep(Connection& session, const Series& series, Shelf& shel
     if (const auto& last = shelf.list().step(); last && IsOfAnEarlierRelease(*last))
       TRY(Reviser(shelf, {moment}, stop).BringBackEarlyRetentions());
     SlicePacker packer(table, series, shelf, moment, progress, stop);
-    while (!TRY(packer.Pack(StepPlan(series, shelf.list(), moment, breaks_off, changed.days)))) continue;
+    while (!TRY(
+        packer.Pack(StepPlan(series, shelf.list(), moment, breaks_off, changed.days), changed.deletions)))
+      continue;
     rows = packer.rows();
     if (!shelf.list().step()) TRY(ListStart(series, shelf, moment));
   } else if (table && !breaks_off) {

@@ -216,32 +216,63 @@ Result<std::optional<PlantTable>> PlantTable::Find(Connection& session, const Se
   if (!pattern) table.identity_.oid = static_cast<uint32_t>(TRY(ParseInteger(members[0][0])));
   table.identity_.generation = list.GenerationOf(table.identity_.oid, moment);
   table.identity_.seen = moment;
-  if (!series.small()) TRY(table.FindOrder(list.table()));
-  if (!series.small() && !pattern) TRY(table.DescribeColumns());
+  if (series.small()) return table;
+  if (pattern) table.NumberColumnsByName(list);
+  TRY(table.FindOrder(list.table()));
+  TRY(pattern ? table.DescribePatternsColumns() : table.DescribeColumns());
   return table;
 }
 
 // See pgext/history/rewritten.h.
-Result<std::string> PlantTable::Ask(std::string_view word, int32_t attnum, std::string_view more) {
+Result<std::string> PlantTable::Ask(std::string_view word, const Member& member, int32_t attnum,
+                                    std::string_view more) {
   return session_->QueryValue("SELECT set_config('pgdiode.history_column', $1, true)",
-                              {fmt::format("{} {} {}{}", word, identity_.oid, attnum, more)});
+                              {fmt::format("{} {} {}{}", word, member.oid, attnum, more)});
 }
 
 Result<> PlantTable::DescribeColumns() {
   const Rows versions = TRY(session_->Query(kVersions, {std::to_string(identity_.oid)}));
   for (size_t place = 0; const Column& column : columns_) {
     // It fails for a text that cannot be UTF-8.
-    const Result<std::string> missing = Ask("missing", column.attnum);
+    const Result<std::string> missing = Ask("missing", members_[0], column.attnum);
     if (!missing && MayPass(missing.error())) return Fail(missing.error());
     const Older older = !missing ? Older::kUnknown : missing->empty() ? Older::kNull : Older::kValue;
     identity_.columns.push_back({column.attnum, column.name, column.type, column.typmod, older,
                                  older == Older::kValue ? missing->substr(1) : "",
                                  uint64_t{identity_.oid} << 32 | TRY(ParseInteger(versions.at(place++)[0])),
-                                 TRY(Ask("definition", column.attnum))});
+                                 TRY(Ask("definition", members_[0], column.attnum))});
   }
   for (const Row& row : TRY(session_->Query(kAnchor, {std::to_string(identity_.oid)})))
     identity_.anchor = {static_cast<uint32_t>(TRY(ParseInteger(row[0]))),
                         static_cast<uint32_t>(TRY(ParseInteger(row[1])))};
+  return {};
+}
+
+// A pattern's tables come and go, and each has its own attnums.
+void PlantTable::NumberColumnsByName(const List& list) {
+  int32_t last = 0;
+  for (const List::KnownColumn& known : list.columns())
+    last = std::max(last, known.table == 0 ? known.column.attnum : 0);
+  if (last == 0) return;
+  for (Column& column : columns_) {
+    const auto known = std::ranges::find_if(list.columns(), [&](const List::KnownColumn& any) {
+      return any.table == 0 && any.column.name == column.name;
+    });
+    column.attnum = known == list.columns().end() ? ++last : known->column.attnum;
+  }
+}
+
+// No SQL reads its older days, so no value stands in for a column that their files lack.
+Result<> PlantTable::DescribePatternsColumns() {
+  for (const Column& column : columns_) {
+    const Member& member =
+        *std::ranges::find_if(members_, [&](const Member& any) { return any.columns.contains(column.name); });
+    const std::string definition =
+        column.type < kFirstNormalOid ? ""
+                                      : TRY(Ask("definition", member, member.columns.at(column.name).attnum));
+    identity_.columns.push_back(
+        {column.attnum, column.name, column.type, column.typmod, Older::kUnknown, "", 0, definition});
+  }
   return {};
 }
 
@@ -284,7 +315,7 @@ Result<> PlantTable::TakeMembers(const Rows& members) {
                                  : name);
       }
     }
-    members_.push_back(members[member][0]);
+    members_.push_back({members[member][0], members[member][1], own[member]});
     selects.push_back(fmt::format(R"(SELECT {}, xmin AS "pgdiode xmin" FROM {})", fmt::join(values, ", "),
                                   members[member][1]));
   }
@@ -358,7 +389,9 @@ std::string PlantTable::MicrosOfTime() const {
 
 Result<> PlantTable::FindHeaps() {
   TRY(session_->Query("EXPLAIN SELECT FROM " + source_));
-  for (const Row& row : TRY(session_->Query(kHeaps, {fmt::format("{{{}}}", fmt::join(members_, ","))}))) {
+  std::vector<std::string> oids;
+  std::ranges::transform(members_, std::back_inserter(oids), &Member::oid);
+  for (const Row& row : TRY(session_->Query(kHeaps, {fmt::format("{{{}}}", fmt::join(oids, ","))}))) {
     heaps_.push_back({row[0], static_cast<uint32_t>(TRY(ParseInteger(row[1]))),
                       static_cast<uint64_t>(TRY(ParseInteger(row[2]))),
                       static_cast<uint32_t>(TRY(ParseInteger(row[3])))});
@@ -449,9 +482,31 @@ Result<bool> PlantTable::HasRows(Micros from, Micros to) {
              fmt::format("SELECT EXISTS (SELECT FROM {} WHERE {})", source_, Between(from, to)))) == "t";
 }
 
+// For a pattern. Reviser::FindRewritten() compares its values, but a label may be only in days that are gone.
+std::vector<Rewrite> PlantTable::FindRedefinitions(const List& list) const {
+  std::vector<Rewrite> rewrites;
+  const std::vector<TableColumn> last = list.table().value_or(TableIdentity()).columns;
+  for (const List::KnownColumn& known : list.columns()) {
+    const auto before = std::ranges::find(last, known.column.name, &TableColumn::name);
+    const auto today = std::ranges::find(identity_.columns, known.column.name, &TableColumn::name);
+    if (known.table != 0 || before == last.end() || today == identity_.columns.end() ||
+        before->type != today->type)
+      continue;
+    std::vector<std::string> lines;
+    boost::split(lines, before->definition, boost::is_any_of("\n"));
+    if (std::ranges::any_of(lines, [&](const std::string& line) {
+          return (line.starts_with("label") || line.starts_with("fields")) &&
+                 today->definition.find(line + '\n') == std::string::npos;
+        }))
+      rewrites.push_back({known.id, identity_.seen.time, TypeInRewrites(*before), TypeInRewrites(*today)});
+  }
+  return rewrites;
+}
+
 Result<std::vector<Rewrite>> PlantTable::FindRewrites(const List& list, const std::optional<Days>& changed) {
   std::vector<Rewrite> rewrites;
   if (!list.table() || !list.step() || list.slices().empty()) return rewrites;
+  if (identity_.oid == 0) return FindRedefinitions(list);
   const TableIdentity& last = *list.table();
   const bool same = last.generation == identity_.generation;
   const bool unbroken = identity_.seen.Continues(list.table_seen());
@@ -478,7 +533,7 @@ Result<std::vector<Rewrite>> PlantTable::FindRewrites(const List& list, const st
     const Duration left = std::max<Duration>(deadline - Now(), kShortestComparison);
     TRY(session_->Query(fmt::format("SET statement_timeout = {}", left / 1ms)));
     const Result<std::string> rewritten =
-        Ask(unbroken ? "rewritten" : "rewritten-broken", column->attnum, days);
+        Ask(unbroken ? "rewritten" : "rewritten-broken", members_[0], column->attnum, days);
     if (!rewritten && MayPass(rewritten.error()) && rewritten.error().code != kTimedOut)
       return Fail(rewritten.error());
     TRY(session_->Query("SET statement_timeout = 0"));
@@ -619,10 +674,35 @@ Result<std::vector<RowFile>> PlantTable::Read(std::span<const Reading> readings,
   });
 }
 
+// For FROM: the member through which SQL is to read a file's values of those columns, in their types.
+Result<std::string> PlantTable::StandInFor(const std::map<int32_t, int32_t>& attnums) {
+  std::vector<Column> wanted;
+  for (const auto& pair : attnums)
+    wanted.push_back(*std::ranges::find(columns_, pair.second, &Column::attnum));
+  const auto fit = [&](const Member& member) {
+    int score = 0;
+    for (const Column& column : wanted) {
+      const auto own = member.columns.find(column.name);
+      score += own == member.columns.end()
+                   ? 0
+                   : 1 + (own->second.type == column.type) + (own->second.typmod == column.typmod);
+    }
+    return score;
+  };
+  const Member& member = *std::ranges::max_element(members_, {}, fit);
+  if (identity_.oid != 0) return member.name;
+  std::vector<std::string> values;
+  for (const Column& column : wanted) {
+    const std::string type = TRY(session_->QueryValue(
+        "SELECT format_type($1, $2)", {std::to_string(column.type), std::to_string(column.typmod)}));
+    values.push_back(fmt::format("{0}::{1} AS {0}", Identifier(column.name), type));
+  }
+  return fmt::format("(SELECT {} FROM {}) kept", fmt::join(values, ", "), member.name);
+}
+
 Result<RowFile> PlantTable::ReadConverted(const RowFile& file, const std::map<int32_t, int32_t>& attnums,
                                           const RowFiles& files) {
-  const std::string table =
-      TRY(session_->QueryValue("SELECT $1::oid::regclass", {std::to_string(identity_.oid)}));
+  const std::string table = TRY(StandInFor(attnums));
   // See pgext/history/tables.h.
   const auto choose = [&](const std::string& sha256) {
     return session_->Query(

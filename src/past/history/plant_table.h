@@ -77,6 +77,12 @@ class PlantTable {
     uint32_t type = 0;  // A domain's base type.
     int32_t typmod = -1;
   };
+  // The table, or one that its pattern matches.
+  struct Member {
+    std::string oid;
+    std::string name;  // For FROM.
+    std::map<std::string, Column> columns;
+  };
   // How a column is asked for.
   struct Shape {
     std::vector<parquet::Field> fields;
@@ -88,8 +94,13 @@ class PlantTable {
 
   Result<> TakeMembers(const Rows& members);
   Result<> FindOrder(const std::optional<TableIdentity>& known);
-  Result<std::string> Ask(std::string_view word, int32_t attnum, std::string_view more = "");
+  Result<std::string> Ask(std::string_view word, const Member& member, int32_t attnum,
+                          std::string_view more = "");
   Result<> DescribeColumns();
+  void NumberColumnsByName(const List& list);
+  Result<> DescribePatternsColumns();
+  std::vector<Rewrite> FindRedefinitions(const List& list) const;
+  Result<std::string> StandInFor(const std::map<int32_t, int32_t>& attnums);
   Shape ShapeOfColumns() const;
   std::string Literal(Micros time) const;
   std::string Between(Micros from, Micros to) const;
@@ -103,8 +114,8 @@ class PlantTable {
   TableIdentity identity_;
   std::string source_;  // For FROM.
   std::vector<Column> columns_;
-  std::set<std::string> partial_;     // The columns that some member lacks.
-  std::vector<std::string> members_;  // Their OIDs.
+  std::set<std::string> partial_;  // The columns that some member lacks.
+  std::vector<Member> members_;
   std::vector<Heap> heaps_;
   std::vector<uint32_t> watched_;
   bool is_in_wal_ = true;

@@ -7,6 +7,7 @@ using Role = RowFile::Role;
 
 constexpr std::string_view kUnread = "its rows could not be read: ";
 constexpr const char* kRecurs = "rows vanish from each day at the same age, as by an early retention";
+constexpr const char* kUpdated = ", and an UPDATE may have given them other times or keys";
 constexpr int kRecursWithinDays = 35;  // A monthly job recurs too.
 
 void Add(Slice& slice, RowFile file, Role role) {
@@ -18,6 +19,11 @@ void Add(Slice& slice, RowFile file, Role role) {
 RowFile OwnRows(const Slice& slice) {
   const auto own = std::ranges::find(slice.files, Role::kRows, &RowFile::role);
   return own == slice.files.end() ? RowFile() : *own;
+}
+
+// Since the last look.
+uint64_t CountLost(const Slice& before, const RowMatch& match) {
+  return before.RowsOnPlant() - std::min(before.RowsOnPlant(), match.Count(~RowMatch::kGone));
 }
 
 void AddDamaged(Slice& slice, const RowFile& file) {
@@ -93,20 +99,29 @@ Result<RowFile> Reviser::Without(RowFile rows, const Slice& slice, Role last_rol
   return rows;
 }
 
-Result<std::vector<uint32_t>> Reviser::FindRewritten(const Reading& reading, const RowFile& read) {
+// A stray row of a wrong clock may outlast the days that the plant has dropped.
+bool Reviser::IsOldestOnPlant(const Slice& slice) const {
+  const auto& slices = shelf_.list().slices();
+  for (auto each = slices.find(slice.from); each != slices.begin();) {
+    if ((--each)->second.dropped || each->first == 0) break;
+    if (each->second.RowsOnPlant() > 0) return false;
+  }
+  return true;
+}
+
+Result<std::vector<Reviser::Rewritten>> Reviser::FindRewritten(const Reading& reading, const RowFile& read) {
   const List& list = shelf_.list();
   const Slice slice = Listed(reading);
   const RowFile own = OwnRows(slice);
-  std::vector<uint32_t> columns;
+  std::vector<Rewritten> columns;
   if (slice.dropped || slice.from == 0 || own.rows == 0 || read.rows == 0 || !list.table()) return columns;
-  // A stray row of a wrong clock may outlast the days that the plant has dropped.
-  for (auto each = list.slices().find(slice.from); each != list.slices().begin();) {
-    if ((--each)->second.dropped || each->first == 0) break;
-    if (each->second.RowsOnPlant() > 0) return columns;
-  }
-  const auto all = TRY(MatchIfSound(own, read));
-  if (!all) return columns;
-  const bool has_new_keys = all->new_rows > 0 && all->Count(RowMatch::kGoneFirst) > 0;
+  const bool is_oldest = IsOldestOnPlant(slice);
+  // The server of the past compares a single table's altered columns.
+  const bool may_be_altered = own.table == 0 && slice.closed;
+  const auto all = is_oldest || may_be_altered ? TRY(MatchIfSound(own, read)) : std::nullopt;
+  if (!all || (!is_oldest && !all->former_type)) return columns;
+  const bool has_new_keys = all->new_rows > 0 && all->Count(RowMatch::kGoneFirst) > 0 &&
+                            !TRY(IsBackfilled(slice, reading, read, *all));
   const bool has_new_values = all->Count(RowMatch::kChanged) > 0 || !all->has_same_columns;
   const std::vector<int32_t>& order = list.table()->attnums;
   for (const List::KnownColumn& known : list.columns()) {
@@ -116,10 +131,12 @@ Result<std::vector<uint32_t>> Reviser::FindRewritten(const Reading& reading, con
         !(is_key ? has_new_keys : has_new_values))
       continue;
     const RowMatch match = TRY(matcher_.Match(own, read, {.column = known.id, .by_time_alone = is_key}));
-    if (match.lacks_column ? TRY(at_.is_filled(reading, known.column))
-                           : HistoryIndex::IsRewrite(match.Count(RowMatch::kChanged), read.rows,
-                                                     is_key || match.has_changed_key))
-      columns.push_back(known.id);
+    const uint64_t changed = match.Count(RowMatch::kChanged);
+    if ((may_be_altered && match.former_type && changed > 0) ||
+        (is_oldest &&
+         (match.lacks_column ? TRY(at_.is_filled(reading, known.column))
+                             : HistoryIndex::IsRewrite(changed, read.rows, is_key || match.has_changed_key))))
+      columns.push_back({known.id, match.former_type});
   }
   return columns;
 }
@@ -129,8 +146,8 @@ Result<> Reviser::TakeIn(const Reading& reading, const RowFile& read) {
   Slice before = Listed(reading);
   if (before.dispute.starts_with(kUnread)) before.dispute.clear();
   written_ = {read.sha256};
-  Slice slice = was_closed && TRY(IsLate(before, read)) ? TRY(WithLateRows(before, read))
-                                                        : TRY(WithPlantsRows(before, was_closed, read));
+  Slice slice = was_closed && TRY(IsLate(before, read)) ? TRY(WithLateRows(before, reading, read))
+                                                        : TRY(WithPlantsRows(before, reading, read));
   TRY(CompareMended(slice));
   slice.seen = reading.tally.Text();
   slice.closed = reading.purpose != Reading::Purpose::kDraft;
@@ -166,32 +183,63 @@ Result<bool> Reviser::IsLate(const Slice& before, const RowFile& read) const {
 }
 
 // A row is known only if a file has it with the same values.
-Result<Slice> Reviser::WithLateRows(const Slice& before, const RowFile& read) {
+Result<Slice> Reviser::WithLateRows(const Slice& before, const Reading& reading, const RowFile& read) {
   Slice slice = before;
   slice.dropped = true;
   slice.files.clear();
+  const bool has_moved = reading.HasLostByUpdate(std::max(before.RowsOnPlant(), read.rows) - read.rows);
   for (const RowFile& file : before.files) {
     // The plant may have corrected the late rows that it still had.
     const bool may_change =
         before.dropped && before.RowsOnPlant() > 0 && (file.role == Role::kLate || file.role == Role::kAdded);
     const auto match = may_change ? TRY(MatchIfSound(file, read)) : std::nullopt;
-    if (!match) Add(slice, file, file.role);
-    if (match) TRY(AddPart(slice, file, *match, ~RowMatch::kChanged, file.role));
-    if (match) TRY(AddPart(slice, file, *match, RowMatch::kChanged, Role::kReplaced));
+    if (!match) {
+      Add(slice, file, file.role);
+      continue;
+    }
+    const int vanished = has_moved && file.role == Role::kAdded ? RowMatch::kGone : 0;
+    TRY(AddPart(slice, file, *match, ~(RowMatch::kChanged | vanished), file.role));
+    TRY(AddPart(slice, file, *match, RowMatch::kChanged, Role::kReplaced));
+    TRY(AddPart(slice, file, *match, vanished, Role::kVanished));
+    if (match->Count(vanished) > 0)
+      slice.dispute = std::string("rows that were kept have vanished from the plant") + kUpdated;
   }
   Add(slice, TRY(Without(read, slice, Role::kLeftOut, ~RowMatch::kSame)), Role::kLate);
   return slice;
 }
 
+// For a slice that has both lost and gained rows: whether a retention is at it, and the new rows are others.
+Result<bool> Reviser::IsBackfilled(const Slice& before, const Reading& reading, const RowFile& read,
+                                   const RowMatch& match) {
+  const std::vector<const Slice*> earlier = EarlierOnPlant(before);
+  if (!reading.most_deleted || reading.HasLostByUpdate(CountLost(before, match)) || !MayBeDropped(before) ||
+      (!earlier.empty() && std::ranges::none_of(earlier, &Slice::HasOutlastedRows)))
+    return false;
+  // They may have been deleted, and written again under other keys.
+  const RowFile own = OwnRows(before);
+  const std::array parts{TRY(matcher_.Extract(own, match, RowMatch::kGone)),
+                         TRY(matcher_.Extract(read, TRY(matcher_.Match(read, own, {})), RowMatch::kGone))};
+  const RowMatch alike =
+      TRY(matcher_.Match(parts[0], parts[1], {.by_time_alone = true, .without_keys = true}));
+  for (const RowFile& part : parts) {
+    if (part.rows > 0 && part.sha256 != read.sha256 && !before.Has(part.sha256))
+      TRY(shelf_.files().Remove(part.sha256));
+  }
+  return alike.Count(RowMatch::kSame) == 0;
+}
+
 // Which of a closed slice's rows the plant's retention has taken. Those stay.
-int Reviser::RetainedFates(const Slice& before, const RowMatch& match) const {
+Result<int> Reviser::RetainedFates(const Slice& before, const Reading& reading, const RowFile& read,
+                                   const RowMatch& match) {
   // A late row must not make corrections of those that had gone before it. 0.6.0 has judged none.
   const std::optional<Step>& last = shelf_.list().step();
-  const bool has_lost_more = match.Count(~RowMatch::kGone) < before.RowsOnPlant();
+  const bool has_lost_more = CountLost(before, match) > 0;
   if (!has_lost_more && !before.seen.empty() && !(last && IsOfAnEarlierRelease(*last)))
     return RowMatch::kGone;
   // Rows whose keys or times were updated look like a retention too, and would then count twice.
-  if (match.new_rows > 0 && has_lost_more) return 0;
+  if (reading.HasLostByUpdate(CountLost(before, match)) ||
+      (match.new_rows > 0 && has_lost_more && !TRY(IsBackfilled(before, reading, read, match))))
+    return 0;
   const bool is_being_dropped =
       MayBeDropped(before) && EarlierOnPlant(before).empty() &&
       HistoryIndex::IsBeingDropped(match.Count(RowMatch::kGoneFirst), match.Count(RowMatch::kGoneLater),
@@ -199,14 +247,15 @@ int Reviser::RetainedFates(const Slice& before, const RowMatch& match) const {
   return is_being_dropped ? RowMatch::kGone : RowMatch::kGoneFirst;
 }
 
-Result<Slice> Reviser::WithPlantsRows(const Slice& before, bool was_closed, const RowFile& read) {
+Result<Slice> Reviser::WithPlantsRows(const Slice& before, const Reading& reading, const RowFile& read) {
+  const bool was_closed = reading.purpose == Reading::Purpose::kRevise;
   const RowFile own = OwnRows(before);
   std::optional<RowMatch> match = TRY(MatchIfSound(own, read));
   if (match && was_closed && match->Count(RowMatch::kGoneFirst) > 0 && !EarlierOnPlant(before).empty()) {
     const KeySet keys = TRY(EarlierKeys(before));
     match = TRY(MatchIfSound(own, read, {.earlier_keys = &keys}));
   }
-  const int retained = match && was_closed ? RetainedFates(before, *match) : 0;
+  const int retained = match && was_closed ? TRY(RetainedFates(before, reading, read, *match)) : 0;
   Slice slice = before;
   slice.dropped = was_closed && read.rows == 0 && (!match || match->Count(retained) == own.rows) &&
                   (own.rows > 0 || MayBeDropped(before));
@@ -219,7 +268,7 @@ Result<Slice> Reviser::WithPlantsRows(const Slice& before, bool was_closed, cons
   Add(slice, read, Role::kRows);
   if (match) {
     TRY(AddPart(slice, own, *match, retained, Role::kAdded));
-    TRY(AddRemoved(slice, before, *match, RowMatch::kGone & ~retained));
+    TRY(AddRemoved(slice, before, reading, *match, RowMatch::kGone & ~retained));
     if (was_closed || !slice.dispute.empty())
       TRY(AddPart(slice, own, *match, RowMatch::kChanged, Role::kReplaced));
   } else {
@@ -241,7 +290,8 @@ Result<Slice> Reviser::WithPlantsRows(const Slice& before, bool was_closed, cons
 }
 
 // A correction's rows go out of sight. Any others stay, and are disputed unless the plant may remove them.
-Result<> Reviser::AddRemoved(Slice& slice, const Slice& before, const RowMatch& match, int fates) {
+Result<> Reviser::AddRemoved(Slice& slice, const Slice& before, const Reading& reading, const RowMatch& match,
+                             int fates) {
   const RowFile own = OwnRows(before);
   RowFile removed = TRY(matcher_.Extract(own, match, fates));
   if (removed.rows == 0) return {};
@@ -251,10 +301,18 @@ Result<> Reviser::AddRemoved(Slice& slice, const Slice& before, const RowMatch& 
   std::string dispute;
   if (!at_.moment.Continues(shelf_.list().step().value_or(Step{before.moment}).moment)) {
     dispute = fact + ", across a gap or a fork";
+  } else if (before.closed && reading.HasLostByUpdate(CountLost(before, match))) {
+    const bool is_correction = reading.most_deleted == 0 && removed.rows == CountLost(before, match) &&
+                               removed.rows <= HistoryIndex::MostCorrected(own.rows);
+    if (!is_correction) dispute = fact + kUpdated;
   } else {
     removed.age = std::max<int64_t>(at_.moment.time / day - slice.from / day, 0);
-    removed.recurs = TRY(Recurs(slice, removed, match.Count(fates & RowMatch::kGoneFirst) > 0));
-    if (removed.recurs && before.closed && MayBeDropped(slice))
+    const Recurrence recurrence =
+        TRY(FindRecurrence(slice, removed, match.Count(fates & RowMatch::kGoneFirst) > 0));
+    removed.recurs = recurrence != Recurrence::kNone;
+    if (recurrence == Recurrence::kCleanup && removed.rows <= HistoryIndex::MostCorrected(own.rows))
+      return Add(slice, removed, Role::kLeftOut), Result<>();
+    if (recurrence == Recurrence::kRetention && before.closed && MayBeDropped(slice))
       return Add(slice, removed, Role::kAdded), Result<>();
     // At that age a retention may take any rows, so only an operator can tell it from a correction.
     if (before.closed && MayBeDropped(slice)) dispute = fact + ", by a correction or by its retention";
@@ -270,27 +328,42 @@ Result<> Reviser::AddRemoved(Slice& slice, const Slice& before, const RowMatch& 
   return {};
 }
 
-// It does if the same keys have lost their oldest rows at that age before, or if any rows were lost at that
-// age on the last two days, or in the last two weeks. What passed for corrections then is brought back.
-Result<bool> Reviser::Recurs(const Slice& slice, const RowFile& removed, bool has_first_rows) {
+// A removal recurs if the same keys have lost their oldest rows at that age before, or if any rows were lost
+// at that age on the last two days, or in the last two weeks. What passed for corrections then is brought
+// back, unless an operator has left the last ones out.
+Result<Reviser::Recurrence> Reviser::FindRecurrence(const Slice& slice, const RowFile& removed,
+                                                    bool has_first_rows) {
   const List& list = shelf_.list();
   const int64_t number = slice.from / list.day();
-  if (removed.age == 0) return false;
+  if (removed.age == 0) return Recurrence::kNone;
   std::vector<std::pair<Micros, RowFile>> removals;
   std::set<int64_t> days;  // Those that lost rows at that very age.
+  RowFile last;            // The last such rows.
   for (auto each = list.slices().lower_bound((number - kRecursWithinDays) * list.day());
        each != list.slices().lower_bound(number * list.day()); ++each) {
     for (const RowFile& file : each->second.files) {
       if (file.age >= removed.age) removals.emplace_back(each->first, file);
-      if (file.age == removed.age) days.insert(each->first / list.day());
+      if (file.age == removed.age) days.insert(each->first / list.day()), last = file;
     }
   }
   const bool is_regular = std::ranges::any_of(std::array{1, 7}, [&](int64_t period) {
     return days.contains(number - period) && days.contains(number - 2 * period);
   });
+  const bool was_left_out = last.role == Role::kLeftOut && (last.recurs || is_regular);
+  KeySet keys;  // Those that have lost their oldest rows.
+  if (has_first_rows && !days.empty() && (!is_regular || was_left_out)) {
+    keys = matcher_.KeysOf(removed).value_or(KeySet());
+    for (const uint64_t key : TRY(EarlierKeys(slice))) keys.erase(key);
+  }
+  if (was_left_out && keys.empty()) return Recurrence::kCleanup;
+  // A run of that job also takes older days, but only those that no earlier run has passed.
+  std::erase_if(removals, [&](const auto& removal) {
+    const int64_t day = removal.first / list.day();
+    const int64_t reached = day + removal.second.age - removed.age;
+    const auto next = days.upper_bound(day);
+    return (reached != number && !days.contains(reached)) || (next != days.end() && *next < reached);
+  });
   if (!is_regular) {
-    KeySet keys = has_first_rows && !days.empty() ? matcher_.KeysOf(removed).value_or(KeySet()) : KeySet();
-    for (const uint64_t key : keys.empty() ? KeySet() : TRY(EarlierKeys(slice))) keys.erase(key);
     std::erase_if(removals, [&](const auto& removal) {
       return keys.empty() || std::ranges::none_of(matcher_.KeysOf(removal.second).value_or(KeySet()),
                                                   [&](uint64_t key) { return keys.contains(key); });
@@ -298,11 +371,11 @@ Result<bool> Reviser::Recurs(const Slice& slice, const RowFile& removed, bool ha
   }
   if (std::ranges::none_of(removals,
                            [&](const auto& removal) { return removal.second.age == removed.age; })) {
-    const int64_t known = list.RecurringAge();
-    return known > 0 && removed.age >= known;
+    return list.FindRecurringRemovals().Include(number, removed.age) ? Recurrence::kRetention
+                                                                     : Recurrence::kNone;
   }
   for (const auto& [from, file] : removals) TRY(BringBack(list.slices().at(from), file, MayBeDropped(slice)));
-  return true;
+  return Recurrence::kRetention;
 }
 
 Result<> Reviser::BringBack(Slice earlier, const RowFile& removed, bool is_retention) {

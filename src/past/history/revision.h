@@ -24,8 +24,13 @@ class Reviser {
       : shelf_(shelf), at_(std::move(circumstances)), stop_(stop) {}
 
   // If this is the plant's oldest slice, the columns whose values have changed throughout it. The days that
-  // the plant has dropped would have changed too. It gives each as its List::KnownColumn::id.
-  Result<std::vector<uint32_t>> FindRewritten(const Reading& reading, const RowFile& read);
+  // the plant has dropped would have changed too. In a pattern, any changed value of a column with a new
+  // type counts too.
+  struct Rewritten {
+    uint32_t id = 0;  // See List::KnownColumn.
+    std::optional<std::pair<uint32_t, int32_t>> former_type;
+  };
+  Result<std::vector<Rewritten>> FindRewritten(const Reading& reading, const RowFile& read);
   // Lists the slice's new state. `read` has no rows if the plant has none.
   Result<> TakeIn(const Reading& reading, const RowFile& read);
   // For a slice whose rows the plant's table does not give. Each later step tries it again.
@@ -40,6 +45,7 @@ class Reviser {
   Slice Listed(const Reading& reading) const;
   bool MayBeDropped(const Slice& slice) const { return slice.from < at_.moment.time - at_.plant_keeps; }
   std::vector<const Slice*> EarlierOnPlant(const Slice& slice) const;
+  bool IsOldestOnPlant(const Slice& slice) const;
   Result<KeySet> EarlierKeys(const Slice& slice);
   Result<std::optional<RowMatch>> MatchIfSound(const RowFile& file, const RowFile& other,
                                                const RowMatcher::Options& options = {}) const;
@@ -47,11 +53,16 @@ class Reviser {
   Result<RowFile> Without(RowFile rows, const Slice& slice, Role last_role, int fates);
 
   Result<bool> IsLate(const Slice& before, const RowFile& read) const;
-  Result<Slice> WithLateRows(const Slice& before, const RowFile& read);
-  Result<Slice> WithPlantsRows(const Slice& before, bool was_closed, const RowFile& read);
-  int RetainedFates(const Slice& before, const RowMatch& match) const;
-  Result<> AddRemoved(Slice& slice, const Slice& before, const RowMatch& match, int fates);
-  Result<bool> Recurs(const Slice& slice, const RowFile& removed, bool has_first_rows);
+  Result<Slice> WithLateRows(const Slice& before, const Reading& reading, const RowFile& read);
+  Result<Slice> WithPlantsRows(const Slice& before, const Reading& reading, const RowFile& read);
+  Result<bool> IsBackfilled(const Slice& before, const Reading& reading, const RowFile& read,
+                            const RowMatch& match);
+  Result<int> RetainedFates(const Slice& before, const Reading& reading, const RowFile& read,
+                            const RowMatch& match);
+  Result<> AddRemoved(Slice& slice, const Slice& before, const Reading& reading, const RowMatch& match,
+                      int fates);
+  enum class Recurrence { kNone, kRetention, kCleanup };
+  Result<Recurrence> FindRecurrence(const Slice& slice, const RowFile& removed, bool has_first_rows);
   Result<> BringBack(Slice earlier, const RowFile& removed, bool is_retention);
   Result<> CompareMended(Slice& slice);
 

@@ -220,13 +220,16 @@ struct Shared {
   std::array<std::vector<Compared>, 2> values;
   bool sorted_alike = false;
   bool same_columns = false;
+  std::optional<std::pair<uint32_t, int32_t>> former_type;
 };
 
 Shared FindShared(const List& list, const std::array<const RowFile*, 2>& files,
                   const std::array<std::span<const Field>, 2>& fields, const RowMatcher::Options& options) {
   const auto id_of = [&](size_t side, size_t position) -> std::optional<uint32_t> {
     for (const List::KnownColumn& known : list.columns()) {
-      if (known.table == files[side]->table && known.column.attnum == fields[side][position].attnum)
+      const Field& field = fields[side][position];
+      if (known.table == files[side]->table &&
+          (known.table == 0 ? known.column.name == field.name : known.column.attnum == field.attnum))
         return known.id;
     }
     return std::nullopt;
@@ -239,7 +242,10 @@ Shared FindShared(const List& list, const std::array<const RowFile*, 2>& files,
   for (size_t first = 0; first < fields[0].size(); ++first) {
     for (size_t second = 0; second < fields[1].size(); ++second) {
       if (!are_one(first, second) || (options.column && id_of(0, first) != options.column)) continue;
+      if (options.without_keys && std::ranges::count(files[0]->order, first) > 0) continue;
       const bool spelt = !AreStoredAlike(fields[0][first], fields[1][second]);
+      const std::pair type(fields[0][first].type_oid, fields[0][first].typmod);
+      if (type != std::pair(fields[1][second].type_oid, fields[1][second].typmod)) shared.former_type = type;
       shared.values[0].push_back({first, spelt});
       shared.values[1].push_back({second, spelt});
     }
@@ -310,6 +316,7 @@ Result<RowMatch> RowMatcher::Match(const RowFile& file, const RowFile& other, co
   }
   RowMatch match = pairing.Finish();
   match.has_same_columns = shared.same_columns;
+  match.former_type = shared.former_type;
   match.lacks_column = shared.values[0].empty();
   return match;
 }

@@ -28,6 +28,8 @@ struct RowMatch {
   bool lacks_earliest = false;    // A row is gone that is earlier than all which have a partner.
   bool has_same_columns = false;  // With the same types.
   bool lacks_column = false;      // One of the files lacks Options::column.
+  // Its type and typmod in the first file, if the other has another.
+  std::optional<std::pair<uint32_t, int32_t>> former_type;
 
   // `wanted` is one or more Fates.
   uint64_t Count(int wanted) const;
@@ -43,6 +45,7 @@ class RowMatcher {
     const KeySet* earlier_keys = nullptr;  // No row with these is kGoneFirst.
     std::optional<uint32_t> column;        // Only this List::KnownColumn's values count.
     bool by_time_alone = false;
+    bool without_keys = false;  // Their values do not count.
   };
   // Only the columns that both have count. Either may have no rows.
   Result<RowMatch> Match(const RowFile& file, const RowFile& other, const Options& options) const;

@@ -49,6 +49,12 @@ struct Reading {
   Purpose purpose = Purpose::kDraft;
   Tally tally;
   bool unseen = false;  // The plant may have removed rows that no draft has.
+  // See deletions.h. DELETEs have taken no more of its rows since the last step, if the WAL tells.
+  std::optional<uint64_t> most_deleted;
+  bool has_moved_rows = false;  // An UPDATE seems to have put some in another slice.
+
+  // Whether UPDATEs have taken some of so many rows as it has lost.
+  bool HasLostByUpdate(uint64_t lost) const { return has_moved_rows || lost > most_deleted.value_or(lost); }
 };
 
 class StepPlan {

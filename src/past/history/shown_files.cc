@@ -142,7 +142,10 @@ Result<RowFile> CopyWith(const RowFiles& files, const RowFile& file, const Other
   std::vector<Field> fields(reader.footer().fields.begin(), reader.footer().fields.end());
   std::map<size_t, size_t> replacements;
   for (size_t column = 0; column < fields.size(); ++column) {
-    const size_t place = std::ranges::find(other.attnums, fields[column].attnum) - other.attnums.begin();
+    const size_t place =
+        file.table == 0
+            ? std::ranges::find(other.fields, fields[column].name, &Field::name) - other.fields.begin()
+            : std::ranges::find(other.attnums, fields[column].attnum) - other.attnums.begin();
     if (place == other.attnums.size()) continue;
     replacements[column] = place;
     const Field own = std::exchange(fields[column], other.fields[place]);

@@ -14,7 +14,7 @@ Result<std::optional<RowFile>> CopyForOtherPrograms(const RowFiles& files, const
 
 // Columns to put in place of a file's own.
 struct OtherValues {
-  std::vector<int32_t> attnums;  // In that file.
+  std::vector<int32_t> attnums;  // In that file. A pattern's columns go by their names.
   std::vector<parquet::Field> fields;
   std::function<Result<std::span<const parquet::Value>>()> next;  // For each of its rows, in order.
 };

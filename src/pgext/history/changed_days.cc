@@ -64,24 +64,29 @@ class HeapSearch {
       return days_.gained.Add({0, closed_days() - 1});
     const bool is_noted = after_ != InvalidXLogRecPtr && AreChangesNotedAfter(after_);
     const BlockNumber pages = RelationGetNumberOfBlocks(heap_);
-    const auto has_lost = Allocate<bool>((pages + kRangePages - 1) / kRangePages);
+    const auto deleted = Allocate<bool>((pages + kRangePages - 1) / kRangePages);
+    const auto updated = Allocate<bool>(deleted.size());
     strategy_ = GetAccessStrategy(BAS_BULKREAD);
     slot_ = MakeSingleTupleTableSlot(heap_->rd_att, &TTSOpsHeapTuple);
-    for (BlockNumber range = 0; range < has_lost.size(); ++range) {
+    for (BlockNumber range = 0; range < deleted.size(); ++range) {
       if (is_noted && LastChangeOf(file_, range) <= after_) continue;
       bool has_changed = false;
       for (BlockNumber page = range * kRangePages; page < std::min(pages, (range + 1) * kRangePages); ++page)
         has_changed |= !IsOldByVisibilityMap(page) && SearchPage(page);
-      has_lost[range] = is_noted ? LastRemovalFrom(file_, range) > after_ : has_changed;
+      deleted[range] = is_noted ? LastDeleteFrom(file_, range) > after_ : has_changed;
+      updated[range] = is_noted ? LastUpdateIn(file_, range) > after_ : has_changed;
     }
     ExecDropSingleTupleTableSlot(slot_);
     if (BufferIsValid(visibility_)) ReleaseBuffer(visibility_);
     for (const Zone& zone : zones_) {
       if (zone.day >= closed_days()) break;
-      const BlockNumber first = zone.first_page / kRangePages;
-      if (zone.last_page >= pages ||
-          std::ranges::count(has_lost.subspan(first, zone.last_page / kRangePages - first + 1), true) > 0)
-        days_.lost.Add({zone.day, zone.day});
+      const auto has_any = [&](std::span<const bool> ranges) {
+        const size_t end = std::min<size_t>(zone.last_page / kRangePages + 1, ranges.size());
+        const size_t first = std::min<size_t>(zone.first_page / kRangePages, end);
+        return std::ranges::count(ranges.subspan(first, end - first), true) > 0;
+      };
+      if (zone.last_page >= pages || has_any(deleted)) days_.deleted.Add({zone.day, zone.day});
+      if (has_any(updated)) days_.updated.Add({zone.day, zone.day});
     }
   }
 
@@ -164,7 +169,8 @@ bool AddChangesOf(const Table& table, const PageDays* map, std::span<const Zone>
     if (has_it) shared.With([&](Finding& latest) { latest = finding; });
   }
   days.gained.Add(finding.days.gained);
-  days.lost.Add(finding.days.lost);
+  days.deleted.Add(finding.days.deleted);
+  days.updated.Add(finding.days.updated);
   return has_it;
 }
 
@@ -228,13 +234,13 @@ ChangedDays FindChangedDays(const Table& table, const PageDays* map) {
   }
   for (size_t at = 0; at < zones.size(); ++at) {
     if (!has_its_file[at] && zones[at].day < index.cut / index.day)
-      days.lost.Add({zones[at].day, zones[at].day});
+      days.deleted.Add({zones[at].day, zones[at].day});
   }
   // The map does not account for the slices that a later step has read.
   for (const HistoryIndex::Entry& entry : index.entries()) {
     if (entry.from < index.cut && entry.dropped == 0 &&
         (map == nullptr || (entry.moment.lsn > map->end_of_wal && entry.moment.time >= map->time)))
-      days.lost.Add({entry.from / index.day, entry.from / index.day});
+      days.deleted.Add({entry.from / index.day, entry.from / index.day});
   }
   return days;
 }

@@ -30,8 +30,11 @@ class DaySet {
 };
 
 struct ChangedDays {
-  DaySet gained;  // They have a row, or a version of a row, that is new.
-  DaySet lost;
+  DaySet gained;   // They have a row, or a version of a row, that is new.
+  DaySet deleted;  // A DELETE may have taken a row, or its file may be gone.
+  DaySet updated;  // An UPDATE may have.
+
+  bool MayHaveLost(int64 day) const { return deleted.Has(day) || updated.Has(day); }
 };
 
 // For the postmaster of a server that keeps history.

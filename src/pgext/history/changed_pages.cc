@@ -11,12 +11,15 @@
 namespace pgdiode::kept {
 namespace {
 
+static_assert(PageDays::kPartitionMove == XLH_DELETE_IS_PARTITION_MOVE);
+
 // Only the places in use take memory. A file's ranges have neighbouring places, enough for 2 TB.
 struct PageNotes {
   using Position = std::atomic<XLogRecPtr>;
   struct Range {
     Position changed;
-    Position removed;
+    Position deleted;
+    Position updated;
   };
 
   Position& OfFile(Oid file) { return files[file % files.size()]; }
@@ -54,6 +57,9 @@ void NoteChangedPages(XLogReaderState* reader) {
   const bool removes = is_heap && (operation == XLOG_HEAP_DELETE || operation == XLOG_HEAP_UPDATE ||
                                    operation == XLOG_HEAP_HOT_UPDATE);
   if (!removes && operation != (is_heap ? XLOG_HEAP_INSERT : XLOG_HEAP2_MULTI_INSERT)) return;
+  const bool deletes =
+      is_heap && operation == XLOG_HEAP_DELETE &&
+      (As<xl_heap_delete>(XLogRecGetData(reader))->flags & XLH_DELETE_IS_PARTITION_MOVE) == 0;
 #if PG_VERSION_NUM >= 150000
   const std::span blocks(&reader->record->blocks[0], reader->record->max_block_id + 1);
 #else
@@ -63,7 +69,8 @@ void NoteChangedPages(XLogReaderState* reader) {
     if (!block.in_use || block.forknum != MAIN_FORKNUM) continue;
     const Oid file = FileNumberOf(FileOf(block));
     PageNotes::Range& range = page_notes->OfRange(file, block.blkno / PageDays::kRangePages);
-    if (removes) range.removed.store(reader->EndRecPtr, std::memory_order_release);
+    if (removes)
+      (deletes ? range.deleted : range.updated).store(reader->EndRecPtr, std::memory_order_release);
     range.changed.store(reader->EndRecPtr, std::memory_order_release);
     page_notes->OfFile(file).store(reader->EndRecPtr, std::memory_order_release);
   }
@@ -76,6 +83,7 @@ bool AreChangesNotedAfter(XLogRecPtr position) {
 
 XLogRecPtr LastChangeOf(Oid file) { return page_notes->OfFile(file); }
 XLogRecPtr LastChangeOf(Oid file, BlockNumber range) { return page_notes->OfRange(file, range).changed; }
-XLogRecPtr LastRemovalFrom(Oid file, BlockNumber range) { return page_notes->OfRange(file, range).removed; }
+XLogRecPtr LastDeleteFrom(Oid file, BlockNumber range) { return page_notes->OfRange(file, range).deleted; }
+XLogRecPtr LastUpdateIn(Oid file, BlockNumber range) { return page_notes->OfRange(file, range).updated; }
 
 }  // namespace pgdiode::kept

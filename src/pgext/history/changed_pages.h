@@ -18,7 +18,8 @@ bool AreChangesNotedAfter(XLogRecPtr position);
 // The end of the last record that has done so, or a later position. `range` is one of PageDays::kRangePages.
 XLogRecPtr LastChangeOf(Oid file);
 XLogRecPtr LastChangeOf(Oid file, BlockNumber range);
-XLogRecPtr LastRemovalFrom(Oid file, BlockNumber range);
+XLogRecPtr LastDeleteFrom(Oid file, BlockNumber range);
+XLogRecPtr LastUpdateIn(Oid file, BlockNumber range);
 
 // Zeros that all of the server's processes share. Call it as the extension is loaded.
 void* MapSharedZeros(size_t bytes);

@@ -1,6 +1,5 @@
 #include "pgext/history/changed_rows.h"
 
-#include "pgext/history/completeness.h"
 #include "pgext/history/live_rows.h"
 #include "pgext/history/moments.h"
 #include "pgext/history/rewritten.h"
@@ -36,6 +35,21 @@ int64 EarlierDayOnPlant(const Table& table, int64 day) {
   return before.back().from / table.index().day;
 }
 
+// A device with a wrong clock leaves rows far from all others, and no retention need have come to them.
+bool IsStray(const Table& table, int64 day) {
+  const int64 reach = table.plant_keeps / table.index().day;
+  return day == 0 || EntriesOfDays(table.index(), {day, day})[0].dropped != 0 ||
+         EntriesOfDays(table.index(), {day + 1, day + reach}).empty();
+}
+
+// Whether the plant's retention, of all keys or of some, had reached that day at the last step.
+bool HasRetentionReached(const Table& table, int64 day) {
+  const int64 earlier = EarlierDayOnPlant(table, day);
+  return !IsStray(table, day) &&
+         (earlier < 0 ||
+          std::ranges::any_of(EntriesOfDays(table.index(), {earlier, day}), &Entry::outlasted));
+}
+
 // How one day's rows on the plant differ from its files.
 struct DayDifference {
   uint64 paired;
@@ -43,6 +57,7 @@ struct DayDifference {
   uint64 added;
   uint64 gone_first;  // So is every earlier row with their keys.
   uint64 gone_later;
+  uint64 kept;           // The plant's rows that equal one which an operator has kept.
   bool has_changed_key;  // For some keys, every paired row has changed.
 };
 
@@ -99,16 +114,20 @@ class DayComparison {
       const auto own = EntriesOfDays(table_.index(), {day, day});
       if (own.empty()) return judge(day, own, part, true);
       DayDifference& all = differences[own.data() - entries.data()];
-      all = {all.paired + part.paired,         all.changed + part.changed,
-             all.added + part.added,           all.gone_first + part.gone_first,
-             all.gone_later + part.gone_later, all.has_changed_key || part.has_changed_key};
+      all = {all.paired + part.paired,
+             all.changed + part.changed,
+             all.added + part.added,
+             all.gone_first + part.gone_first,
+             all.gone_later + part.gone_later,
+             all.kept + part.kept,
+             all.has_changed_key || part.has_changed_key};
     });
     tuplesort_end(sort_);
     bool has_earlier = false;
     for (size_t at = 0; at < entries.size();) {
       const int64 day = entries[at].from / table_.index().day;
       const auto own = EntriesOfDays(table_.index(), {day, day});
-      if (std::ranges::all_of(own, [](const Entry& entry) { return entry.kind <= Entry::Kind::kAdded; }))
+      if (std::ranges::any_of(own, [](const Entry& entry) { return entry.kind <= Entry::Kind::kAdded; }))
         judge(day, own, differences[at], has_earlier);
       has_earlier = differences[at].paired > 0 && own[0].dropped == 0 && day > 0;
       at += own.size();
@@ -155,6 +174,14 @@ class DayComparison {
     ResetExprContext(context_);
   }
 
+  // A slice in doubt has no file here, and fails the scans that need it. It may be one hour of a day.
+  bool IsInDoubt(int64 value) const {
+    const int64 time = std::clamp<int64>(value, 0, HistoryIndex::kYear2100 / table_.unit) * table_.unit;
+    const auto entries = table_.index().entries();
+    const auto entry = std::ranges::upper_bound(entries, time, {}, &Entry::to);
+    return entry != entries.end() && entry->from <= time && entry->kind > Entry::Kind::kAdded;
+  }
+
   bool AddPlantsRows(DaySet::Run days) {
     StringInfo sql = makeStringInfo();
     for (const Part& part : parts_)
@@ -176,6 +203,7 @@ class DayComparison {
     AppendBounds(table_, bounds_, sql, types, values);
     bool has_rows = false;
     LiveQuery{sql->data, types, values, snapshot_}.ForEachRow(table_, [&](const TupleTableSlot& row) {
+      if (IsInDoubt(row.tts_isnull[0] ? 0 : InFiles(row.tts_values[0], table_.time_type))) return;
       has_rows = true;
       Add(kPlant, [&](size_t i) { return NullableDatum{row.tts_values[i], row.tts_isnull[i]}; });
     });
@@ -241,7 +269,7 @@ class DayComparison {
         const uint64 pairs = std::min(equal[kPlant], equal[side]);
         equal[kPlant] -= pairs;
         left[side] += equal[side] - pairs;
-        paired += side == kFile ? pairs : 0;
+        (side == kFile ? paired : part.kept) += pairs;
       }
       left[kPlant] += equal[kPlant];
     }
@@ -291,9 +319,11 @@ class ChangeCheck {
       const int64 day = entry.from / index_.day;
       const bool is_on_plant = entry.dropped == 0 && entry.kind == Entry::Kind::kRows;
       const bool is_touched = MayTouch(table_, bounds_, entry.from, entry.to);
-      if (is_on_plant && is_touched && changed_.lost.Has(day)) add({day, day});
+      if (is_touched &&
+          (is_on_plant ? changed_.MayHaveLost(day) : entry.on_plant > 0 && changed_.updated.Has(day)))
+        add({day, day});
       is_first |= entry.dropped != 0;
-      if (is_on_plant && day > 0 && is_first && (changed_.gained.Has(day) || !changed_.lost.Has(day))) {
+      if (is_on_plant && day > 0 && is_first && (changed_.gained.Has(day) || !changed_.MayHaveLost(day))) {
         is_first = false;
         if (touches_older && changed_.gained.Has(day)) add({day, day}), oldest_days_.Add({day, day});
       }
@@ -304,7 +334,7 @@ class ChangeCheck {
 
   // Returns whether the rows of other keys could tell more.
   bool Judge(int64 day, std::span<const Entry> entries, const DayDifference& found, bool has_earlier,
-             bool lacks_a_key) const {
+             bool lacks_a_key, bool has_all_keys) const {
     const uint64 rows = found.paired + found.gone_first + found.gone_later;
     const uint64 moved = std::min(found.added, found.gone_first);
     if (oldest_days_.Has(day) && HistoryIndex::IsRewrite(found.changed + moved, found.paired + found.added,
@@ -319,17 +349,25 @@ class ChangeCheck {
     const bool is_retention =
         found.gone_later == 0 ||
         (may_be_dropped &&
-         (LosesRowsAtItsAge(table_, entries[0]) ||
+         (std::ranges::any_of(entries, &Entry::due) ||
           (!has_earlier && HistoryIndex::IsBeingDropped(found.gone_first, found.gone_later, rows))));
     const bool may_hide_rows = lacks_a_key && changed_.gained.Has(day) && rows > found.paired;
-    if (Touches({day, day}) && (may_hide_rows || found.added > 0 || found.changed > 0 || !is_retention)) {
+    // An UPDATE of their times takes rows from a day too.
+    const bool may_have_moved = changed_.updated.Has(day) && !entries.empty() && Touches({day, day}) &&
+                                !(changed_.deleted.Has(day) && HasRetentionReached(table_, day));
+    uint64 had_rows = 0;
+    for (const Entry& entry : entries) had_rows += entry.on_plant;
+    const bool has_moved = may_have_moved && has_all_keys && found.paired + found.kept < had_rows &&
+                           (has_earlier || !changed_.deleted.Has(day) || IsStray(table_, day));
+    if (Touches({day, day}) &&
+        (may_hide_rows || has_moved || found.added > 0 || found.changed > 0 || !is_retention)) {
       Refuse(
           psprintf("the plant has changed rows of %s from %s to %s, and history has yet to take that in",
                    get_rel_name(table_.relid), TimeText(day * index_.day), TimeText((day + 1) * index_.day)),
           kUntilTakenIn);
     }
     // Rows that were given other keys look like a retention.
-    return changed_.gained.Has(day) && changed_.lost.Has(day) &&
+    return (may_have_moved || (changed_.gained.Has(day) && changed_.MayHaveLost(day))) &&
            (found.gone_first > 0 || (found.paired == 0 && !entries.empty()));
   }
 
@@ -350,7 +388,7 @@ class ChangeCheck {
 
 void RefuseChangedRows(const Table& table, const ChangedDays& days, const List* columns,
                        std::span<const Bound> bounds, Snapshot snapshot) {
-  if ((days.gained.runs().empty() && days.lost.runs().empty()) ||
+  if ((days.gained.runs().empty() && days.deleted.runs().empty() && days.updated.runs().empty()) ||
       std::ranges::any_of(bounds, [](const Bound& bound) { return bound.value.isnull; }))
     return;
   MemoryContext memory =
@@ -368,8 +406,9 @@ void RefuseChangedRows(const Table& table, const ChangedDays& days, const List* 
     for (std::span<const Bound> applied = on_keys.first(end - on_keys.data());; applied = {}) {
       bool needs_all_keys = false;
       DayComparison comparison(table, columns, applied, snapshot);
-      comparison.Run(
-          run, [&](auto... found) { needs_all_keys |= check.Judge(found..., comparison.lacks_a_key()); });
+      comparison.Run(run, [&](auto... found) {
+        needs_all_keys |= check.Judge(found..., comparison.lacks_a_key(), applied.empty());
+      });
       if ((!needs_all_keys && !comparison.needs_all_keys()) || applied.empty()) break;
     }
   }

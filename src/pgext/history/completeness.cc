@@ -73,20 +73,13 @@ std::span<Tally> CountLive(const Table& table, std::span<const int64> edges, std
 bool WouldBeDisputed(const Table& table, const Entry& draft, Snapshot snapshot, OpenFile& file) {
   const std::array edges{draft.from - table.index().day, draft.from, draft.to};
   const Tally left = CountLive(table, std::span(edges).last(2), {}, snapshot)[0];
-  if (left.rows < draft.rows && LosesRowsAtItsAge(table, draft)) return true;
+  if (left.rows < draft.rows && draft.due != 0) return true;
   if (left.rows == 0 || left.rows + HistoryIndex::MostCorrected(draft.rows) < draft.rows) return true;
   return left.first > CountDraft(table, draft, {}, file).first &&
          CountLive(table, std::span(edges).first(2), {}, snapshot)[0].rows == 0;
 }
 
 }  // namespace
-
-bool LosesRowsAtItsAge(const Table& table, const Entry& entry) {
-  const HistoryIndex& index = table.index();
-  // The next midnight gives the age.
-  return index.recurring_age > 0 &&
-         PlantsClock() / index.day + 1 - entry.from / index.day >= index.recurring_age;
-}
 
 void RefuseHoles(const Table& table, std::span<const Bound> bounds) {
   const HistoryIndex& index = table.index();

@@ -8,9 +8,6 @@ namespace pgdiode::kept {
 // For days that are expired or in doubt, and those that the plant may have removed before they were closed.
 void RefuseHoles(const Table& table, std::span<const Bound> bounds);
 
-// Whether the keeper has found the plant to remove rows from each day that is as old as this slice.
-bool LosesRowsAtItsAge(const Table& table, const HistoryIndex::Entry& entry);
-
 // For a plant that has removed rows sooner than it said. It compares the table, as `snapshot` has it, with
 // the drafts of the days after the cut, and fails where the keeper would dispute one. It uses `file` up.
 void RefuseVanishedRows(const Table& table, std::span<const Bound> bounds, Snapshot snapshot, OpenFile& file);

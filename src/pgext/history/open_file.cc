@@ -79,6 +79,10 @@ const parquet::Field* OpenFile::FieldOf(AttrNumber column) const {
       return each.table == entry_->table && each.id == today->id;
     });
     if (then == known.end()) return nullptr;
+    if (then->table == 0) {  // A pattern's.
+      const auto named = std::ranges::find(footer_.fields, then->name.data(), &parquet::Field::name);
+      return named == footer_.fields.end() ? nullptr : &*named;
+    }
     attnum = then->attnum;
   }
   const auto field = std::ranges::find(footer_.fields, attnum, &parquet::Field::attnum);

@@ -152,7 +152,8 @@ void Substitute(const Query& query, RangeTblEntry& entry, int index, Const* tabl
 #else
   const RangeTblEntry* const rights = &entry;
 #endif
-  if (!entry.inh) FailAsUnsupported(entry.relid, "with ONLY");
+  // TimescaleDB clears that flag, to find a hypertable's chunks itself.
+  if (!entry.inh && !TableIn(table).IsOneFile()) FailAsUnsupported(entry.relid, "with ONLY");
   if (entry.tablesample != nullptr) FailAsUnsupported(entry.relid, "with TABLESAMPLE");
   if (HasSystemColumn(rights->selectedCols)) FailAsUnsupported(entry.relid, "with system columns");
   if (query.commandType != CMD_SELECT || query.rowMarks != NIL)

@@ -43,6 +43,7 @@ enum class Suspicion {
 Suspicion SuspicionOf(const Table& table, AttrNumber column) {
   const HistoryIndex::Column* const known = table.Follow(column);
   if (known == nullptr) return Suspicion::kNew;
+  if (table.IsOneFile() && table.index().oid == 0) return Suspicion::kNone;  // It stands in for a pattern.
   const Redefinition redefinition = CompareDefinitions(table.index().DefinitionOf(*known),
                                                        DefinitionOf(table.relid, column), table.unbroken);
   if (redefinition == Redefinition::kOtherMeaning) return Suspicion::kRedefined;
@@ -208,7 +209,7 @@ const char* AnswerKeeper() {
   if (word == "definition") return DefinitionOf(relation, column);
   if (word == "missing") return TextOfMissingValue(relation, column);
   const Tables tables = Tables::Find();
-  if (!tables.IsKept(relation) || IsHypertable(relation)) return "no";
+  if (!tables.IsKept(relation)) return "no";
   const Table& table =
       TableIn(tables.Load(relation, word == "rewritten" ? Viewer::kKeeper : Viewer::kKeeperAfterBreak));
   Snapshot snapshot = GetActiveSnapshot();

@@ -148,6 +148,29 @@ bool CheckSwitch(bool* on, void** /*extra*/, GucSource source) {
   return true;
 }
 
+// Its chunks inherit from it.
+bool IsHypertable(Oid relation) {
+  return get_extension_oid("timescaledb", true) != InvalidOid &&
+         get_rel_relkind(relation) == RELKIND_RELATION && has_subclass(relation);
+}
+
+bool Matches(const Series& series, Oid relation) {
+  if (series.pattern == nullptr) return false;
+  const char* const name =
+      psprintf("%s.%s", get_namespace_name(get_rel_namespace(relation)), get_rel_name(relation));
+  return DatumGetBool(DirectFunctionCall2Coll(texticlike, DEFAULT_COLLATION_OID, CStringGetTextDatum(name),
+                                              CStringGetTextDatum(series.pattern)));
+}
+
+// The keeper reads one file of a pattern through any of its tables.
+const Series* SeriesOf(std::span<const Series> all, Oid relation) {
+  const bool is_one_file = IsOwnSession() && *history.file != 0;
+  auto found = std::ranges::find(all, relation, &Series::named);
+  if (found == all.end() && is_one_file)
+    found = std::ranges::find_if(all, [&](const Series& series) { return Matches(series, relation); });
+  return found == all.end() ? nullptr : &*found;
+}
+
 void FindTimeColumn(Table& table, int64 unit_of_numbers) {
   table.time = table.Successor(static_cast<AttrNumber>(table.index().time));
   if (HeapTuple row = SearchSysCacheCopyAttNum(table.relid, table.time); row != nullptr)
@@ -181,12 +204,6 @@ void Refuse(const char* message, const char* hint) {
   ereport(ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE), errmsg_internal("%s", message),
           errhint("%s", hint), err_generic_string(PG_DIAG_CONSTRAINT_NAME, "pgdiode.history"));
   pg_unreachable();
-}
-
-// Its chunks inherit from it.
-bool IsHypertable(Oid relation) {
-  return get_extension_oid("timescaledb", true) != InvalidOid &&
-         get_rel_relkind(relation) == RELKIND_RELATION && has_subclass(relation);
 }
 
 const char* TimeText(int64 micros) { return pstrdup(timestamptz_to_str(micros - kEpochMicros)); }
@@ -309,7 +326,7 @@ Tables Tables::Find() {
 
 bool Tables::IsKept(Oid relation) const {
   if (relation < FirstNormalObjectId) return false;
-  const bool is_named = std::ranges::count(series_, relation, &Series::named) > 0;
+  const bool is_named = SeriesOf(series_, relation) != nullptr;
   if (get_rel_relkind(relation) == RELKIND_VIEW) {
     if (!is_named) return false;
     Refuse(psprintf("%s is now a view, and its history is that of a table", get_rel_name(relation)),
@@ -330,10 +347,7 @@ bool Tables::IsKept(Oid relation) const {
       Refuse(psprintf("the history of %s is kept under its former name, %s", name, series.table),
              "The operator must set its new name in history.tables.");
     }
-    if (series.pattern == nullptr) continue;
-    const char* const whole = psprintf("%s.%s", schema, name);
-    if (DatumGetBool(DirectFunctionCall2Coll(texticlike, DEFAULT_COLLATION_OID, CStringGetTextDatum(whole),
-                                             CStringGetTextDatum(series.pattern)))) {
+    if (Matches(series, relation)) {
       Refuse(psprintf("%s is kept by the pattern %s, whose history SQL cannot read", name, series.table),
              "Read its files.");
     }
@@ -342,7 +356,7 @@ bool Tables::IsKept(Oid relation) const {
 }
 
 Const* Tables::Load(Oid relation, Viewer viewer) const {
-  const Series& series = *std::ranges::find(series_, relation, &Series::named);
+  const Series& series = *SeriesOf(series_, relation);
   const char* const name = get_rel_name(relation);
   const char* const only_file = IsOwnSession() ? history.file : "";
   if (*only_file != 0) viewer = Viewer::kKeeper;

@@ -97,7 +97,6 @@ class Tables {
 
 // Its first bytes, which have `room` zeros before them in memory. None if it cannot be read.
 std::span<char> ReadSmallFile(const char* path, size_t room = 0, size_t most = SIZE_MAX);
-bool IsHypertable(Oid relation);
 const char* TimeText(int64 micros);
 
 }  // namespace pgdiode::kept

@@ -16,7 +16,7 @@ struct HistoryIndex {
   // In _records: the tables that siblings keep, a line each, after the CRC-32 of all that follows it.
   static constexpr const char* kSiblingsFileName = "_kept-by-siblings";
   static constexpr size_t kCrcDigits = 8;
-  static constexpr uint32_t kVersion = 4;
+  static constexpr uint32_t kVersion = 5;
   using Hash = std::array<char, 72>;  // Each text ends with a zero byte.
 
   // As in the list.
@@ -73,6 +73,10 @@ struct HistoryIndex {
     Hash sha256;
     uint32_t dropped;    // 1 if the plant's retention has taken all the slice's rows.
     uint32_t unescaped;  // 1 if no text of its file has its bytes escaped.
+    uint64_t
+        on_plant;  // How many rows the plant had for the slice at the last look. 0 in its further entries.
+    uint32_t outlasted;  // 1 if the slice has rows that the plant lacked then.
+    uint32_t due;        // 1 if a removal before the next midnight would be one that recurs.
     uint64_t unseen;     // 0 in the file. A plan sets it in its copy: see pgext/history/moments.h.
   };
 
@@ -98,11 +102,10 @@ struct HistoryIndex {
   int64_t expired_until;
   int64_t lacks_until;  // These two are as in the list's Start.
   int64_t unvouched_until;
-  int64_t recurring_age;  // See List::RecurringAge().
-  int64_t cut;            // Every earlier time is closed. 0 before the first step.
-  Moment moment;          // The last step's.
-  Moment table_seen;      // When the keeper last saw the table.
-  uint32_t table;         // Its generation then.
+  int64_t cut;        // Every earlier time is closed. 0 before the first step.
+  Moment moment;      // The last step's.
+  Moment table_seen;  // When the keeper last saw the table.
+  uint32_t table;     // Its generation then.
   uint32_t oid;
   uint32_t text_bytes;
   int32_t key;  // The attnums of its first key, or 0, and of its time.

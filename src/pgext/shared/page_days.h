@@ -14,6 +14,8 @@ struct PageDays {
   static constexpr uint32_t kVersion = 1;
   // Changes are noted for runs of so many pages.
   static constexpr uint32_t kRangePages = 64;
+  // XLH_DELETE_IS_PARTITION_MOVE. A DELETE's record with this flag is half of an UPDATE.
+  static constexpr uint8_t kPartitionMove = 0x10;
 
   // Each range from the first page's to the last page's has rows of that day. They are sorted.
   struct Zone {

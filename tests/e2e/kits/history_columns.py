@@ -57,9 +57,9 @@ class Cases:
             rows = [self.rows(day) for day in range(-KEEPS, 1)]
             self.both(case, ";".join([SCHEMA.format(generated=generated), *rows, VALUES]))
 
-    def start(self, database="postgres"):
+    def start(self, database="postgres", table="r"):
         rules = {"time": "ts", "keys": "tag", "plant_keeps_days": KEEPS}
-        tables = {case: rules | {"table": f"{case}.r"} for case in self.names}
+        tables = {case: rules | {"table": f"{case}.{table}"} for case in self.names}
         self.lab.start()
         self.lab.wait_until_ready()
         self.days.store(self.mirror)

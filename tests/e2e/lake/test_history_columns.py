@@ -250,3 +250,52 @@ print(*duckdb.sql('''SELECT max(amount), min(amount_exact), min(price), min(wide
     assert shown.split() == (
         "106.5 100.5 -1234.75 -12345678901234567890.0625 10.6250 9999-12-31 0001-01-01 00:00:00".split()
     )
+
+
+@pytest.mark.parametrize(
+    ("kind", "pg_bin"),
+    [("pattern", servers()[0])]
+    + [("hypertable", each) for each in servers() if plant.has_extension(each, "timescaledb")],
+)
+def test_the_files_of_a_table_that_sql_cannot_read_follow_its_columns_too(create_lab, pg_bin, kind):
+    changes = {case: CHANGES[case] for case in ("units", "label", "fields")} | {
+        "updated": ("UPDATE r SET amount = amount * 10", {"amount": "old * 10"}),
+        "late_tag": (
+            "ALTER TABLE r ALTER value TYPE float8 USING CASE tag WHEN 6 THEN -value ELSE value END",
+            {"value": "old"},
+        ),
+        "unused_label": (
+            "ALTER TYPE state RENAME VALUE 'stuck' TO 'jammed'",
+            {"breaker": "old", "states": "old"},
+        ),
+        "harmless": ("ALTER TABLE r ALTER value TYPE float8, ALTER tag TYPE int8, ADD note text", {}),
+    }
+    settings = {"shared_preload_libraries": "timescaledb"} if kind == "hypertable" else {}
+    cases = Cases(create_lab, changes, pg_bin=pg_bin, primary_settings=settings)
+    if kind == "hypertable":
+        cases.h.primary.sql("CREATE EXTENSION timescaledb")
+    for case in changes:
+        cases.both(case, f"INSERT INTO r (tag, ts, value) VALUES (6, {cases.days.time(-4.5)}, 1)")
+        cases.both(case, "ALTER TYPE state ADD VALUE 'stuck'")
+        cases.h.primary.sql(
+            f"SELECT create_hypertable('{case}.r', by_range('ts', interval '1 day'), migrate_data => true)"
+            if kind == "hypertable"
+            else f"CREATE TABLE {case}.r_2 (ts timestamptz, value float4, tag int)"
+        )
+    cases.start(table="r" if kind == "hypertable" else "r*")
+    cases.next_day()
+    for case, (change, _) in changes.items():
+        cases.both(case, change)
+    if kind == "pattern":  # Its columns then have other numbers.
+        cases.h.primary.sql("ALTER TABLE units.r RENAME TO r_3")
+    cases.pack_now()
+    oldest = cases.days.date(-KEEPS)
+    assert {case for case, days in cases.visible_days().items() if oldest in days} == {"harmless"}
+
+    for case, (_, decisions) in changes.items():
+        for column, using in decisions.items():
+            history(cases.mirror, "settle", f"--table={case}", f"--column={column}", f"--using={using}")
+    said = history(cases.mirror, "pack", "--now").stderr
+    assert all(oldest in days for days in cases.visible_days().values()), said
+    assert "settle" not in history(cases.mirror, "list").stdout
+    history(cases.mirror, "verify")

@@ -1,5 +1,7 @@
 """A kept day has the rows that the plant last had for it before its retention, or its queries fail."""
 
+import hashlib
+import json
 import random
 import re
 import signal
@@ -9,7 +11,6 @@ import pytest
 from kits.history_days import PATIENCE, Calendar, history, keeper_held
 from kits.vaults import fork_and_reseed
 from story import LOSSLESS
-from verdict import open_bug, promise
 
 from checks.unit_tests import servers
 from lab import plant, toml, wait_for
@@ -341,18 +342,102 @@ def test_a_purge_of_some_old_rows_does_not_pass_for_a_correction(create_lab):
     p.equals("TABLE readings")
 
 
-@open_bug("the first rows of a key that leave a closed day pass for retention, wherever they have gone")
 def test_a_row_whose_time_is_put_right_counts_once(create_lab):
+    """Each table fits one range of pages, so its retention and its updates are in the same."""
+    p = Plant(create_lab)
+    p.sql("CREATE SCHEMA twin")
+    wrong_times = dict.fromkeys(("slow", "parted", "retained"), p.at(-10.5)) | {"unset": "NULL"}
+    tables = *wrong_times, "late", "busy"
+    p.both(f"CREATE TABLE parted {COLUMNS} PARTITION BY RANGE (ts)")
+    p.both(f"CREATE TABLE recent PARTITION OF parted FOR VALUES FROM ({p.at(-5)}) TO (MAXVALUE)")
+    p.both("CREATE TABLE rest PARTITION OF parted DEFAULT")
+    for table in tables:
+        p.both(f"CREATE TABLE IF NOT EXISTS {table} {COLUMNS}")
+        p.write(table, -2 * KEEPS, 0)
+    for table, time in wrong_times.items():
+        p.both(f"INSERT INTO {table} VALUES (99, {time}, -1)")
+    p.start(dict.fromkeys(tables, RULE))
+    p.both(f"INSERT INTO late VALUES (99, {p.at(-400)}, -1)")
+    p.midnight()
+    history(p.mirror, "settle", "--table=late", f"--day={p.days.date(-400)}", "--keep")
+
+    for table in "retained", "busy":
+        p.sql(f"DELETE FROM {table} WHERE ts < {p.at(-13.5)}")
+    p.both(f"UPDATE busy SET value = 0 WHERE ts >= {p.at(0)}")
+    p.equals("TABLE busy")
+    for table in *wrong_times, "late":
+        p.both(f"UPDATE {table} SET ts = {p.at(0.4)} WHERE tag = 99")
+        for condition in "true", "tag = 99":
+            p.refuses(f"SELECT count(*) FROM {table} WHERE {condition}", "has changed rows")
+    p.sql(f"DELETE FROM busy WHERE tag = 3 AND ts < {p.at(-8)}")
+    p.midnight()
+    for table, day in ("retained", -11), ("late", -400):
+        p.refuses(f"TABLE {table}", "is disputed")
+        history(p.mirror, "settle", f"--table={table}", f"--day={p.days.date(day)}", "--leave-out")
+    for table in tables:
+        p.equals(f"TABLE {table}")
+
+
+def test_a_nightly_job_covers_for_no_other_removal_and_a_backfill_needs_no_decision(create_lab):
+    p = Plant(create_lab)
+    p.sql("CREATE SCHEMA twin")
+    tables = "thinned", "cleaned", "filled"
+    for table in tables:
+        p.both(f"CREATE TABLE {table} {COLUMNS}")
+        p.write(table, -2 * KEEPS, 0)
+    p.start(dict.fromkeys(tables, RULE))
+
+    def run_the_jobs():
+        today = p.days.today
+        p.sql(f"DELETE FROM thinned WHERE tag = 2 AND ts = {p.at(today - 8.5)}")
+        p.both(f"DELETE FROM cleaned WHERE tag = {today + 1} AND ts = {p.at(today - 2.5)}")
+        p.sql(f"DELETE FROM filled WHERE ts < {p.at(today - 13.5)}")
+        p.both(f"INSERT INTO filled VALUES (1, {p.at(today - 13.3)}, -1)")
+
+    for _ in range(3):
+        run_the_jobs()
+        p.midnight()
+    p.refuses("TABLE cleaned", "is disputed")
+    history(p.mirror, "settle", "--table=cleaned", "--day=1970-01-01", "--to=2100-01-01", "--leave-out")
+    run_the_jobs()
+    p.equals("TABLE thinned")
+    p.equals("TABLE cleaned")
+    p.both(f"DELETE FROM thinned WHERE tag = 7 AND ts = {p.at(-11.5)}")
+    p.refuses("TABLE thinned", "has changed rows")
+    p.midnight()
+    run_the_jobs()
+    p.midnight()
+    p.refuses("TABLE thinned", "is disputed")
+    history(p.mirror, "settle", "--table=thinned", f"--day={p.days.date(-12)}", "--leave-out")
+    for table in tables:
+        p.equals(f"TABLE {table}")
+
+
+def test_a_disputed_hour_hides_no_change_of_the_other_hours(create_lab):
     p = Plant(create_lab)
     p.sql("CREATE SCHEMA twin")
     p.both(f"CREATE TABLE readings {COLUMNS}")
-    p.write("readings", -2 * KEEPS, 0)
-    p.both(f"INSERT INTO readings VALUES (99, {p.at(-10.5)}, -1)")
+    p.write("readings", -2 * KEEPS, -11)
     p.start({"readings": RULE})
-    query = "SELECT count(*) FROM readings"
-    p.equals(query)
-
-    p.both("UPDATE readings SET ts = ts + interval '240 h' WHERE tag = 99")
+    # A day is cut into hours if it has 100 million rows, or if the list has one of its hours already.
+    with keeper_held(p.mirror), (p.mirror.data_dir / "history/_records/readings/list.jsonl").open(
+        "r+"
+    ) as file:
+        lines = [json.loads(line) for line in file]
+        start = p.days.seconds(-10) * 10**6
+        hour = next(line["entry"]["slice"] for line in lines if "slice" in line["entry"])
+        hour |= {"from_us": start, "to_us": start + 3600 * 10**6, "seen": "0:0", "files": []}
+        entry = json.dumps({"slice": hour})
+        digest = hashlib.sha256((lines[-1]["hash"] + entry).encode()).hexdigest()
+        file.write(f'{{"hash":"{digest}","entry":{entry}}}\n')
+    p.write("readings", -10, 0)
     p.midnight()
-    p.h.sync(PATIENCE)
-    promise(p.ask(query) in (REFUSED, p.twins(query)), f"{p.ask(query)} for {p.twins(query)}")
+    p.sql(f"DELETE FROM readings WHERE tag = 1 AND ts = {p.at(-9.75)}")
+    p.midnight()
+    assert f"{p.days.date(-10)}T060000" in p.listed()
+
+    later = f"SELECT * FROM readings WHERE ts >= {p.at(-9.6)}"
+    p.both(f"UPDATE readings SET value = value WHERE {p.on_day(-10)}")
+    p.equals(later)
+    p.both(f"UPDATE readings SET value = -1 WHERE tag = 1 AND ts = {p.at(-9.5)}")
+    p.refuses(later, "has changed rows")

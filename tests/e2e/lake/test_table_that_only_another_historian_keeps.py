@@ -1,14 +1,12 @@
-"""A hub's session knows only the kept tables of the historians that it has asked."""
+"""A hub knows the tables that any mirror keeps, whichever historians a session asks."""
 
 import psycopg
 from kits.history_days import PATIENCE
-from kits.history_twins import SETTINGS, Site, as_text
-from verdict import open_bug, promise
+from kits.history_twins import SETTINGS, Site
 
 from lab import wait_for
 
 
-@open_bug("the hub does not survey which tables the historians keep")
 def test_a_historian_that_keeps_other_tables_gives_no_short_answer(create_lab, cleanup):
     site = Site(create_lab, cleanup, seed=2, mirrors=2)
     keeper, other = site.h.mirrors
@@ -29,10 +27,18 @@ def test_a_historian_that_keeps_other_tables_gives_no_short_answer(create_lab, c
             ]
         }
     )
-    count = "SELECT count(*) FROM readings"
-    with site.session(on_hub=True) as session:
-        try:
-            got = as_text(session.execute(f"{count} WHERE historian = 'south'"))
-        except psycopg.errors.ObjectNotInPrerequisiteState:
-            return
-    promise(got == site.twins("reader", count), f"it gave {got}")
+
+    def answer():
+        with site.hub.session("reader") as session:
+            session.execute("SET pgdiode.history = on; SET pgdiode.allow_stale = on")
+            try:
+                return session.execute("SELECT count(*) FROM readings WHERE historian = 'south'").fetchone()
+            except psycopg.errors.ObjectNotInPrerequisiteState as error:
+                return str(error)
+
+    assert "as another mirror does" in answer()
+    keeper.stop()
+    site.hub.stop()
+    site.hub.start()
+    site.hub.wait_until(lambda status: "north" in str(status["warnings"]), "miss a historian", PATIENCE)
+    assert "as another mirror does" in answer()

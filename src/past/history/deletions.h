@@ -1,0 +1,28 @@
+// A retention deletes rows, and an UPDATE of their times or keys takes them from their day too. Files cannot
+// tell the two apart, so this counts the DELETEs in the WAL.
+#pragma once
+
+#include "past/history/changed_pages.h"
+#include "past/history/schedule.h"
+
+namespace pgdiode::history {
+
+// Since the last step.
+class Deletions {
+ public:
+  // `zones` are the last step's, and `files` the table's today. `pages` must continue that step.
+  Deletions(const ChangedPages& pages, std::span<const PageDays::Zone> zones,
+            const std::set<ChangedPages::File>& files);
+
+  // That day may have lost rows which the WAL does not count.
+  void LeaveOut(int64_t day) { uncounted_.insert(day); }
+  // Sets what each of a step's readings says of them.
+  void Explain(const List& list, std::span<Reading> readings) const;
+
+ private:
+  uint64_t all_ = 0;
+  std::map<int64_t, uint64_t> of_updated_days_;  // At most so many.
+  Days uncounted_;
+};
+
+}  // namespace pgdiode::history
