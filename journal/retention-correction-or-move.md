@@ -21,6 +21,19 @@ A scan has no counts, only the last `DELETE` and the last `UPDATE` of each range
 
 It costs the step 8 bytes for each changed range in place of 1, and replay's notes half as much memory again. Replay makes as many stores as before. The index is of version 5, and is made again by itself.
 
+## Rows that came and went between two midnights
+
+A late row for the plant's oldest day, or a correction there, was lost if the retention ran before the next midnight. The limits called that inherent, but the vault has every moment.
+
+| Option | Outcome |
+|---|---|
+| Read the moment before each retention | Every midnight would cost two restores, or 25 |
+| Do so if a range of pages had rows added and then deleted | An hourly retention on a plain table has that every day |
+| Decode the rows in the WAL | It needs the catalog, and an `UPDATE` logs only what has changed |
+| **Note each line pointer that is written, and look before a retention that deletes one** | Built. It takes 40 bytes for each page of the table that the day has written |
+
+A transaction that deletes only new rows is no retention, or each correction of today's readings would cost a restore. A look reads only the days that the plant may drop, so it raises no dispute over today's rows.
+
 ## What no mirror can tell
 
 In each row, the two plants write the same rows and the same catalog, and the WAL has no statement's text. History must answer differently for them, and neither may need a decision. So no rule is right for both.

@@ -23,6 +23,9 @@ constexpr uint64_t kBuffersMb = 128;  // Each page is read about once.
 constexpr Micros kFirstShiftsInADay = 288;
 constexpr Micros kShiftGrowth = 4;
 
+// Each costs a restore. A retention that runs more often and meets new rows each time outruns them.
+constexpr int kMostLooksOfAStep = 24;
+
 constexpr const char* kLastTransactions = R"(
   SELECT pg_snapshot_xmax(pg_current_snapshot()),
     coalesce(extract(epoch FROM pg_last_xact_replay_timestamp()) * 1e6, 0)::int8)";
@@ -97,6 +100,11 @@ class Packer {
       const bool is_first =
           std::ranges::any_of(tasks_, [](const Task& task) { return !task.shelf.list().step(); });
       Visit(due.begin()->first, due.begin()->second, spans, now);
+      for (Task& task : tasks_) {
+        if (!task.look_first) continue;
+        Look(task);
+        has_recounted = false;
+      }
       if (is_first) TRY(RecordStarts());
     }
     return Fail("it was interrupted");
@@ -108,6 +116,10 @@ class Packer {
     history::Shelf shelf;
     bool set_aside = false;
     bool reads_the_last = false;  // This run has found that its table can be read at the vault's last moment.
+    // See history/last_look.h. These are of the step under way.
+    std::optional<Lsn> look_first;
+    Lsn last_look = 0;
+    int looks = 0;
   };
   struct Server {
     PinnedMoment pinned;
@@ -149,7 +161,8 @@ class Packer {
     return restored;
   }
 
-  Result<> Pack(Task& task, const history::Visit& visit, const Server& restored, bool shifted) const {
+  Result<> Pack(Task& task, const history::Visit& visit, const Server& restored, bool shifted,
+                bool is_look = false) const {
     const RestorePlan& plan = restored.pinned.plan;
     history::Moment moment{
         plan.periods.empty() ? visit.period : std::max(visit.period, plan.periods.rbegin()->second),
@@ -164,17 +177,42 @@ class Packer {
     const Row facts = TRY(session.Query(kLastTransactions)).at(0);
     moment.xid = TRY(ParseInteger(facts[0]));
     moment.last_commit = TRY(ParseInteger(facts[1]));
-    const Result<uint64_t> rows =
-        PackStep(session, *task.series, task.shelf, moment, WalOf(plan, *restored.pinned.source),
-                 visit.last_position.has_value(), ShowRows(task.series->name), stop_);
-    if (!rows) return Fail(restored.server->vault_failure().value_or(rows.error()));
+    using Kind = history::Occasion::Kind;
+    history::Occasion occasion{is_look ? Kind::kLook : visit.last_position ? Kind::kBreak : Kind::kMidnight};
+    const std::optional<history::Step>& last = task.shelf.list().step();
+    if (!is_look && !(shifted && visit.last_position) && task.looks < kMostLooksOfAStep && last &&
+        moment.Continues(last->moment))
+      occasion.last_look = task.last_look;
+    const Result<history::Packed> packed =
+        PackStep(session, *task.series, task.shelf, moment, WalOf(plan, *restored.pinned.source), occasion,
+                 ShowRows(task.series->name), stop_);
+    if (!packed) return Fail(restored.server->vault_failure().value_or(packed.error()));
+    if ((task.look_first = packed->look_first)) return {};
+    if (!is_look) task.last_look = task.looks = 0;
     const history::Step step = task.shelf.list().step().value_or(history::Step());
     const std::string what =
-        fmt::format("read {} rows of the moment {} in {}, and is drafted until {} and closed until {}", *rows,
-                    FormatExactTime(plan.time), FormatSeconds(Seconds(Now() - began)),
+        fmt::format("read {} rows of the moment {} in {}, and is drafted until {} and closed until {}",
+                    packed->rows, FormatExactTime(plan.time), FormatSeconds(Seconds(Now() - began)),
                     history::NameOfTime(step.drafted_until), history::NameOfTime(step.closed_until));
     fmt::print(stderr, "{} {}\n", task.series->name, what);
     return NoteInLogbook(*setup_.logbook, task.series->name, task.shelf.list(), what);
+  }
+
+  // The step goes on without a look that fails.
+  void Look(Task& task) const {
+    const history::Moment last = task.shelf.list().step().value_or(history::Step()).moment;
+    task.last_look = std::exchange(task.look_first, std::nullopt).value_or(0);
+    ++task.looks;
+    const Result<Server> restored = Restore({last.period, last.time, task.last_look}, 0);
+    const auto pack = [&](const RestorePlan& plan) {
+      return Pack(task, {last.period, std::max(last.time, history::ToMicros(plan.time)), plan.stop},
+                  *restored,
+                  /*shifted=*/false, /*is_look=*/true);
+    };
+    if (const Result<> packed = restored ? pack(restored->pinned.plan) : Fail(restored.error()); !packed) {
+      fmt::print(stderr, "{} may lack rows that the plant wrote just before its retention at {}: {}\n",
+                 task.series->name, FormatLsn(task.last_look), packed.error().message);
+    }
   }
 
   // A fault of this machine or of the settings must not make it pass over a moment, since an operator can

@@ -1,5 +1,7 @@
 #include "past/history/changed_days.h"
 
+#include "past/history/last_look.h"
+
 namespace pgdiode::history {
 namespace {
 
@@ -75,18 +77,30 @@ std::string PageMap::Encode() const {
 
 Result<ChangedDays> FindChangedDays(PlantTable& table, const List& list,
                                     const std::optional<PageMap>& earlier, const WalOfMoment& wal,
-                                    const Moment& moment, const std::stop_token& stop) {
+                                    const Moment& moment, const std::optional<Looks>& looks,
+                                    const std::stop_token& stop) {
   if (!table.is_in_wal()) return ChangedDays();
   const OpenTransactions open = TRY(table.FindOpenTransactions());
-  ChangedPages pages =
-      TRY(FindChangedPages(wal, earlier ? std::optional(earlier->head) : std::nullopt, open, stop));
+  std::set<ChangedPages::File> present;
+  for (const PlantTable::Heap& heap : table.heaps()) present.emplace(heap.database, heap.file);
+  std::optional<LastLook> last_look;
+  if (looks && earlier) {
+    // After a crash, it must not go back behind a slice that it has read.
+    Lsn seen_until = std::max(looks->last, earlier->head.end_of_wal);
+    for (const auto& slice : list.slices()) {
+      if (slice.second.moment.time >= earlier->head.time)
+        seen_until = std::max(seen_until, slice.second.moment.lsn);
+    }
+    last_look.emplace(earlier->zones, earlier->watched, present,
+                      LastLook::Since{looks->droppable_until, looks->last, seen_until});
+  }
+  ChangedPages pages = TRY(FindChangedPages(wal, earlier ? std::optional(earlier->head) : std::nullopt, open,
+                                            stop, last_look ? &*last_look : nullptr));
+  if (pages.continues && last_look && last_look->position())
+    return ChangedDays{.look_first = last_look->position()};
   const std::span<const Zone> before = pages.continues ? earlier->zones : std::span<const Zone>();
   std::optional<Deletions> deletions;
-  if (pages.continues) {
-    std::set<ChangedPages::File> present;
-    for (const PlantTable::Heap& heap : table.heaps()) present.emplace(heap.database, heap.file);
-    deletions.emplace(pages, before, present);
-  }
+  if (pages.continues) deletions.emplace(pages, before, present);
   Days days;
   std::vector<Zone> zones;
   std::set<uint64_t> files;
@@ -118,7 +132,7 @@ Result<ChangedDays> FindChangedDays(PlantTable& table, const List& list,
             ? slice.moment.lsn > earlier->head.end_of_wal && slice.moment.time >= earlier->head.time
             : slice.RowsOnPlant() > 0) {
       days.insert(from / list.day());
-      if (deletions) deletions->LeaveOut(from / list.day());
+      if (deletions) deletions->AllowAnywhere(from / list.day());
     }
   }
   const PageDays head{.time = moment.time,

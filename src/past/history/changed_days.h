@@ -22,12 +22,21 @@ struct ChangedDays {
   std::optional<Days> days;
   std::optional<PageMap> map;          // For the next step.
   std::optional<Deletions> deletions;  // Nothing without the WAL since the last step.
+  // See last_look.h. If this is set, nothing else is.
+  std::optional<Lsn> look_first;
+};
+
+// For finding a last look.
+struct Looks {
+  int64_t droppable_until = 0;  // The plant may drop the days before this one.
+  Lsn last = 0;                 // The last that this step has had.
 };
 
 // `earlier` is the last step's map. Without one, or across a gap or a fork, it reads every page.
 Result<ChangedDays> FindChangedDays(PlantTable& table, const List& list,
                                     const std::optional<PageMap>& earlier, const WalOfMoment& wal,
-                                    const Moment& moment, const std::stop_token& stop);
+                                    const Moment& moment, const std::optional<Looks>& looks,
+                                    const std::stop_token& stop);
 
 // For a moment that no server can show. False only if its WAL proves that the table is as at the last step.
 bool MayHaveChanged(const std::optional<PageMap>& earlier, const WalOfMoment& wal,

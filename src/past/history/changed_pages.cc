@@ -1,7 +1,6 @@
 #include "past/history/changed_pages.h"
 
-#include "pgformat/decoded_record.h"
-#include "pgformat/record_scanner.h"
+#include "past/history/last_look.h"
 
 namespace pgdiode::history {
 namespace {
@@ -26,8 +25,12 @@ uint8_t ChangeOf(const WalRecord& record, ByteView whole) {
 
 class PageNoter {
  public:
-  PageNoter(const std::optional<PageDays>& earlier, const OpenTransactions& open)
-      : earlier_(earlier), open_(open), began_before_the_open_(open.oldest_xid == open.next_xid) {}
+  PageNoter(const std::optional<PageDays>& earlier, const OpenTransactions& open,
+            LastLook* last_look = nullptr)
+      : earlier_(earlier),
+        open_(open),
+        last_look_(last_look),
+        began_before_the_open_(open.oldest_xid == open.next_xid) {}
 
   Result<ChangedPages> Read(const WalOfMoment& wal, const std::stop_token& stop) {
     RecordScanner scanner(wal.layout, wal.layout.SegmentStart(earlier_ ? earlier_->since : wal.start));
@@ -48,6 +51,7 @@ class PageNoter {
  private:
   bool Note(const WalRecord& record, ByteView whole) {
     last_record_ = record.start;
+    const Lsn before = std::exchange(last_end_, record.end);
     found_.last_record_crc = whole.empty() ? 0 : LoadNative<RecordHeader>(whole, 0).crc;
     if (earlier_ && record.end == earlier_->end_of_wal)
       found_.continues = found_.last_record_crc == earlier_->last_record_crc;
@@ -57,14 +61,18 @@ class PageNoter {
     }
     if (record.rmid == pg::kRmStandbyId && KindOf(record.info) == pg::kXlogStandbyLock && found_.continues) {
       ByteReader in(MainData(whole));
-      for (uint32_t locks = ReadNative(in); locks > 0 && in.ok(); --locks)
-        found_.locked.insert(ReadNative<pg::XlStandbyLock>(in).relation);
+      for (uint32_t locks = ReadNative(in); locks > 0 && in.ok(); --locks) {
+        const auto lock = ReadNative<pg::XlStandbyLock>(in);
+        found_.locked.insert(lock.relation);
+        if (last_look_ != nullptr) last_look_->NoteLock(before, lock.xid, lock.relation);
+      }
     }
     const uint8_t change = ChangeOf(record, whole);
     if (change == 0 || (earlier_ && record.start < earlier_->since)) return true;
     if (!Precedes(record.xid, open_.oldest_xid))
       first_open_write_ = std::min(first_open_write_, record.start);
     if (!decoded_.Decode(whole, format_->bkpimage)) return false;
+    if (last_look_ != nullptr) last_look_->NoteRows(record, before, change, decoded_);
     for (const BlockReference& block : decoded_) {
       if (block.fork() != pg::kMainForknum) continue;
       std::vector<ChangedPages::Range>& ranges = found_.ranges[{block.relation[1], block.relation[2]}];
@@ -82,20 +90,24 @@ class PageNoter {
 
   const std::optional<PageDays> earlier_;
   const OpenTransactions open_;
+  LastLook* const last_look_;
   bool began_before_the_open_;  // No open transaction wrote before this WAL.
   const pg::Format* format_ = nullptr;
   DecodedRecord decoded_;
   Lsn first_open_write_ = UINT64_MAX;
   Lsn last_record_ = 0;
+  Lsn last_end_ = 0;
   ChangedPages found_;
 };
 
 }  // namespace
 
 Result<ChangedPages> FindChangedPages(const WalOfMoment& wal, const std::optional<PageDays>& earlier,
-                                      const OpenTransactions& open, const std::stop_token& stop) {
+                                      const OpenTransactions& open, const std::stop_token& stop,
+                                      LastLook* last_look) {
   if (earlier && earlier->since > 0 && earlier->end_of_wal <= wal.stop) {
-    if (Result<ChangedPages> found = PageNoter(earlier, open).Read(wal, stop); found && found->continues)
+    if (Result<ChangedPages> found = PageNoter(earlier, open, last_look).Read(wal, stop);
+        found && found->continues)
       return found;
   }
   return PageNoter(std::nullopt, open).Read(wal, stop);

@@ -43,8 +43,12 @@ struct WalOfMoment {
   std::function<Result<std::optional<WalFeed::Chunk>>(Lsn)> read;
 };
 
+class LastLook;
+
 // Reads the WAL from the moment of `earlier` on. Without that moment or that WAL, it reads from `wal.start`.
+// What it tells `last_look` holds only if the result continues `earlier`.
 Result<ChangedPages> FindChangedPages(const WalOfMoment& wal, const std::optional<PageDays>& earlier,
-                                      const OpenTransactions& open, const std::stop_token& stop);
+                                      const OpenTransactions& open, const std::stop_token& stop,
+                                      LastLook* last_look = nullptr);
 
 }  // namespace pgdiode::history

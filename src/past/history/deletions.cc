@@ -20,7 +20,7 @@ Deletions::Deletions(const ChangedPages& pages, std::span<const PageDays::Zone> 
   for (const PageDays::Zone& zone : zones) {
     const auto own = changes.find(zone.file);
     if (own == changes.end()) {
-      LeaveOut(zone.day);  // It was dropped, truncated or rewritten.
+      uncounted_.insert(zone.day);  // It was dropped, truncated or rewritten.
       continue;
     }
     const size_t end = std::min<size_t>(zone.last_page / PageDays::kRangePages + 1, own->second.size());

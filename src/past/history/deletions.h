@@ -14,15 +14,15 @@ class Deletions {
   Deletions(const ChangedPages& pages, std::span<const PageDays::Zone> zones,
             const std::set<ChangedPages::File>& files);
 
-  // That day may have lost rows which the WAL does not count.
-  void LeaveOut(int64_t day) { uncounted_.insert(day); }
+  // That day may have had rows outside its zones.
+  void AllowAnywhere(int64_t day) { of_updated_days_[day] = all_; }
   // Sets what each of a step's readings says of them.
   void Explain(const List& list, std::span<Reading> readings) const;
 
  private:
   uint64_t all_ = 0;
   std::map<int64_t, uint64_t> of_updated_days_;  // At most so many.
-  Days uncounted_;
+  Days uncounted_;                               // They may have lost rows which the WAL does not count.
 };
 
 }  // namespace pgdiode::history

@@ -61,7 +61,7 @@ std::optional<PageMap> ReadPageMap(const Shelf& shelf) {
 class SlicePacker {
  public:
   SlicePacker(std::optional<PlantTable>& table, const Series& series, Shelf& shelf, const Moment& moment,
-              const OnPackingProgress& progress, const std::stop_token& stop)
+              bool is_look, const OnPackingProgress& progress, const std::stop_token& stop)
       : table_(table),
         shelf_(shelf),
         moment_(moment),
@@ -73,7 +73,8 @@ class SlicePacker {
                   },
                   [this](const Reading& reading, const TableColumn& column) {
                     return table_->IsFilled(reading, column);
-                  }},
+                  },
+                  is_look},
                  stop) {}
 
   // False if it has listed a rewrite instead, which calls for another plan.
@@ -146,9 +147,9 @@ Result<std::optional<PlantTable>> FindTable(Connection& session, const Series& s
   return table;
 }
 
-Result<uint64_t> PackStep(Connection& session, const Series& series, Shelf& shelf, const Moment& moment,
-                          const WalOfMoment& wal, bool breaks_off, const OnPackingProgress& progress,
-                          const std::stop_token& stop) {
+Result<Packed> PackStep(Connection& session, const Series& series, Shelf& shelf, const Moment& moment,
+                        const WalOfMoment& wal, const Occasion& occasion, const OnPackingProgress& progress,
+                        const std::stop_token& stop) {
   std::optional<PlantTable> table = TRY(FindTable(session, series, shelf.list(), moment));
   if (!table && !shelf.list().step()) {
     return Fail(fmt::format("the plant has no table {}", series.table),
@@ -158,8 +159,15 @@ Result<uint64_t> PackStep(Connection& session, const Series& series, Shelf& shel
   shelf.set_money_digits(
       static_cast<int>(TRY(ParseInteger(TRY(session.QueryValue("SELECT scale(0::money::numeric)"))))));
   ChangedDays changed{Days()};
+  const bool breaks_off = occasion.kind != Occasion::Kind::kMidnight;
+  const bool is_look = occasion.kind == Occasion::Kind::kLook;
+  const int64_t droppable_until = (moment.time - series.plant_keeps) / series.day + (is_look ? 1 : 0);
+  const auto looks =
+      occasion.last_look ? std::optional(Looks{droppable_until, *occasion.last_look}) : std::nullopt;
   if (table && !series.small())
-    changed = TRY(FindChangedDays(*table, shelf.list(), ReadPageMap(shelf), wal, moment, stop));
+    changed = TRY(FindChangedDays(*table, shelf.list(), ReadPageMap(shelf), wal, moment, looks, stop));
+  if (changed.look_first) return Packed{.look_first = changed.look_first};
+  if (is_look && !changed.deletions) return Packed();
   const TableIdentity last = shelf.list().table().value_or(TableIdentity());
   if (table && (table->identity().columns != last.columns || table->identity().generation != last.generation))
     TRY(shelf.Put(table->identity(), TRY(table->FindRewrites(shelf.list(), changed.days))));
@@ -169,11 +177,14 @@ Result<uint64_t> PackStep(Connection& session, const Series& series, Shelf& shel
   if (!series.small()) {
     if (const auto& last = shelf.list().step(); last && IsOfAnEarlierRelease(*last))
       TRY(Reviser(shelf, {moment}, stop).BringBackEarlyRetentions());
-    SlicePacker packer(table, series, shelf, moment, progress, stop);
+    if (is_look && changed.days)
+      changed.days->erase(changed.days->lower_bound(droppable_until), changed.days->end());
+    SlicePacker packer(table, series, shelf, moment, is_look, progress, stop);
     while (!TRY(
         packer.Pack(StepPlan(series, shelf.list(), moment, breaks_off, changed.days), changed.deletions)))
       continue;
     rows = packer.rows();
+    if (is_look) return Packed{rows};
     if (!shelf.list().step()) TRY(ListStart(series, shelf, moment));
   } else if (table && !breaks_off) {
     rows = TRY(PackSmallTable(*table, shelf, step));
@@ -181,7 +192,7 @@ Result<uint64_t> PackStep(Connection& session, const Series& series, Shelf& shel
   TRY(shelf.Put(step));
   if (changed.map) TRY(RealDisk().ReplaceFile(shelf.PathOf(PageDays::kFileName), changed.map->Encode()));
   TRY(ShowAll(shelf, table, progress, stop));
-  return rows;
+  return Packed{rows};
 }
 
 Result<> PassOver(const Series& series, Shelf& shelf, const Visit& visit,

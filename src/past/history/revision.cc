@@ -306,7 +306,7 @@ Result<> Reviser::AddRemoved(Slice& slice, const Slice& before, const Reading& r
                                removed.rows <= HistoryIndex::MostCorrected(own.rows);
     if (!is_correction) dispute = fact + kUpdated;
   } else {
-    removed.age = std::max<int64_t>(at_.moment.time / day - slice.from / day, 0);
+    removed.age = std::max<int64_t>(at_.moment.time / day + (at_.is_look ? 1 : 0) - slice.from / day, 0);
     const Recurrence recurrence =
         TRY(FindRecurrence(slice, removed, match.Count(fates & RowMatch::kGoneFirst) > 0));
     removed.recurs = recurrence != Recurrence::kNone;

@@ -19,6 +19,7 @@ class Reviser {
     std::function<Result<RowFile>(const Reading&)> read;
     // See PlantTable::IsFilled().
     std::function<Result<bool>(const Reading&, const TableColumn&)> is_filled;
+    bool is_look = false;  // Ages then count as of the next midnight.
   };
   Reviser(Shelf& shelf, Circumstances circumstances, const std::stop_token& stop)
       : shelf_(shelf), at_(std::move(circumstances)), stop_(stop) {}

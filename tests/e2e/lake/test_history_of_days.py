@@ -441,3 +441,38 @@ def test_a_disputed_hour_hides_no_change_of_the_other_hours(create_lab):
     p.equals(later)
     p.both(f"UPDATE readings SET value = -1 WHERE tag = 1 AND ts = {p.at(-9.5)}")
     p.refuses(later, "has changed rows")
+
+
+def test_what_the_plant_writes_just_before_its_retention_is_kept(create_lab):
+    p = Plant(create_lab)
+    p.sql("CREATE SCHEMA twin")
+    tables = "whole", "parted", "quiet"
+    p.both(
+        f"CREATE TABLE parted {COLUMNS} PARTITION BY RANGE (ts); CREATE TABLE rest PARTITION OF parted DEFAULT"
+    )
+    p.both(f"CREATE TABLE oldest PARTITION OF parted FOR VALUES FROM (MINVALUE) TO ({p.at(-9)})")
+    for table in tables:
+        p.both(f"CREATE TABLE IF NOT EXISTS {table} {COLUMNS}")
+        p.write(table, -10, 0)
+    p.start(dict.fromkeys(tables, RULE))
+    p.midnight()
+
+    for table in tables[:2]:
+        p.both(f"INSERT INTO {table} VALUES (11, {p.at(-9.4)}, 1)")
+        p.both(f"UPDATE {table} SET value = -1 WHERE tag = 2 AND ts = {p.at(-9.5)}")
+    p.sql("DROP TABLE oldest")
+    p.sql(f"DELETE FROM whole WHERE ts < {p.at(-9.3)}")
+    with p.h.primary.connect() as session:
+        for schema in "public", "twin":
+            with session.cursor().copy(f"COPY {schema}.whole FROM STDIN") as rows:
+                rows.write_row((12, f"{p.days.date(-10)} 23:00Z", 2))
+    p.sql(f"DELETE FROM whole WHERE ts < {p.at(-9)}")
+    p.write("quiet", 1)
+    p.both(f"DELETE FROM quiet WHERE tag = 1 AND ts >= {p.at(1)}")
+    p.sql(f"DELETE FROM quiet WHERE ts < {p.at(-9)}")
+    p.midnight()
+    for table in tables:
+        p.equals(f"TABLE {table}")
+    logbook = (p.mirror.data_dir / "logbook").read_text()
+    assert [logbook.count(f"{table} read ") for table in tables] == [5, 4, 3]
+    history(p.mirror, "verify")
