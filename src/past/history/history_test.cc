@@ -408,7 +408,9 @@ TEST_F(ShelfTest, ThinningOldDaysIsARetentionOnceItRecurs) {
 
 TEST_F(ShelfTest, ARemovalFromADayThatARetentionHasPassedIsNoPartOfIt) {
   for (int day = -5; day < 9; ++day) Read(Purpose::kClose, Rows(0, 100), day);
-  const auto thin = [&](int day) { return Read(Purpose::kRevise, WithoutTimes(plant[day], 50, 60), day).dispute; };
+  const auto thin = [&](int day) {
+    return Read(Purpose::kRevise, WithoutTimes(plant[day], 50, 60), day).dispute;
+  };
   for (const int day : {0, 1, 2, 3}) {
     today = day + 20;
     if (day == 1) thin(-4);
@@ -446,8 +448,9 @@ TEST_F(ShelfTest, RowsThatAreDeletedAndWrittenUnderOtherKeysAreNoBackfill) {
     Samples rows = Rows(10, 100);
     rows.push_back(added);
     today = day + 9;
-    CHECK(Reviser(*shelf, Now(), {})
-              .TakeIn({Day(day), Day(day + 1), Purpose::kRevise, {rows.size()}, false, 10}, Write(rows, day)));
+    CHECK(
+        Reviser(*shelf, Now(), {})
+            .TakeIn({Day(day), Day(day + 1), Purpose::kRevise, {rows.size()}, false, 10}, Write(rows, day)));
     return At(day).dispute;
   };
   EXPECT_EQ(revise(0, {99, 5, -1}), "");

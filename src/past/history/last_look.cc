@@ -17,8 +17,7 @@ void MarkWritten(const WalRecord& record, ByteView data, auto& offsets) {
   } else {
     ByteReader in(data);  // An xl_heap_multi_insert: its flags, a count and the offsets.
     ReadNative<uint16_t>(in);
-    for (uint16_t left = ReadNative<uint16_t>(in); left > 0 && in.ok(); --left)
-      mark(ReadNative<uint16_t>(in));
+    for (auto left = ReadNative<uint16_t>(in); left > 0 && in.ok(); --left) mark(ReadNative<uint16_t>(in));
   }
 }
 

@@ -677,6 +677,7 @@ Result<std::vector<RowFile>> PlantTable::Read(std::span<const Reading> readings,
 // For FROM: the member through which SQL is to read a file's values of those columns, in their types.
 Result<std::string> PlantTable::StandInFor(const std::map<int32_t, int32_t>& attnums) {
   std::vector<Column> wanted;
+  wanted.reserve(attnums.size());
   for (const auto& pair : attnums)
     wanted.push_back(*std::ranges::find(columns_, pair.second, &Column::attnum));
   const auto fit = [&](const Member& member) {
@@ -725,7 +726,7 @@ Result<RowFile> PlantTable::ReadConverted(const RowFile& file, const std::map<in
     TRY(stream.Start(fmt::format("SELECT {} FROM {}", fmt::join(values, ", "), table)));
     bool ended = false;
     other.next = [&] {
-      const auto row = stream.Next();
+      auto row = stream.Next();
       ended = !row || row->empty();
       return row;
     };

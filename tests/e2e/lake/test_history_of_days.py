@@ -447,9 +447,8 @@ def test_what_the_plant_writes_just_before_its_retention_is_kept(create_lab):
     p = Plant(create_lab)
     p.sql("CREATE SCHEMA twin")
     tables = "whole", "parted", "quiet"
-    p.both(
-        f"CREATE TABLE parted {COLUMNS} PARTITION BY RANGE (ts); CREATE TABLE rest PARTITION OF parted DEFAULT"
-    )
+    p.both(f"CREATE TABLE parted {COLUMNS} PARTITION BY RANGE (ts)")
+    p.both("CREATE TABLE rest PARTITION OF parted DEFAULT")
     p.both(f"CREATE TABLE oldest PARTITION OF parted FOR VALUES FROM (MINVALUE) TO ({p.at(-9)})")
     for table in tables:
         p.both(f"CREATE TABLE IF NOT EXISTS {table} {COLUMNS}")
