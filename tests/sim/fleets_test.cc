@@ -1,4 +1,4 @@
-// Fleets with chosen faults. SimulatorFleets runs those that seeds choose.
+// Fleets with chosen faults.
 #include <gmock/gmock.h>
 
 #include "tests/sim/fleet.h"
