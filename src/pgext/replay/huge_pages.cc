@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <utility>
+
 namespace pgdiode::replay {
 namespace {
 
@@ -16,21 +18,21 @@ char* AddressOf(uintptr_t piece) { return reinterpret_cast<char*>(piece * kHugeP
 
 void HugePages::Start() {
   first_piece_ = PieceOf(PageOf(1));
-  covered_ = static_cast<bool*>(palloc0(PieceOf(PageOf(NBuffers)) - first_piece_ + 1));
+  tried_ = static_cast<bool*>(palloc0(PieceOf(PageOf(NBuffers)) - first_piece_ + 1));
   for (uintptr_t piece = PieceOf(HeaderOf(1)); piece <= PieceOf(HeaderOf(NBuffers)); ++piece) Collapse(piece);
 }
 
 void HugePages::Cover(Buffer buffer) {
   const uintptr_t piece = PieceOf(PageOf(buffer));
-  bool& covered = covered_[piece - first_piece_];
-  if (!covered) covered = Collapse(piece);
+  if (!std::exchange(tried_[piece - first_piece_], true)) Collapse(piece);
 }
 
-bool HugePages::Collapse(uintptr_t piece) {
-  if (failures_left_ == 0) return false;
-  if (madvise(AddressOf(piece), kHugePageBytes, kMadviseCollapse) == 0) return true;
-  --failures_left_;
-  return false;
+void HugePages::Collapse(uintptr_t piece) {
+  // Each try may make the kernel compact memory, while replay waits. So after some failures in a row, it
+  // tries only now and then.
+  constexpr uint32 kMostFailures = 16;
+  if (failures_ >= kMostFailures && piece % kMostFailures != 0) return;
+  failures_ = madvise(AddressOf(piece), kHugePageBytes, kMadviseCollapse) == 0 ? 0 : failures_ + 1;
 }
 
 }  // namespace pgdiode::replay

@@ -17,12 +17,11 @@ class HugePages {
   void Cover(Buffer buffer);
 
  private:
-  bool Collapse(uintptr_t piece);
+  void Collapse(uintptr_t piece);
 
   uintptr_t first_piece_ = 0;
-  bool* covered_ = nullptr;
-  // Each try may make the kernel compact memory, while replay waits.
-  int failures_left_ = 32;
+  bool* tried_ = nullptr;
+  uint32 failures_ = 0;  // In a row.
 };
 
 }  // namespace pgdiode::replay
