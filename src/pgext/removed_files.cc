@@ -45,7 +45,6 @@ Relations RelationsRemovedBy(XLogReaderState* reader) {
 
 // How many forks it has logged, or -1 if the ring is full.
 int64 LogLengths(WaypointBoard& board, Relations relations, XLogRecPtr record) {
-  constexpr int kNotTemporary = -1;
   PriorImage::Lengths lengths;
   int64 count = 0;
   for (const RelFileLocator& relation : relations) {

@@ -181,6 +181,8 @@ inline int LastBlockId(const XLogReaderState& reader) { return reader.max_block_
 inline const DecodedBkpBlock& BlockOf(const XLogReaderState& reader, int id) { return reader.blocks[id]; }
 #endif
 
+inline constexpr int kNotTemporary = -1;  // For smgropen().
+
 // Whether the record builds on the page as it is, and does not give it whole.
 inline bool IsReadByRedo(const DecodedBkpBlock& block) {
   return block.in_use && !block.apply_image && !(block.flags & BKPBLOCK_WILL_INIT);

@@ -14,6 +14,7 @@ class DiskWatch {
     if (wanted_ != prefetching_) Switch(reader);
     return !wanted_ && recovery_prefetch == RECOVERY_PREFETCH_OFF;
   }
+  bool prefetching() const { return prefetching_; }
 
  private:
   static constexpr int kRecordsInPeriod = 1024;  // About 300 microseconds of work.

@@ -15,14 +15,17 @@ class ReadRuns {
   static constexpr int64_t kPageBytes = 8192;
   // The kernel cuts a request down to the device's largest, which is rarely smaller.
   static constexpr int64_t kRequestBytes = 256 << 10;
-  static constexpr int64_t kMostBytesAhead = 8 << 20;
+  // The second keeps a disk busy while replay waits for a sync.
+  static constexpr int64_t kUsualBytesAhead = 8 << 20, kMostBytesAhead = 32 << 20;
 
   // Replay will soon read the page at `offset`. Calls `prefetch(offset, bytes)` for what to ask for now.
   void Expect(int fd, int64_t offset, auto prefetch) {
     Run& run = Extend(fd, offset);
     if (run.pages < kShortestRun) return prefetch(offset, kPageBytes);
-    // A run may end at any page, so it is read no further ahead than it has come.
-    const int64_t wanted = offset + std::min(run.pages * kPageBytes, kMostBytesAhead);
+    // A run may end at any page, so it is read no further ahead than it has come, and a long one by a part.
+    const int64_t length = run.pages * kPageBytes;
+    const int64_t wanted =
+        offset + std::min(length, std::clamp(length / 6, kUsualBytesAhead, kMostBytesAhead));
     for (run.asked_to = std::max(run.asked_to, offset); run.asked_to < wanted; run.asked_to += kRequestBytes)
       prefetch(run.asked_to, kRequestBytes);
   }

@@ -168,6 +168,44 @@ def test_it_reads_ahead_of_a_run_of_pages(create_lab):
         assert [takes_the_disk(cold, page) for page in (505, 1300, 1900)] == [True, False, True]
 
 
+@pytest.mark.real_disk
+@pytest.mark.every_version
+def test_a_vacuum_of_cold_pages_stays_in_a_ring_of_buffers(create_lab):
+    lab = create_lab(baseline=True, mirrors=0, primary_settings={"full_page_writes": "off"})
+    primary = lab.historian.primary
+    if major(primary) < 15:
+        pytest.skip("PostgreSQL 14 never has fast replay")
+    ring, pages = 8192, 11000
+    primary.sql("CREATE EXTENSION pg_buffercache")
+    primary.sql(
+        f"""CREATE TABLE cold WITH (autovacuum_enabled = off, fillfactor = 10) AS
+        SELECT n, repeat('x', 300) FROM generate_series(1, {2 * pages}) n"""
+    )
+    primary.sql("DELETE FROM cold WHERE n % 6 = 0")
+    file = primary.value("SELECT pg_relation_filepath('cold')")
+    recording = Recording(primary, lab.options)
+    primary.sql("VACUUM FREEZE cold")
+    recording.finish()
+
+    settings = {**OURS, "shared_buffers": "512MB"}
+    with recording.standby("stock", STOCK) as stock, recording.standby("ours", settings, ours=True) as ours:
+        if not drop_from_cache(ours.data_dir / file):
+            pytest.skip("the lab's files are in memory")
+        recording.replay(stock)
+        recording.replay(ours)
+        assert compare(stock, ours)[1] == []
+
+    # A session changes files, so another standby counts the buffers.
+    with recording.standby("asked", settings, ours=True) as asked:
+        assert drop_from_cache(asked.data_dir / file)
+        end = primary.lsn()
+        asked.start()
+        wait_for_answer(primary, f"SELECT pg_last_wal_replay_lsn() >= '{end}'", True, port=asked.port)
+        held = "SELECT count(*) FROM pg_buffercache WHERE relfilenode = pg_relation_filenode('cold')"
+        with primary.connect(port=asked.port) as session:
+            assert ring <= session.execute(held).fetchone()[0] < pages - 1000
+
+
 @pytest.mark.every_version
 def test_a_mirror_has_it_in_another_build_of_the_same_major_version(start_lab, pg_bin, monkeypatch):
     def update(h):
