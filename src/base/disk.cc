@@ -56,6 +56,11 @@ class RealFile final : public File {
     return failure;
   }
 
+  // A failure is left for the next sync to report.
+  void StartWriting(uint64_t offset, uint64_t bytes) override {
+    sync_file_range(fd_.get(), static_cast<off_t>(offset), static_cast<off_t>(bytes), SYNC_FILE_RANGE_WRITE);
+  }
+
   Result<bool> TryLock(Lock lock) override {
     if (flock(fd_.get(), LOCK_NB | (lock == Lock::kShared ? LOCK_SH : LOCK_EX)) == 0) return true;
     if (errno == EWOULDBLOCK) return false;

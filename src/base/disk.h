@@ -23,6 +23,8 @@ class File {
   virtual Result<> Write(uint64_t offset, ByteView bytes) = 0;
   virtual Result<uint64_t> Size() = 0;
   virtual Result<> Sync() = 0;
+  // Hands that part to the disk now. It waits only while the disk's queue is full, and makes nothing durable.
+  virtual void StartWriting(uint64_t /*offset*/, uint64_t /*bytes*/) {}
 
   enum class Lock { kShared, kExclusive };
   // False if another opening of the file, in any process, has a lock that conflicts. It lasts until this one

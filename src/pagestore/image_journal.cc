@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <charconv>
-#include <set>
 
 #include "pgformat/native.h"
 
@@ -16,9 +15,28 @@ constexpr int kPackingLevel = 1;
 constexpr Lsn kMostUnsyncedWal = 8 << 20;
 // A start would take longer over these than over the plant's own images.
 constexpr uint64_t kMostJournalBytes = uint64_t{2} << 30;
-constexpr size_t kMostPackedBytes = ZSTD_COMPRESSBOUND(WaypointBoard::kBatchImages * sizeof(PriorImage));
 
-// In the machine's byte order. One frame of zstd follows, with an array of PriorImage.
+// A batch whose images have a frame each begins with a skippable frame: this head, and an entry for each.
+struct IndexHead {
+  uint32_t magic = ZSTD_MAGIC_SKIPPABLE_START;
+  uint32_t bytes = 0;
+};
+struct IndexEntry {
+  uint64_t journal, record;
+  Lsn page_lsn;
+  PriorImage::Place place;
+  uint32_t packed_bytes;
+
+  static IndexEntry Of(const PriorImage& image, uint32_t packed_bytes = 0) {
+    return {image.journal, image.record, page_layout::LsnOf(image.page.data()), image.place, packed_bytes};
+  }
+};
+
+constexpr size_t kMostPackedBytes =
+    sizeof(IndexHead) +
+    WaypointBoard::kBatchImages * (sizeof(IndexEntry) + ZSTD_COMPRESSBOUND(sizeof(PriorImage)));
+
+// In the machine's byte order. Frames of zstd follow, which together hold an array of PriorImage.
 struct BatchHead {
   uint32_t crc;  // CRC-32C of the batch's later bytes.
   uint32_t packed_bytes;
@@ -53,6 +71,34 @@ std::optional<BatchHead> ReadBatch(File& file, Lsn journal, uint64_t offset, Byt
   if (!file.Read(offset, batch) || head.crc != Crc32c(ByteView(batch).subspan(sizeof head.crc)))
     return std::nullopt;
   return head;
+}
+
+Result<size_t> Pack(ZSTD_CCtx* packer, std::span<const PriorImage> images, MutableBytes out) {
+  const size_t packed =
+      ZSTD_compressCCtx(packer, out.data(), out.size(), images.data(), images.size_bytes(), kPackingLevel);
+  if (ZSTD_isError(packed)) return Fail(fmt::format("cannot pack pages: {}", ZSTD_getErrorName(packed)));
+  return packed;
+}
+
+Result<size_t> PackSingly(ZSTD_CCtx* packer, std::span<const PriorImage> images, MutableBytes out) {
+  const IndexHead head{.bytes = static_cast<uint32_t>(images.size() * sizeof(IndexEntry))};
+  StoreNative(out, 0, head);
+  size_t end = sizeof head + head.bytes;
+  for (size_t i = 0; i < images.size(); ++i) {
+    const size_t packed = TRY(Pack(packer, images.subspan(i, 1), out.subspan(end)));
+    StoreNative(out, sizeof head + i * sizeof(IndexEntry), IndexEntry::Of(images[i], packed));
+    end += packed;
+  }
+  return end;
+}
+
+// Empty if the batch has no index.
+ByteView IndexOf(ByteView packed) {
+  if (packed.size() < sizeof(IndexHead)) return {};
+  const auto head = LoadNative<IndexHead>(packed, 0);
+  const bool sound = head.magic == IndexHead().magic && head.bytes % sizeof(IndexEntry) == 0 &&
+                     head.bytes <= packed.size() - sizeof head;
+  return sound ? packed.subspan(sizeof head, head.bytes) : ByteView();
 }
 
 }  // namespace
@@ -137,6 +183,7 @@ Result<> ImageJournalWriter::SwitchTo(Lsn journal) {
     TRY(file_->Sync());
   }
   journal_ = journal, size_ = 0;
+  last_unpacked_size_ = std::exchange(unpacked_size_, 0);
   file_ = TRY(disk_.Open(JournalPath(pgdata_, journal), Disk::Mode::kWrite));
   return disk_.SyncDirectory(pgdata_ / "pg_wal");
 }
@@ -145,9 +192,13 @@ Result<> ImageJournalWriter::Append(std::span<const PriorImage> images) {
   if (size_ > kMostJournalBytes) return Fail("the images of changed pages take over 2 GB");
   if (room_() < kMostPackedBytes) return Fail("the disk is nearly full");
   batch_.resize(sizeof(BatchHead) + kMostPackedBytes);
-  const size_t packed = ZSTD_compressCCtx(packer_.get(), &batch_[sizeof(BatchHead)], kMostPackedBytes,
-                                          images.data(), images.size_bytes(), kPackingLevel);
-  if (ZSTD_isError(packed)) return Fail(fmt::format("cannot pack pages: {}", ZSTD_getErrorName(packed)));
+  // Frames of their own take more room and time. They pay only where a start has too many pages to put back
+  // in any order. After one such journal, the next is likely to be another.
+  unpacked_size_ += images.size_bytes();
+  const bool singly = std::max(unpacked_size_, last_unpacked_size_) > board_.distance && !images.empty() &&
+                      !images.front().has_lengths();
+  const size_t packed = TRY(
+      (singly ? PackSingly : Pack)(packer_.get(), images, MutableBytes(batch_).subspan(sizeof(BatchHead))));
   const MutableBytes batch = MutableBytes(batch_).first(sizeof(BatchHead) + packed);
   StoreNative(batch, 0, BatchHead{0, static_cast<uint32_t>(packed), journal_, size_, logged_to_});
   StoreNative(batch, 0, Crc32c(batch.subspan(sizeof(BatchHead::crc))));
@@ -168,7 +219,6 @@ ImageJournals ImageJournals::Scan(Disk& disk, const Path& pgdata, Lsn waypoint) 
     while (const std::optional<BatchHead> head = ReadBatch(**file, begin, journal.sound_bytes, batch)) {
       journal.sound_bytes += batch.size();
       const uint64_t unpacked = ZSTD_getFrameContentSize(batch.data() + sizeof *head, head->packed_bytes);
-      if (unpacked < ZSTD_CONTENTSIZE_ERROR) found.most_images_ += unpacked / sizeof(PriorImage);
       if (unpacked == sizeof(PriorImage)) found.NoteLengths(ByteView(batch).subspan(sizeof *head));
       found.logged_to_ = std::max(found.logged_to_, head->logged_to);
     }
@@ -195,26 +245,58 @@ std::vector<PriorImage::Place> ImageJournals::RemovedForks(Lsn until) const {
   return forks;
 }
 
-Result<> ImageJournals::ForEachImage(Lsn until, const std::function<Result<>(PriorImage&)>& use) const {
+Result<> ImageJournals::ForEachImage(Lsn until, const std::function<Result<>(PriorImage&)>& use,
+                                     const std::function<void(size_t)>& before_sorted) const {
+  struct Frame {
+    const Journal* journal = nullptr;  // Null for an image that has been used.
+    uint64_t offset = 0;
+    uint32_t bytes = 0, crc = 0;
+  };
+  std::map<PriorImage::Place, Frame> found;
+  size_t frames = 0;
+  const auto add = [&](const IndexEntry& image, const Frame& frame) {
+    // A later journal has pages as of its own beginning, and late images serve only their own waypoint.
+    const bool fits =
+        image.record == 0 ? image.journal == waypoint_ : image.record <= until && image.page_lsn <= waypoint_;
+    return fits && image.place != PriorImage::Place{} && found.emplace(image.place, frame).second;
+  };
+  const auto unreadable = [&](const Journal& journal) {
+    return Fail(JournalPath(pgdata_, journal.begin).string() + " cannot be read");
+  };
+  const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> unpacker(ZSTD_createDCtx(), ZSTD_freeDCtx);
   std::vector<PriorImage> images(WaypointBoard::kBatchImages);
-  std::set<PriorImage::Place> seen;
+  const auto unpack = [&](ByteView packed) {
+    return ZSTD_decompressDCtx(unpacker.get(), images.data(), std::span(images).size_bytes(), packed.data(),
+                               packed.size());
+  };
   Bytes batch;
   for (const Journal& journal : journals_) {
     for (uint64_t offset = 0; offset < journal.sound_bytes; offset += batch.size()) {
-      const std::optional<BatchHead> head = ReadBatch(*journal.file, journal.begin, offset, batch);
-      const size_t size = head ? ZSTD_decompress(images.data(), std::span(images).size_bytes(),
-                                                 batch.data() + sizeof *head, head->packed_bytes)
-                               : 0;
-      if (!head || ZSTD_isError(size))
-        return Fail(JournalPath(pgdata_, journal.begin).string() + " cannot be read");
+      if (!ReadBatch(*journal.file, journal.begin, offset, batch)) return unreadable(journal);
+      const ByteView packed = ByteView(batch).subspan(sizeof(BatchHead));
+      const ByteView index = IndexOf(packed);
+      size_t at = sizeof(BatchHead) + sizeof(IndexHead) + index.size();
+      for (const IndexEntry entry : NativeArray<IndexEntry>(index)) {
+        if (entry.packed_bytes > batch.size() - at) return unreadable(journal);
+        const uint32_t crc = Crc32c(ByteView(batch).subspan(at, entry.packed_bytes));
+        frames += add(entry, {&journal, offset + at, entry.packed_bytes, crc});
+        at += entry.packed_bytes;
+      }
+      const size_t size = index.empty() ? unpack(packed) : 0;
+      if (ZSTD_isError(size)) return unreadable(journal);
       for (PriorImage& image : std::span(images).first(size / sizeof(PriorImage))) {
-        // A later journal has pages as of its own beginning, and late images serve only their own waypoint.
-        const bool fits = image.is_late()
-                              ? image.journal == waypoint_
-                              : image.record <= until && page_layout::LsnOf(image.page.data()) <= waypoint_;
-        if (fits && !image.has_lengths() && seen.insert(image.place).second) TRY(use(image));
+        if (add(IndexEntry::Of(image), {})) TRY(use(image));
       }
     }
+  }
+  if (before_sorted) before_sorted(frames);
+  for (const auto& [place, frame] : found) {
+    if (frame.journal == nullptr) continue;
+    batch.resize(frame.bytes);
+    if (!frame.journal->file->Read(frame.offset, batch) || Crc32c(batch) != frame.crc ||
+        unpack(batch) != sizeof(PriorImage) || images.front().place != place)
+      return unreadable(*frame.journal);
+    TRY(use(images.front()));
   }
   return {};
 }

@@ -37,10 +37,11 @@ class ImageJournalWriter {
   const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> packer_{ZSTD_createCCtx(), ZSTD_freeCCtx};
   Bytes batch_;
   std::shared_ptr<File> file_;
-  Lsn journal_ = 0;    // That file's.
-  uint64_t size_ = 0;  // The same.
-  Lsn logged_to_ = 0;  // As the next batch will say.
-  Lsn kept_from_ = 0;  // Earlier journals have been removed.
+  Lsn journal_ = 0;                                      // That file's.
+  uint64_t size_ = 0;                                    // The same.
+  uint64_t unpacked_size_ = 0, last_unpacked_size_ = 0;  // Of that file's images, and the previous one's.
+  Lsn logged_to_ = 0;                                    // As the next batch will say.
+  Lsn kept_from_ = 0;                                    // Earlier journals have been removed.
 };
 
 // The sound part of the journals that follow a waypoint without a gap.
@@ -51,13 +52,15 @@ class ImageJournals {
 
   // They hold the images of all records from the waypoint up to here.
   Lsn logged_to() const { return logged_to_; }
-  uint64_t most_images() const { return most_images_; }
 
   // The forks that the records up to `until` have truncated or dropped, each with the count of its blocks
   // then.
   std::vector<PriorImage::Place> RemovedForks(Lsn until) const;
   // Calls `use` with each page's image for the waypoint, if a record up to `until` has changed that page.
-  Result<> ForEachImage(Lsn until, const std::function<Result<>(PriorImage&)>& use) const;
+  // Images that share a frame come first, in no order. The others follow in the files' order, once
+  // `before_sorted` has been told their count.
+  Result<> ForEachImage(Lsn until, const std::function<Result<>(PriorImage&)>& use,
+                        const std::function<void(size_t)>& before_sorted = nullptr) const;
   // For a start that will append a journal from `position` on. After a crash, the others may be only in the
   // page cache.
   Result<> ContinueAt(Lsn position) const;
@@ -78,7 +81,6 @@ class ImageJournals {
   Path pgdata_;
   Lsn waypoint_;
   Lsn logged_to_;
-  uint64_t most_images_ = 0;
   std::vector<Journal> journals_;
   std::multimap<Lsn, PriorImage::Place> removed_forks_;  // By the record's end.
 };

@@ -1,7 +1,6 @@
 #include "pagestore/waypoint.h"
 
 #include <fstream>
-#include <set>
 
 #include "pagestore/comparison.h"
 #include "pgformat/format.h"
@@ -41,6 +40,64 @@ Result<> RestoreLength(Disk& disk, const Path& pgdata, const EffectReader& names
   }
   return {};
 }
+
+// The restored pages that wait in the page cache. Left alone, the kernel would write none until they were too
+// many, and then fill the disk's queue just as the standby starts.
+class WaitingPages {
+ public:
+  WaitingPages(Disk& disk, uint64_t may_wait) : disk_(disk), may_wait_(may_wait) {}
+
+  // So many more will be added, in the files' order.
+  void Expect(uint64_t pages) {
+    expected_ = pages;
+    excess_ = added_ + pages - std::min(added_ + pages, may_wait_);
+    added_ = 0;
+  }
+
+  // The disk gets the excess evenly, so that it works from the first page to the last, and in whole stripes,
+  // so that its requests are long.
+  Result<> Add(PriorImage::Place place, const Path& file) {
+    const uint32_t block = std::exchange(place.block, place.block - place.block % kStripePages);
+    Stripe& stripe = stripes_[place];
+    if (stripe.pages++ == 0) stripe.file = file;
+    stripe.runs += std::exchange(stripe.next_block, block + 1) != block;
+    ++added_;
+    while (started_ * expected_ < excess_ * added_ && stripes_.begin()->first < place) {
+      const auto first = stripes_.extract(stripes_.begin());
+      TRY(Start(first.key().block % kPagesPerSegment, first.mapped()));
+    }
+    return {};
+  }
+
+ private:
+  static constexpr uint32_t kStripePages = 1024;
+  static constexpr uint32_t kMostRuns = 100;  // A disk takes as long for these as for a whole stripe.
+  struct Stripe {
+    Path file;
+    uint32_t pages = 0, runs = 0, next_block = 0;
+  };
+
+  Result<> Start(uint64_t first_page, const Stripe& stripe) {
+    const auto file = TRY(disk_.Open(stripe.file, Disk::Mode::kWrite));
+    const uint64_t offset = first_page * kPageBytes;
+    const uint64_t bytes = std::min<uint64_t>(kStripePages * kPageBytes, TRY(file->Size()) - offset);
+    if (stripe.runs > kMostRuns) {
+      // The pages in between get the bytes that they have, so a torn write cannot change them.
+      whole_.resize(bytes);
+      TRY(file->Read(offset, whole_));
+      TRY(file->Write(offset, whole_));
+    }
+    file->StartWriting(offset, bytes);
+    started_ += stripe.pages;
+    return {};
+  }
+
+  Disk& disk_;
+  const uint64_t may_wait_;
+  uint64_t expected_ = 0, excess_ = 0, added_ = 0, started_ = 0;
+  std::map<PriorImage::Place, Stripe> stripes_;  // By the first block.
+  Bytes whole_;
+};
 
 }  // namespace
 
@@ -85,21 +142,19 @@ Result<> Waypoint::Remove(Disk& disk, const Path& pgdata) {
   return RemoveImageJournals(disk, pgdata);
 }
 
-// The images are in no order. If the kernel began to write them while their neighbours were still to come,
-// each page would take a request of its own. So a pass restores whole stripes of the files.
 Result<size_t> Waypoint::RestorePages(Disk& disk, const Path& pgdata, const EffectReader& names, Lsn until,
                                       PageLedger& ledger, uint64_t may_wait) const {
-  constexpr uint32_t kStripePages = 1024;
   constexpr size_t kMostOpenFiles = 100;
   for (const PriorImage::Place& fork : journals.RemovedForks(until))
     TRY(RestoreLength(disk, pgdata, names, fork, ledger));
   struct Target {
+    Path path;
     std::shared_ptr<File> file;
     uint64_t pages = 0;
     PageLedger::File in_ledger;
   };
   std::map<PriorImage::Place, Target> targets;  // By the segment's first block.
-  std::set<Path> unsynced;
+  WaitingPages waiting(disk, may_wait);
   size_t restored = 0;
   const auto restore = [&](PriorImage& image) -> Result<> {
     PriorImage::Place first = image.place;
@@ -111,10 +166,10 @@ Result<size_t> Waypoint::RestorePages(Disk& disk, const Path& pgdata, const Effe
     if (added) {
       const std::string path = TRY(PathOf(first, names));
       if (!disk.Exists(pgdata / path)) return {};
-      target.file = TRY(disk.Open(pgdata / path, Disk::Mode::kWrite));
+      target.path = pgdata / path;
+      target.file = TRY(disk.Open(target.path, Disk::Mode::kWrite));
       target.pages = TRY(target.file->Size()) / kPageBytes;
       target.in_ledger = ledger.Find(path);
-      unsynced.insert(pgdata / path);
     }
     // An earlier record gives the file that length again, or the file is damaged and its check will fail.
     if (index >= target.pages) return {};
@@ -124,21 +179,9 @@ Result<size_t> Waypoint::RestorePages(Disk& disk, const Path& pgdata, const Effe
     TRY(target.file->Write(uint64_t{index} * kPageBytes, page));
     ledger.EndWrite(target.in_ledger, index, image.page.data());
     ++restored;
-    return {};
+    return waiting.Add(image.place, target.path);
   };
-  uint64_t images = 0;
-  if (journals.most_images() > may_wait)
-    TRY(journals.ForEachImage(until, [&](PriorImage&) { return ++images, Result<>(); }));
-  const uint64_t passes = images / may_wait + 1;
-  for (uint64_t pass = 0; pass < passes; ++pass) {
-    targets.clear();
-    for (const Path& path : std::exchange(unsynced, {}))
-      TRY(TRY(disk.Open(path, Disk::Mode::kWrite))->Sync());
-    TRY(journals.ForEachImage(until, [&](PriorImage& image) {
-      const uint64_t stripe = uint64_t{image.place.number} + image.place.block / kStripePages;
-      return stripe % passes == pass ? restore(image) : Result<>();
-    }));
-  }
+  TRY(journals.ForEachImage(until, restore, [&](size_t pages) { waiting.Expect(pages); }));
   return restored;
 }
 

@@ -28,8 +28,8 @@ struct Waypoint {
 
   // Puts each page that the records up to `until` change back as it was at the waypoint, unless the first of
   // them gives it whole. Files that they truncate or drop first get their length back, as holes. Such a page
-  // then counts as written in `ledger`. Returns how many. If there are more than `may_wait`, it goes in
-  // passes, and syncs all but the last.
+  // then counts as written in `ledger`. Returns how many. It syncs none, but leaves no more than about
+  // `may_wait` for the kernel to write later.
   Result<size_t> RestorePages(Disk& disk, const Path& pgdata, const EffectReader& names, Lsn until,
                               PageLedger& ledger, uint64_t may_wait = PagesThatMayWait()) const;
 };

@@ -7,6 +7,7 @@
 #include "pagestore/page.h"
 #include "pagestore/page_map_publisher.h"
 #include "pgformat/native.h"
+#include "tests/fakes/failing_disk.h"
 #include "tests/fakes/memory_disk.h"
 
 namespace pgdiode {
@@ -231,31 +232,87 @@ TEST_F(WaypointTest, ItSaysWhyThereIsNoneOnceSeveralHaveBeenMissed) {
   EXPECT_THAT(WhyNoWaypoint(board(), 1000, 1400), testing::HasSubstr("cannot save the images"));
 }
 
-TEST_F(WaypointTest, MorePagesThanMayWaitAreRestoredInStripesAndOnlyTheLastStayUnsynced) {
-  constexpr uint32_t kStripe = 1024;
-  const std::vector<uint32_t> blocks = {2 * kStripe, 1, kStripe + 1, 0, 2 * kStripe + 1, kStripe};
+TEST_F(WaypointTest, AJournalsLaterImagesComeInTheFilesOrderAndOnlyAPagesFirstCounts) {
+  board().distance = 2 * sizeof(PriorImage);
   Draft(100);
-  for (const uint32_t block : blocks) Change(block, 90, 110);
+  Change(7, 90, 110);
+  Change(5, 90, 120);
+  ASSERT_TRUE(writer_->Drain(/*sync=*/true));
+  for (const uint32_t block : {9, 5, 2}) Change(block, 80, 130);
+  Change(2, 70, 140);
+  Change(3, 90, 160);
+  Change(4, 120, 160);
+  board().PushLate({1663, 5, 100, 0, 1}, 100, AsText(PageAt(105)).data());
   Commit(100);
-  const auto restored = [&] {
-    const std::string file = disk_.ReadFile(pgdata_ / kTable).value();
-    std::set<uint32_t> found;
-    for (const uint32_t block : blocks) {
-      if (StateOfPage(AsBytes(file).subspan(block * kPageBytes, kPageBytes), block) == PageState::kSound)
-        found.insert(block);
-    }
-    return found;
+  Draft(200);
+  Change(8, 90, 210);  // After a long journal, the next has a frame for each image from its start.
+  ASSERT_TRUE(writer_->Drain(/*sync=*/true));
+  Draft(210);
+  Change(9, 60, 220);  // After a short one, it does not.
+  ASSERT_TRUE(writer_->Drain(/*sync=*/true));
+
+  std::vector<std::pair<uint32_t, Lsn>> images;
+  const auto note = [&](PriorImage& image) -> Result<> {
+    images.emplace_back(image.place.block, page_layout::LsnOf(image.page.data()));
+    return {};
   };
-  // The table's number puts its second stripe in the last of three passes.
-  for (const auto& [may_wait, synced] :
-       std::map<uint64_t, std::set<uint32_t>>{{3, {0, 1, 2 * kStripe, 2 * kStripe + 1}}, {6, {}}}) {
-    ASSERT_TRUE(disk_.ReplaceFile(pgdata_ / kTable, std::string(3 * kStripe * kPageBytes, 'x')));
-    const Waypoint waypoint = Waypoint::Read(disk_, pgdata_).value();
-    EXPECT_EQ(waypoint.RestorePages(disk_, pgdata_, {15, 0}, 110, publisher_->shared(), may_wait).value(), 6);
-    EXPECT_EQ(restored().size(), 6);
-    disk_.CutPower(MemoryDisk::Unsynced::kForgotten);
-    EXPECT_EQ(restored(), synced);
+  size_t sorted = 0;
+  const Waypoint waypoint = Waypoint::Read(disk_, pgdata_).value();
+  ASSERT_TRUE(waypoint.journals.ForEachImage(220, note, [&](size_t count) { sorted = count; }));
+  EXPECT_THAT(images, ElementsAre(Pair(7, 90), Pair(5, 90), Pair(1, 105), Pair(2, 80), Pair(3, 90),
+                                  Pair(8, 90), Pair(9, 80)));
+  EXPECT_EQ(sorted, 5);
+  EXPECT_THAT(Images(/*until=*/159), ElementsAre(Key(1), Key(2), Key(5), Key(7), Key(9)));
+}
+
+TEST_F(WaypointTest, AnImageThatRotsAfterItsBatchWasCheckedIsNotRestored) {
+  Draft(100);
+  Change(0, 90, 110);
+  Commit(100);
+  const Path journal = pgdata_ / "pg_wal/pgdiode.images.0000000000000064";
+  const Waypoint waypoint = Waypoint::Read(disk_, pgdata_).value();
+  const auto rot = [&](size_t /*count*/) { CHECK(disk_.FlipBit(journal, 105)); };
+  EXPECT_FALSE(waypoint.journals.ForEachImage(
+      110, [](PriorImage&) { return Result<>(); }, rot));
+}
+
+TEST_F(WaypointTest, PagesBeyondThoseThatMayWaitGoToTheDiskInWholeStripesWhileOthersAreRestored) {
+  constexpr uint32_t kStripe = 1024;
+  constexpr uint32_t kPages = 4 * kStripe;
+  Draft(100);
+  // The second stripe's pages would take a request each.
+  std::set<uint32_t> blocks;
+  for (uint32_t block = kPages; block-- > 0;) {
+    if (block / kStripe == 1 ? block % 8 != 0 : block % kStripe >= 128) continue;
+    blocks.insert(block);
+    Change(block, 90, 110);
+    ASSERT_TRUE(writer_->Drain(/*sync=*/false));
   }
+  Commit(100);
+  const auto restore = [&](uint64_t may_wait) {
+    CHECK(disk_.ReplaceFile(pgdata_ / kTable, std::string(kPages * kPageBytes, 'x')));
+    FailingDisk watched(disk_);
+    std::vector<std::pair<uint64_t, int>> starts;  // The first page, and the reads since the last start.
+    int reads = 0;
+    watched.fails = [&](FailingDisk::Call call, const Path&) {
+      return reads += call == FailingDisk::Call::kRead, false;
+    };
+    watched.starts_writing = [&](uint64_t offset) {
+      starts.emplace_back(offset / kPageBytes, std::exchange(reads, 0));
+    };
+    const Waypoint waypoint = Waypoint::Read(disk_, pgdata_).value();
+    EXPECT_EQ(waypoint.RestorePages(watched, pgdata_, {15, 0}, 110, publisher_->shared(), may_wait).value(),
+              512);
+    const std::string file = disk_.ReadFile(pgdata_ / kTable).value();
+    for (uint32_t block = 0; block < kPages; ++block) {
+      const ByteView page = AsBytes(file).subspan(block * kPageBytes, kPageBytes);
+      EXPECT_TRUE(blocks.contains(block) ? StateOfPage(page, block) == PageState::kSound
+                                         : AsText(page) == std::string(kPageBytes, 'x'));
+    }
+    return starts;
+  };
+  EXPECT_THAT(restore(/*may_wait=*/512), ElementsAre());
+  EXPECT_THAT(restore(/*may_wait=*/256), ElementsAre(Pair(0, 0), Pair(kStripe, 1)));
 }
 
 TEST_F(WaypointTest, EachImageThatWasCalledDurableOutlastsAnyPowerCut) {

@@ -38,6 +38,7 @@ class FailingDisk final : public Disk {
   }
 
   std::function<bool(Call, const Path&)> fails = [](Call, const Path&) { return false; };
+  std::function<void(uint64_t offset)> starts_writing = [](uint64_t) {};
 
  private:
   class Handle final : public File {
@@ -58,6 +59,7 @@ class FailingDisk final : public Disk {
       TRY(disk_.Ask(Call::kChange, path_));
       return file_->Sync();
     }
+    void StartWriting(uint64_t offset, uint64_t /*bytes*/) override { disk_.starts_writing(offset); }
     Result<bool> TryLock(Lock lock) override { return file_->TryLock(lock); }
 
    private:
