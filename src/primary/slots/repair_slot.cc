@@ -12,6 +12,8 @@ constexpr size_t kLongestName = 63;
 // Each step costs the plant a login.
 constexpr Duration kStepInterval = 1s;
 constexpr Duration kRefusalLasts = 5s;
+// With no flood, WAL has had its first repair within seconds of the last frame of its segment of the spool.
+constexpr Duration kLongestWait = 10s;
 
 // Two slots stay free, one for the plant and one for NoteMover(). With no limit, a slot that outlived its
 // sender would fill the plant's disk.
@@ -86,7 +88,7 @@ Result<Lsn> RepairSlot::Find(Connection& sql, const std::string& slot, Login log
   return position_;
 }
 
-bool RepairSlot::Tend(Instant now) {
+bool RepairSlot::Tend(bool own_can_wait, Instant now) {
   if (step_.valid() && step_.wait_for(0s) == std::future_status::ready) {
     const Result<Lsn> position = step_.get();
     if (!position) spdlog::info("the slot for repair stays as it is for now: {}", position.error().message);
@@ -96,6 +98,11 @@ bool RepairSlot::Tend(Instant now) {
     next_step_ = now + (position ? kStepInterval : kRefusalLasts);
   }
   const bool missing = wanted_ && position_ == 0 && now >= refused_until_;
+  if (!missing) missing_since_.reset();
+  if (missing && !missing_since_) missing_since_ = now;
+  // After a refusal, only a new try shows whether the server has room.
+  if (missing && own_can_wait && refused_until_ == Instant() && now < *missing_since_ + kLongestWait)
+    return false;
   const bool misplaced = wanted_ ? position_ != 0 && position_ < *wanted_ : may_exist_;
   if (!step_.valid() && (missing || (misplaced && now >= next_step_))) {
     making_ = missing;

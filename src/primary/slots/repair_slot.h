@@ -35,8 +35,8 @@ class RepairSlot {
     return position_ != 0 ? State::kMade : Now() < refused_until_ ? State::kRefused : State::kNone;
   }
   // Does the next step. Returns false while the sender's own slot must stay, since this one is made as its
-  // copy.
-  bool Tend(Instant now);
+  // copy. If `own_can_wait`, this one is made only once it has been wanted for some seconds.
+  bool Tend(bool own_can_wait, Instant now);
 
  private:
   std::string slot_;
@@ -45,6 +45,7 @@ class RepairSlot {
   Lsn position_ = 0;  // 0 unless it is sure to keep WAL.
   bool may_exist_ = false;
   bool making_ = false;  // In the last step.
+  std::optional<Instant> missing_since_;
   Instant next_step_;
   Instant refused_until_;
   std::future<Result<Lsn>> step_;  // Gives the new position.

@@ -311,7 +311,8 @@ Result<> Primary::PlaceSlot() {
 }
 
 Result<> Primary::SendStatus(Instant now) {
-  if (const Lsn keep = std::min(keep_, received_); repair_slot_.Tend(now) && keep > kept_) {
+  const Lsn keep = std::min(keep_, received_);
+  if (repair_slot_.Tend(/*own_can_wait=*/keep <= kept_ + layout().segment_bytes, now) && keep > kept_) {
     kept_ = keep;
     TRY(PlaceSlot());
   }

@@ -208,6 +208,28 @@ TEST_F(RepairSlotTest, ItStaysBehindUntilItIsNeededNoMore) {
   EXPECT_TRUE(ReadUntil([&] { return server.Sql("SELECT count(*) FROM pg_replication_slots") == "1"; }));
 }
 
+TEST_F(RepairSlotTest, ABriefNeedCostsNoLogin) {
+  const Lsn own = primary.EnsureSlot().value().restart_lsn;
+  std::atomic<int> logins = 0;
+  const auto login = [&] { return ++logins, Connection::Open(server.Conninfo("pgdiode")); };
+  Connection sql = Connection::Open(server.Conninfo("pgdiode")).value();
+  RepairSlot slot;
+  ASSERT_EQ(slot.Find(sql, "diode", login), 0);
+  Instant now = Now();
+  for (int i = 0; i < 3; ++i) {
+    slot.Want(own);
+    EXPECT_FALSE(slot.Tend(/*own_can_wait=*/true, now));
+    EXPECT_FALSE(slot.Tend(/*own_can_wait=*/true, now += 5s));
+    slot.Want(std::nullopt);
+    EXPECT_TRUE(slot.Tend(/*own_can_wait=*/true, now += 1s));
+  }
+  slot.Want(own);
+  EXPECT_FALSE(slot.Tend(/*own_can_wait=*/true, now));
+  ASSERT_TRUE(Eventually([&] { return slot.Tend(/*own_can_wait=*/true, now + 1min); }));
+  EXPECT_EQ(Position("diode_for_repair"), own);
+  EXPECT_EQ(logins, 1);
+}
+
 TEST_F(RepairSlotTest, ItIsLostAloneWhileTheSenderIsDown) {
   server.Set("max_slot_wal_keep_size", "12MB");
   Start();
