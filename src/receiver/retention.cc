@@ -172,12 +172,14 @@ Lsn Retention::NeededFrom(uint64_t limit, const Beacon& beacon, Instant now) {
   const std::lock_guard lock(mutex_);
   std::map<RunId, bool> abandoned;
   Intervals held;
+  Intervals bordering;  // What lies above a round that is behind the floors has been evicted, and is no hole.
   uint64_t room = Collectable(limit);
   for (const RunSummary& run : runs) {
     if (run.facts.is_copy || run.held.empty()) continue;
     abandoned[run.run] = history_.Abandoned(run.run, run.facts);
     if (abandoned[run.run]) continue;
     held += run.held;
+    bordering += run.held - Interval(0, IsBackfillRun(run.run) ? evicted_to : 0);
     room -= std::min(room, spool_.RunBytes(run.run));
   }
   for (const auto& [run, floor] : floors_) {
@@ -185,7 +187,7 @@ Lsn Retention::NeededFrom(uint64_t limit, const Beacon& beacon, Instant now) {
   }
   // One that is held must not hide a hole further on.
   Lsn lowest = UINT64_MAX;
-  std::vector<Lsn> positions = needs_.Positions(abandoned, held, beacon, now);
+  std::vector<Lsn> positions = needs_.Positions(abandoned, held & hull(bordering), beacon, now);
   if (import_unread_from_) positions.push_back(*import_unread_from_);
   awaited_from_ = UINT64_MAX;
   for (const Lsn position : needs_.Positions(abandoned, {}, beacon, now)) {

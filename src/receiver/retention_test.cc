@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "link/spool/backfill_run.h"
 #include "tests/fakes/memory_disk.h"
 #include "tests/fixtures/wire_fixture.h"
 
@@ -144,6 +145,20 @@ TEST_F(RetentionTest, NorWalThatBordersAHoleWhichTheSenderCanRepair) {
   ASSERT_TRUE(spool->Drop({kLog, 2}));
   AddCopy(kNewCopy, 4);
   EXPECT_THAT(Evict(3), ElementsAre(kLog, kNewCopy, kNewCopy));
+}
+
+// A round that was cut short leaves WAL far below the rest.
+TEST_F(RetentionTest, WhatWasEvictedAboveTheRemainsOfABackfillIsNoHoleAndCrowdsNoCopyOut) {
+  const uint64_t all_wal = spool->bytes();
+  beacon.plant->held = Intervals(Interval(0, UINT64_MAX));
+  ASSERT_THAT(Evict(2), ElementsAre(kLog, kLog));
+  const RunId round = BackfillRun(9);
+  ASSERT_TRUE(spool->Put(TestRun{.run = round, .position = starts[0], .time = kNoon + 2h}.Segment(1, 2)[0]));
+  AddCopy(kNewCopy, 4);
+  ASSERT_TRUE(retention.Trim(2 * all_wal, beacon, kStart));
+  EXPECT_EQ(retention.FloorOf(kLog).position, starts[2]);
+  EXPECT_THAT(Evict(3), ElementsAre(round, kLog, kLog));
+  EXPECT_TRUE(retention.CanSeed());
 }
 
 TEST_F(RetentionTest, AMirrorThatOnlyACopyCanCureCrowdsNoCopyOut) {
