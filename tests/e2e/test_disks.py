@@ -13,10 +13,12 @@ from story import (
     first,
     let_run,
     newest_row,
+    refuse_slots_for_repair,
     under_load,
     wait_for_cause,
     wait_for_copy,
     wait_for_row,
+    wait_until_given_up,
     wait_until_held,
     wait_until_sent,
     write,
@@ -57,24 +59,37 @@ def test_a_running_receiver_reports_damage_and_has_it_repaired(start_lab, harm):
     assert "is damaged" in receiver.log()
 
 
-@pytest.mark.parametrize("harm", HARMS)
-def test_a_sender_whose_only_copy_of_some_wal_rots_says_so_and_the_mirror_halts(start_lab, harm):
-    h = start_lab(commit, receivers=1, primary_settings={"wal_keep_size": "1GB"}).historian
-    (receiver,), (mirror,) = h.receivers, h.mirrors
-    mirror.wait_for_state("live")
-    start = mirror.status()["received_lsn"]
+def send_into_a_cut(h, megabytes):
     h.proxy.cut()
     repaired = h.sender.status()["link"]["repair_bytes"]
-    commit(h, kilobytes=20_000)
+    commit(h, kilobytes=1000 * megabytes)
     wait_until_sent(h)
-    h.sender.wait_until(lambda status: status["link"]["repair_bytes"] > repaired + 40e6, "finish its waves")
+    h.sender.wait_until(
+        lambda status: status["link"]["repair_bytes"] > repaired + 2e6 * megabytes, "finish its waves"
+    )
+
+
+def rot_the_senders_spool_and_mend_the_cut(h, harm):
     harm_spool(h.sender, harm)
     h.sender.wait_until(lambda status: status["spool"]["damage"], "find the damage")
     assert "is damaged" in h.sender.log()
     # Repair that was encoded before the harm is a second copy, and its waves take 2 s to leave.
     for _ in during(6):
-        assert newest_row(mirror) == 1
+        assert newest_row(h.mirrors[0]) == 1
     h.proxy.mend()
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_a_sender_whose_only_copy_of_some_wal_rots_says_so_and_the_mirror_halts(start_lab, harm):
+    h = start_lab(commit, receivers=1, primary_settings={"wal_keep_size": "1GB"}).historian
+    (receiver,), (mirror,) = h.receivers, h.mirrors
+    refuse_slots_for_repair(h)
+    h.sync()
+    mirror.wait_for_state("live")
+    start = mirror.status()["received_lsn"]
+    send_into_a_cut(h, 20)
+    wait_until_given_up(h)  # Until then, the slot keeps a second copy.
+    rot_the_senders_spool_and_mend_the_cut(h, harm)
     commit(h)
     wait_for_cause(mirror, "halted", "gap", timeout=180)
     assert newest_row(mirror) == 1
@@ -84,6 +99,17 @@ def test_a_sender_whose_only_copy_of_some_wal_rots_says_so_and_the_mirror_halts(
     h.sender.run("export", "--from", start, "--to", h.primary.lsn(), "--wal-dir", wal, "--out", "piece")
     receiver.run("import", "piece")
     assert_mirrored(h)
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_a_sender_whose_spool_rots_reads_again_what_its_slot_still_keeps(start_lab, harm):
+    h = start_lab(commit, receivers=1).historian
+    h.primary.sql("SELECT pg_switch_wal()")  # The slot cannot pass the segment that is being written.
+    h.sync()
+    send_into_a_cut(h, 8)
+    rot_the_senders_spool_and_mend_the_cut(h, harm)
+    assert_mirrored(h)
+    assert h.mirrors[0].log().count("built a database") == 1
 
 
 @pytest.mark.parametrize("harm", HARMS)
