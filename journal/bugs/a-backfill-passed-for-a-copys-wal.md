@@ -15,4 +15,4 @@ With the default schedule of copies and no operator, the same storm leaves the s
 **Still open.** Until the next copy comes, the mirror builds from the lost one each minute, and its hint names an export that cannot help. `pgdiode resend --copy` ends that wait.
 By our reading, a sender that still held both the copy and the backfill would put off its repeat until it evicted one. No seed shows that. The cure for all of this is that a copy's facts name its run, which changes a message.
 
-**Test.** `TheOperatorAsksForACopyThoughABackfillHoldsTheWalOfItsLostRun`.
+**Test.** The seed no longer loses that WAL, so a scenario forces the loss: `LostRunTest.TheOperatorAsksForACopyThoughABackfillHoldsTheWalOfItsLostRun`.

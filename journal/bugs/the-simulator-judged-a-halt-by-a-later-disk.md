@@ -11,4 +11,4 @@ took 1.4 s, and meanwhile the sender came back with an old disk that had the run
 
 Seed 541010613 is alike. Rot had left the sender only another history's WAL at the mirror's position. The checker looked for that only if the rot was found since the sender's last start, and now always does.
 
-**Test.** Both seeds in `pinned_test.cc`.
+**Test.** Both seeds in `pinned_test.cc`. The second no longer rots the right file, so `LostRunTest.TheCheckerKnowsOfRotFromBeforeTheSendersStart` forces that.
