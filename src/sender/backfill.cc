@@ -33,7 +33,8 @@ bool IsLoss(const Error& error) {
 Result<Instant> Backfill::Step(const Connect& connect, Instant now, WallTime wall) {
   const std::optional<Round> round = owed_.NextRound(run_ && run_->reached_end);
   if (run_ && (!round || round->id != run_->round)) EndRun();
-  if (run_ && run_->position() + round->layout.segment_bytes < round->wal.lower()) {
+  if (run_ &&
+      run_->position() + round->layout.segment_bytes < round->layout.SegmentStart(round->wal.lower())) {
     EndRun();
     begin_at_ = now + kRestAfterOverflow;
   }

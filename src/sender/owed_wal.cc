@@ -98,7 +98,9 @@ void OwedWal::Tend(uint64_t room, Instant now) {
     Settle(board);
     const uint64_t unpaid = Weigh(board, added, room);
     if (unpaid > MostBeyondAHole(yard_.quota) && !refused_) OweFlood(board, 0);
-    if (unpaid > MostLeftToTaps(yard_.quota)) HastenDebts(ledger, now);
+    // A flood leaves later WAL less room, and its rounds hold up the taps. That must not begin the next
+    // flood.
+    if (unpaid > MostLeftToTaps(yard_.quota) || !ledger.owed.floods.empty()) HastenDebts(ledger, now);
     unrepaired_from_ = board.spare ? kNone : OldestUnrepaired(board);
   });
 }
@@ -341,10 +343,19 @@ Lsn OwedWal::Take(Board& board, const Step& step, Lsn forced, Instant now) {
   return keep;
 }
 
+// A flood also grows by what is paid for, and the next must not reach back over all of that for its commit.
+void OwedWal::MoveResumption(Flood& flood) const {
+  const auto later = std::ranges::upper_bound(steps_, flood.to, {}, &Step::sent);
+  if (later == steps_.begin()) return;
+  const Lsn resume_from = std::min(std::prev(later)->place + layout_.segment_bytes, flood.to);
+  flood.resume_from = std::max(flood.resume_from, resume_from);
+}
+
 std::optional<Lsn> OwedWal::Release(Lsn server_end, RepairSlot::State slot, Instant now) {
   return yard_.board.With([&](Board& board) -> std::optional<Lsn> {
     const bool can_keep = slot != RepairSlot::State::kRefused;
     refused_ = !can_keep || (refused_ && slot != RepairSlot::State::kMade);
+    if (!board.ledger.owed.floods.empty()) MoveResumption(board.ledger.owed.floods.back());
     // A plant that always outruns repair has this much on its disk for good.
     const uint64_t most = board.slot_limit_bytes / 2;
     const Lsn over_limit = most > 0 ? layout_.SegmentStart(server_end - std::min(server_end, most)) : 0;
@@ -366,11 +377,15 @@ void OwedWal::BeginRound(Ledger& ledger, Lsn from) {
   ++round_;
 }
 
-// For the oldest flood.
+// For the oldest flood, as is the next.
+bool OwedWal::IsLastRoundDue(const Ledger& ledger, Duration at) const {
+  const std::vector<Flood>& floods = ledger.owed.floods;
+  return !floods.empty() && floods.front().first_sent != 0s &&
+         at >= floods.front().first_sent + Outage(ledger);
+}
+
 bool OwedWal::IsLastRound(const Ledger& ledger) const {
-  const Ledger::Owed& owed = ledger.owed;
-  return !owed.floods.empty() && owed.round_from <= owed.from && owed.floods.front().first_sent != 0s &&
-         owed.round_began >= owed.floods.front().first_sent + Outage(ledger);
+  return ledger.owed.round_from <= ledger.owed.from && IsLastRoundDue(ledger, ledger.owed.round_began);
 }
 
 std::optional<OwedWal::Round> OwedWal::NextRound(bool caught_up) {
@@ -396,10 +411,11 @@ std::optional<OwedWal::Round> OwedWal::NextRound(bool caught_up) {
       if (round.wal.lower() < kept_from_ && Holds(yard_.spool.Held(run), round.wal.lower()))
         round.spooled_in = run;
     }
-    // Beyond the floods it must gain on the log, or it would never end.
+    // Beyond the floods it must gain on the log, or it would never end. Nor may it hold up the last round.
     const bool of_flood = owed.round_began != 0s || !owed.floods.empty();
-    round.urgent = of_flood && (owed.floods.empty() || owed.floods.back().first_sent == 0s ||
-                                owed.floods.back().last_sent > owed.round_began || IsLastRound(ledger));
+    round.urgent =
+        of_flood && (owed.floods.empty() || owed.floods.back().first_sent == 0s ||
+                     owed.floods.back().last_sent > owed.round_began || IsLastRoundDue(ledger, ledger.clock));
     // What awaits its visit cannot be evicted, so it leaves as much room to the live log. It also takes a
     // receiver's scratch space, which is half of the quota and may hold the remains of an earlier window.
     const uint64_t least = yard_.quota / 8;

@@ -97,8 +97,10 @@ class OwedWal {
   void FindLosses(Board& board);
   void OweFlood(Board& board, Lsn stop);
   void BeginRound(Ledger& ledger, Lsn from);
+  bool IsLastRoundDue(const Ledger& ledger, Duration at) const;
   bool IsLastRound(const Ledger& ledger) const;
   void Advance(Ledger& ledger, Lsn crossed, Lsn resume_from);
+  void MoveResumption(Flood& flood) const;
   // Returns how much of the step can be taken. Nothing before `forced` is kept.
   Lsn Take(Board& board, const Step& step, Lsn forced, Instant now);
 

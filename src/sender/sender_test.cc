@@ -646,6 +646,31 @@ TEST_F(SenderTest, WalThatAFloodEvictsWithNoRepairIsSentAgainFromUpToHalfTheSlot
   }
 }
 
+TEST_F(SenderTest, ARoundGoesOnFromThePlantWhereTheSpoolHasLostWalInsideAWalSegment) {
+  InstallAnew("/rot");
+  plant.KeepAllWal();
+  for (int tenth = 0; tenth < 600; ++tenth, Run(100ms)) plant.Fill(tenth < 200 ? 8000 : 1, 2000, tenth < 200);
+  while (ledger().owed.floods.empty()) {
+    plant.Fill(80'000, 2000, 1);
+    Run(100ms);
+  }
+  const Lsn begin = ledger().owed.from;
+  const Lsn end = plant.flushed();
+  Spool& spool = sender->yard().spool;
+  const auto extents = spool.Extents(sender->yard().board.Get().log_run, begin);
+  const auto lost = std::ranges::find_if(extents, [&](const Spool::Extent& extent) {
+    return extent.start > begin && extent.start % kWalSegment > kWalSegment / 4;
+  });
+  ASSERT_NE(lost, extents.end());
+  ASSERT_LT(lost->stop, plant.repair_slot().value_or(*plant.slot()));
+  ASSERT_TRUE(sender->transmitter().Evict(lost->id));
+  Intervals again;
+  for (const Instant deadline = now + 4min; ReachFrom(again, begin) < end; Run(100ms)) {
+    ASSERT_LT(now, deadline);
+    for (const RunSummary& run : spool.Runs()) again += IsBackfillRun(run.run) ? run.held : Intervals();
+  }
+}
+
 TEST_F(SenderTest, ABackfillAndItsFailuresLeaveTheLiveStreamAlone) {
   plant.KeepAllWal();
   const Lsn old = plant.Fill(30 * kWalSegment);

@@ -88,14 +88,20 @@ def test_a_sender_whose_only_copy_of_some_wal_rots_says_so_and_the_mirror_halts(
     mirror.wait_for_state("live")
     start = mirror.status()["received_lsn"]
     send_into_a_cut(h, 20)
-    wait_until_given_up(h)  # Until then, the slot keeps a second copy.
+    # The sender would read a second copy from the plant, in its slot or not.
+    h.primary.sql("SELECT pg_switch_wal()")
+    commit(h)
+    wait_until_given_up(h)
+    wal = h.primary.home / "data/pg_wal"
+    segment = wal / h.primary.value("SELECT pg_walfile_name(%s::pg_lsn + 1)", start)
+    hidden = segment.rename(h.primary.home / "hidden")
     rot_the_senders_spool_and_mend_the_cut(h, harm)
     commit(h)
     wait_for_cause(mirror, "halted", "gap", timeout=180)
     assert newest_row(mirror) == 1
     assert receiver.status()["drops"]["bad_frame"] == 0
 
-    wal = h.primary.home / "data/pg_wal"
+    hidden.rename(segment)
     h.sender.run("export", "--from", start, "--to", h.primary.lsn(), "--wal-dir", wal, "--out", "piece")
     receiver.run("import", "piece")
     assert_mirrored(h)
