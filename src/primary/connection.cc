@@ -12,9 +12,11 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <charconv>
 
+#include "base/spare_threads.h"
 #include "base/thread.h"
 #include "primary/login_turnstile.h"
 #include "primary/nudge.h"
+#include "primary/plain_logins.h"
 #include "primary/scram_login.h"
 #include "primary/waiting_logins.h"
 
@@ -159,7 +161,7 @@ auto WithArrays(const Keywords& keywords, const Call& call) {
 // block on name lookup, and would never move on from a silent host to the next.
 template <typename Call>
 auto InBackground(Keywords keywords, Call call) {
-  return Detached([keywords = std::move(keywords), call] { return WithArrays(keywords, call); });
+  return OnSpareThread([keywords = std::move(keywords), call] { return WithArrays(keywords, call); });
 }
 
 // Of several addresses, as a host name may have, libpq must give one up in order to try the next.
@@ -168,6 +170,10 @@ bool HasOneAddress(Keywords keywords) {
   const std::string& host = keywords["host"];
   return (host + keywords["hostaddr"]).find(',') == std::string::npos &&
          (!keywords["hostaddr"].empty() || host.empty() || host.starts_with('/') || host.starts_with('@'));
+}
+
+std::string DoorOf(const std::string& conninfo, Keywords keywords) {
+  return fmt::format("{} {} {} {}", keywords["host"], keywords["hostaddr"], keywords["port"], conninfo);
 }
 
 // The wait for our own turn does not count against the server. Otherwise logins that a long line had made
@@ -330,6 +336,9 @@ Result<Connection> Connection::Open(const std::string& conninfo, const ConnectOp
   Turnstile* const line = !ticket ? nullptr : options.holds_up_wal ? &WalLoginTurnstile() : &LoginTurnstile();
   const bool in_steps = ticket || (keywords.contains("replication") && HasOneAddress(keywords));
   const auto deadline = ticket ? ticket : std::make_shared<std::atomic<Instant>>(Now() + options.timeout);
+  static PlainLogins plain_logins;
+  const std::string door = DoorOf(conninfo, keywords);
+  if (in_steps && plain_logins.Recent(door, Now())) keywords["gssencmode"] = "disable";
   auto connecting = TRY(InBackground(keywords, [=](auto keys, auto values) -> Result<Handle> {
     if (!in_steps) return Handle(PQconnectdbParams(keys, values, /*expand_dbname=*/0));
     Handle begun(PQconnectStartParams(keys, values, /*expand_dbname=*/0));
@@ -347,6 +356,8 @@ Result<Connection> Connection::Open(const std::string& conninfo, const ConnectOp
   if (!ended) return Fail(CannotLogIn(keywords, ended.error().message));
   connection.conn_ = std::move(*ended);
   PGconn* conn = connection.conn_.get();
+  connection.plain_ = PQstatus(conn) == CONNECTION_OK && !PQgssEncInUse(conn);
+  if (in_steps) plain_logins.Note(door, connection.plain_, Now());
   if (PQstatus(conn) != CONNECTION_OK || PQsetnonblocking(conn, 1) != 0) return NotConnected(conn);
   PQsetNoticeReceiver(conn, TakeNotice, connection.warnings_.get());
   connection.keywords_["host"] = PQhost(conn);
@@ -406,6 +417,7 @@ std::future<bool> Connection::RefusesClients() const {
   Keywords keywords = keywords_;
   keywords.erase("password");
   keywords["passfile"] = "/dev/null/none";
+  if (plain_) keywords["gssencmode"] = "disable";  // See PlainLogins.
   auto asked = InBackground(std::move(keywords), [](auto keys, auto values) {
     return PQpingParams(keys, values, /*expand_dbname=*/0) == PQPING_REJECT;
   });

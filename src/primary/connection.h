@@ -183,6 +183,7 @@ class Connection {
   std::map<std::string, std::string> keywords_;  // All of them, narrowed to this server.
   int server_version_ = 0;
   int server_pid_ = 0;
+  bool plain_ = false;  // It is not encrypted by Kerberos.
   uint64_t life_ = 0;
   Duration timeout_{};
   std::stop_token stop_;

@@ -163,6 +163,15 @@ Result<LogShipper::Plan> LogShipper::MakePlan(LogSource& source, const std::opti
   // With the spool's frames, only the digest need be read again, provided that it holds a commit.
   if (!last_cut_ && !std::exchange(reissue_failed_, false) && reach_ == Reach::kAnchor && !proves_by_slot_) {
     leftovers_ = Leftovers::Find(yard_, log->furthest_run, Interval(log->sent, furthest.lsn));
+    // A commit in the last segment proves the one before it too, which is two thirds of the digest's WAL.
+    // That is most of what a restart costs with hundreds of plants.
+    if ((leftovers_ || log->sent == furthest.lsn) && yard_.board.Get().ledger.life == life_ &&
+        furthest.anchor == Anchor{.here = true, .earlier = LogDigest::Hash{}}) {
+      return Plan{.from = layout_.SegmentStart(furthest.lsn - 1),
+                  .previous = furthest.digest.previous,
+                  .ship_from = furthest.lsn,
+                  .earlier = furthest.anchor.earlier};
+    }
     if (leftovers_) return Plan{DigestStart(layout_, furthest.lsn), {}, furthest.lsn};
   }
   if (last_cut_ && last_cut_->lsn < furthest.lsn) checks_.push_front(*last_cut_);

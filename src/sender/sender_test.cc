@@ -296,6 +296,21 @@ TEST_F(SenderTest, ARestartBeginsANewRunThatLeavesNoGap) {
   EXPECT_EQ(ledger().last_break, "");
 }
 
+TEST_F(SenderTest, ARestartBesideARunningPrimaryReadsOnlyTheLastSegmentAgain) {
+  for (const Duration before_restart : {Duration(300ms), Duration(10s)}) {
+    plant.Fill(2 * kWalSegment);
+    const Lsn segment = plant.layout().SegmentStart(plant.Commit() - 1);
+    Run(before_restart);
+    Restart();
+    plant.Fill(kWalSegment);
+    Run(2s);
+    EXPECT_EQ(plant.last_stream_start(), segment);
+    EXPECT_EQ(Describe().plant->cut, plant.wal().PointAt(plant.flushed()));
+    EXPECT_EQ(Spooled(), Intervals(Interval(2 * kWalSegment, plant.flushed())));
+    EXPECT_EQ(ledger().last_break, "");
+  }
+}
+
 TEST_F(SenderTest, TheSlotTrailsWhatIsSentAndWaitsForAFailingDisk) {
   plant.Fill(4 * kWalSegment);
   Run(10s);

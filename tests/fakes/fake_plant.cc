@@ -80,6 +80,7 @@ class FakePlant::Stream final : public LogSource {
     TRY(Alive());
     if (!slot()) return Fail("the replication slot does not exist");
     ++plant().streams_begun_;
+    plant().last_stream_start_ = start;
     return StartWithNoSlot(timeline, start);
   }
 

@@ -40,6 +40,7 @@ class FakePlant {
   Result<std::unique_ptr<OldWalSource>> ConnectForOldWal();
   void DropConnections() { ++connections_; }
   uint64_t streams_begun() const { return streams_begun_; }
+  Lsn last_stream_start() const { return last_stream_start_; }
   // The connections so far go on with `copy`, which has just been made of this plant.
   void HandConnectionsTo(FakePlant& copy) {
     if (server_) *server_ = &copy;
@@ -109,6 +110,7 @@ class FakePlant {
   bool crashing_ = false;
   std::shared_ptr<FakePlant*> server_;  // Of its connections.
   uint64_t streams_begun_ = 0;
+  Lsn last_stream_start_ = 0;
   uint64_t connections_ = 0;  // Connections made under an earlier value are dead.
 };
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/spare_threads.h"
 #include "primary/backup/backup_auditor.h"
 #include "primary/backup/backup_buffer.h"
 #include "primary/backup/backup_files.h"
@@ -237,7 +238,7 @@ class CommandQuestion {
   Result<bool> Ask() {
     // An answer that came after its call had ended is out of date.
     if (!answer_.valid() || answer_.wait_for(0s) == std::future_status::ready) {
-      answer_ = TRY(Detached([server = server_]() -> Result<bool> {
+      answer_ = TRY(OnSpareThread([server = server_]() -> Result<bool> {
         Connection sql = TRY(server.Connect());
         return CommandMayWait(sql);
       }));

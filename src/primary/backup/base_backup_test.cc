@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "primary/connection.h"
+#include "primary/plant_checks.h"
 #include "tests/testing/backup_in_memory.h"
 #include "tests/testing/postgres_server.h"
 
@@ -217,6 +218,20 @@ TEST_F(BaseBackupTest, BlockedCopyDoesNotBlockShutdown) {
   };
   EXPECT_FALSE(ReadBaseBackup(conninfo, kUnlimited, IgnoreStart, stall, {}));
   EXPECT_THAT(server.Log(), HasSubstr("database system is shut down"));
+}
+
+TEST_F(BaseBackupTest, AQuestionThatTheServerIsSlowToAdmitKeepsNoOtherLoginOut) {
+  Connection admin = Connection::Open(server.Conninfo()).value();
+  ASSERT_TRUE(admin.LearnLife());
+  const auto hold_back = [&](const BackupPiece&) -> Result<> {
+    TRY(admin.Query("ALTER SYSTEM SET post_auth_delay = 4"));
+    TRY(admin.Query("SELECT pg_reload_conf(), pg_sleep(0.5)"));
+    for (int i = 0; i < 2; ++i) TRY(Connection::Open(conninfo, PlantSessionBeside(admin)));
+    return Fail("both were let in");
+  };
+  const BackupOptions options{.server = admin.server()};
+  EXPECT_EQ(ReadBaseBackup(conninfo, options, IgnoreStart, hold_back, {}).error().message,
+            "both were let in");
 }
 
 TEST_F(BaseBackupTest, LargeCheckpointIsSpreadAndAbandonedWaitsDoNotPileUp) {

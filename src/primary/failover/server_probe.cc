@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "base/spare_threads.h"
 #include "base/thread.h"
 #include "pgformat/record_scanner.h"
 #include "primary/failover/confirmer.h"
@@ -37,7 +38,7 @@ Result<std::vector<ServerAddress>> AddressesOf(const ServerAddress& server, cons
   if (server.empty() || !server.at("hostaddr").empty() || server.at("host").empty() ||
       server.at("host").find_first_of("/@") == 0)
     return std::vector<ServerAddress>{server};
-  auto found = TRY(Detached([server] { return LookUp(server); }));
+  auto found = TRY(OnSpareThread([server] { return LookUp(server); }));
   while (found.wait_for(100ms) != std::future_status::ready) {
     if (stop.stop_requested()) return Fail(Error{"stopped while looking up the primary", "", kStopped});
   }

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <sstream>
 
 #include "base/thread.h"
 #include "primary/plant_checks.h"
@@ -56,6 +57,32 @@ TEST(PlantSurvey, EntersADatabaseOnlyIfItsCatalogsMayHaveChanged) {
   enters(start);  // On a slow machine, the second database waits for this pass.
   EXPECT_FALSE(enters(start));
   EXPECT_TRUE(enters(Now()));
+}
+
+TEST(PlantSurvey, ARestartOrAReloadTakesFewLoginsAndGivesNoZoneItsTurn) {
+  const PostgresServer server({.settings = {{"log_statement", "all"}, {"log_connections", "on"}}});
+  const std::string conninfo = server.Conninfo("pgdiode");
+  const Path names = server.scratch_directory() / "names";
+  Connection sql = Connection::Open(conninfo, PlantSession()).value();
+  const std::string digests = PlantSurvey(conninfo, {}, names).Take(sql).value().zone_digests;
+
+  PlantSurvey survey(conninfo, {}, names);
+  for (const char* work_mem : {"5MB", "6MB"}) {
+    server.Set("work_mem", work_mem);
+    const size_t before = server.Log().size();
+    sql = Connection::Open(conninfo, PlantSession()).value();
+    EXPECT_EQ(survey.Take(sql).value().zone_digests, digests);
+    int logins = 0;
+    std::istringstream log(server.Log().substr(before));
+    for (std::string line; std::getline(log, line);) {
+      logins += line.find("authorized: user=pgdiode") != std::string::npos;
+      // Colons part the zones' names. Only the postmaster's own zone is due.
+      if (line.find(fmt::format("$3 = '{}'", kGridsForDigests[0].to)) == std::string::npos) continue;
+      EXPECT_THAT(line.substr(line.find("$1")), ::testing::Not(HasSubstr(":")));
+    }
+    // The one above, one for each database, three for the settings and one for the zones.
+    EXPECT_THAT(logins, AllOf(::testing::Ge(5), ::testing::Le(7)));
+  }
 }
 
 TEST(PlantMonitor, SettingMadeUnsafeByAReloadIsNoticed) {
