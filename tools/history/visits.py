@@ -73,12 +73,21 @@ class Visits:
             removed = any(fault.kind == "removal" and failure.sent < fault.end for fault in felt)
             if removed and (failure.way, failure.sqlstate) == (ways.LEAVER, "42501"):
                 continue
+            if self._is_in_unseen_restart(failure):
+                continue
             if failure.last_try and failure.way != ways.HISTORY:
                 if not self._is_lost(failure.moment):
                     yield Violation("never answers", failure.way, failure.moment or failure.sent, text)
             elif not _HARMLESS_ERROR.match(failure.sqlstate):
                 if not (failure.sqlstate in _UNKNOWN_TABLE and unknown):
                     yield Violation("error", failure.way, failure.sent, text)
+
+    def _is_in_unseen_restart(self, failure: FailedVisit) -> bool:
+        """No node can tell such a restart from a restore of the plant. It takes two faults."""
+        if ways.UNSEEN_RESTART not in failure.error:
+            return False
+        roles = {fault.role for fault in self._excuses.felt(failure.moment, failure.moment + 1)} - {"hub"}
+        return roles > {"primary"}
 
     def _is_lost(self, moment: float) -> bool:
         """A vault has no moments between a gap or a fork and the next base copy."""

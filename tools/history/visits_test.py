@@ -137,6 +137,15 @@ def test_only_a_gap_or_a_fork_takes_moments_from_a_vault():
     assert broken(refused, Fault("stranded", "mirror", "m", 29, 31, "fork")) == set()
 
 
+def test_only_a_restart_during_another_fault_may_be_unseen():
+    refused = failure(ways.PAST, "", 99, moment=30, last_try=True)
+    unseen = dataclasses.replace(refused, error=ways.UNSEEN_RESTART)
+    primary, sender = Fault("kill", "primary", "p", 29, 31), Fault("kill", "sender", "s", 28, 32)
+    assert broken(unseen, primary, sender) == set()
+    for events in (refused, primary, sender), (unseen, primary), (unseen, sender):
+        assert "past: never answers" in broken(*events)
+
+
 def test_history_must_answer_in_the_end():
     assert broken(failure(ways.HISTORY, "55000")) == set()
     assert broken(failure(ways.HISTORY, "55000", last_try=True)) == {"history: never answers"}

@@ -14,3 +14,4 @@ LEAVERS_ROUTE = "route, leaver"
 ROUTES = (ROUTE, STRICT_ROUTE, HISTORY_ROUTE, LEAVERS_ROUTE)
 
 PAST = "past"
+UNSEEN_RESTART = "the primary restarted while no sender was heard"  # In the refusal of a moment.

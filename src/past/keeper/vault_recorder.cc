@@ -531,14 +531,16 @@ Result<bool> VaultRecorder::Copy(const Outlook& outlook, const vault::KeeperTime
   return writer_->end() >= std::min(goal, replica_.follower().Secure(0));
 }
 
-// Only a beacon of this history can say that it has had no more commits.
+// Only a beacon of this history can say that it has had no more commits. It will count as one of the period's
+// run, which must not seem to have watched a restart of the primary. See vault/unseen_restarts.h.
 void VaultRecorder::NoteQuiet(const Outlook& outlook, const vault::KeeperTime& now) {
   if (outlook.heard && (!beacon_ || beacon_->run != outlook.heard->beacon.run)) {
     const Beacon& beacon = outlook.heard->beacon;
     const bool ours =
         beacon.plant && beacon.plant->clock != WallTime() && outlook.plants != Plants::kTwo &&
         (beacon.run == writer_->run() ||
-         (attached_ && Compare(beacon.plant->cut, replica_.follower().view().tip.point) == Kinship::kSame));
+         (attached_ && WallTime(beacon.plant->life * 1us) <= writer_->latest_time() + vault::kDisorder &&
+          Compare(beacon.plant->cut, replica_.follower().view().tip.point) == Kinship::kSame));
     beacon_ = ours ? std::optional(beacon) : std::nullopt;
   }
   if (beacon_ && beacon_->plant->committed <= writer_->end()) {

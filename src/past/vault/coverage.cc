@@ -160,15 +160,21 @@ Result<std::optional<CommitScanner::Record>> NextCommit(PeriodWal& wal, const Wa
 }
 
 // A stretch is quiet until kDisorder before its last beacon.
-Result<std::optional<WallTime>> FirstBeaconAfter(PeriodWal& wal, uint32_t stretch, WallTime time) {
+Result<std::optional<WalSummary>> FirstBlockWithBeaconAfter(PeriodWal& wal, uint32_t stretch, WallTime time) {
   const std::optional<WalSummary> block = TRY(wal.FindBlock([&](const WalSummary& summary) {
     const ClockStretch& last = summary.clocks.back();
     return std::pair(last.number, last.quiet_until + kDisorder) > std::pair(stretch, time);
   }));
+  const auto has_one = [&](const ClockStretch& clock) {
+    return clock.number == stretch && clock.quiet_until + kDisorder > time;
+  };
+  return block && std::ranges::any_of(block->clocks, has_one) ? block : std::nullopt;
+}
+
+Result<std::optional<WallTime>> FirstBeaconAfter(PeriodWal& wal, uint32_t stretch, WallTime time) {
+  const std::optional<WalSummary> block = TRY(FirstBlockWithBeaconAfter(wal, stretch, time));
   if (!block) return std::nullopt;
-  const auto clock = std::ranges::find(block->clocks, stretch, &ClockStretch::number);
-  const bool has_one = clock != block->clocks.end() && clock->quiet_until + kDisorder > time;
-  return has_one ? std::optional(clock->quiet_until + kDisorder) : std::nullopt;
+  return std::ranges::find(block->clocks, stretch, &ClockStretch::number)->quiet_until + kDisorder;
 }
 
 Result<std::vector<Cover>> FindCovers(const std::shared_ptr<PeriodWal>& wal, bool vouched, Trust trust,

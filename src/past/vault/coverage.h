@@ -47,6 +47,7 @@ Result<std::optional<CommitScanner::Record>> NextCommit(PeriodWal& wal, const Wa
 
 // The plant's time in the first beacon that the period has noted after `time` in that ClockStretch.
 Result<std::optional<WallTime>> FirstBeaconAfter(PeriodWal& wal, uint32_t stretch, WallTime time);
+Result<std::optional<WalSummary>> FirstBlockWithBeaconAfter(PeriodWal& wal, uint32_t stretch, WallTime time);
 
 struct StopPoint {
   Lsn lsn = 0;           // The end of a record.

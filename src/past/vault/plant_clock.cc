@@ -64,7 +64,8 @@ Result<> CommitScanner::Feed(ByteView wal, const std::function<void(const Record
     const RecordHeader header{.info = record.info, .rmid = record.rmid};
     const std::optional<WallTime> ended = EndTime(header, scanner_.bytes());
     visit({std::exchange(record_end_, record.end), record.end, header.Commits() ? ended : std::nullopt, ended,
-           record.xid, ShowsLackOfImages(header, scanner_.bytes())});
+           record.xid, ShowsLackOfImages(header, scanner_.bytes()),
+           header.ShutsDown() || header.IsXlog(pg::kXlogEndOfRecovery)});
   });
 }
 

@@ -41,6 +41,7 @@ class CommitScanner {
     std::optional<WallTime> ended;  // By a commit, an abort or PREPARE TRANSACTION.
     uint32_t xid = 0;
     bool lacks_images = false;  // It shows that full_page_writes is off, or has just been.
+    bool restarts = false;      // The primary shut down with it, or ended a recovery.
   };
 
   // It reports the records after `record_end`, but must be fed from the first byte of that page.

@@ -9,6 +9,7 @@
 #include "past/vault/earlier_histories.h"
 #include "past/vault/settings_gap.h"
 #include "past/vault/signed_history.h"
+#include "past/vault/unseen_restarts.h"
 
 namespace pgdiode {
 namespace vault {
@@ -284,7 +285,16 @@ class OpenVault final : public Vault {
     if constexpr (std::is_same_v<At, WallTime>) {
       const bool is_last = cover.wal == periods_.back() && cover.clock.number == covers_.back().clock.number;
       if (!settings.gap && is_last && AwaitsLook(cover, at)) settings.gap.emplace();
-      if (settings.gap) return RefuseUnknownSettings(at, stop.lsn, *settings.gap);
+      if (settings.gap) {
+        WallTime& until = settings.gap->until;
+        if (at < until && until <= cover.span.to)
+          until = EndOfUnseenRestart(cover, until).value_or(std::nullopt).value_or(until);
+        return RefuseUnknownSettings(at, stop.lsn, *settings.gap);
+      }
+      if (const std::optional<WallTime> until = TRY(EndOfUnseenRestart(cover, at))) {
+        const uint32_t later = period == 0 ? LaterPeriodWith(cover, at) : 0;
+        return later != 0 ? Resolve(at, later) : RefuseUnseenRestart(at, stop.lsn, *until);
+      }
     }
     if (settings.gap) spdlog::warn("{}, so this restore may have the wrong values", settings.gap->Text());
     return TRY(MakePlan(cover, stop.lsn, std::min(settings.at, limit), time, trust_));

@@ -238,6 +238,55 @@ TEST_F(RestoredPlantTest, TheAbandonedTimesStayRefusedOnceTheirPeriodHasExpired)
   EXPECT_EQ(Plan({kNoon + 111s}).stop, plant_.StopAfter(20));
 }
 
+// The sender's beacons are noted until 20 s after noon, and the primary then stands still for an hour.
+class RestartTest : public VaultTest {
+ protected:
+  RestartTest() {
+    for (int i = 0; i < 5; ++i) Idle(2s);
+  }
+  void Restart(uint8_t record = pg::kXlogCheckpointShutdown) {
+    plant_.wal.Append(WalHistory::kXlog, Noise(20, 1), record);
+    plant_.Pass(1h);
+  }
+};
+
+TEST_F(RestartTest, OneThatASenderWatchedCostsNoTime) {
+  Restart();
+  Work(1);
+  EXPECT_EQ(Plan({kNoon + 30min}).stop, plant_.StopAfter(9));
+}
+
+TEST_F(RestartTest, ASendersAbsenceWithoutOneCostsNoTime) {
+  ++plant_.run.run;
+  Work(1, 1h);
+  EXPECT_EQ(Plan({kNoon + 30min}).stop, plant_.StopAfter(9));
+}
+
+TEST_F(RestartTest, OneThatNoSenderWatchedCostsTheTimesFromTheLastBeaconToTheNextCommit) {
+  ++plant_.run.run;
+  Restart(pg::kXlogEndOfRecovery);
+  plant_.wal.Append(WalHistory::kHeap, Noise(50'000, 1));
+  Work(3);
+  for (const WallTime time : {kNoon + 20s + 1us, kNoon + 30min, plant_.commits[10].time - 1us}) {
+    const RestoreRefusal refusal = Refusal({time}, RestoreRefusal::kAmbiguous);
+    EXPECT_EQ(refusal.after, plant_.commits[10].time);
+    EXPECT_THAT(refusal.error.hint, HasSubstr("position " + FormatLsn(plant_.StopAfter(9))));
+  }
+  for (const WallTime time : {kNoon + 10s, kNoon + 15s, kNoon + 20s})
+    EXPECT_EQ(Plan({time}).stop, plant_.StopAfter(9));
+  EXPECT_EQ(Plan({plant_.StopAfter(9)}).stop, plant_.StopAfter(9));
+}
+
+TEST_F(RestartTest, AnIdlePlantsTimesBeginAgainWithTheNextRunsFirstBeacon) {
+  Restart();
+  Work(0);
+  ++plant_.run.run;
+  plant_.wal.Append(WalHistory::kHeap, Noise(100, 1));
+  Work(0);
+  for (int i = 0; i < 5; ++i) Idle(2s);
+  EXPECT_EQ(Refusal({kNoon + 30min}, RestoreRefusal::kAmbiguous).after, kNoon + 1h + 22s);
+}
+
 TEST_F(VaultTest, ExpiryKeepsTheSnapshotFromWhichTheMomentsAfterAForkAreRestored) {
   Work(40);
   plant_.SendCopy(writer_->period()).value();

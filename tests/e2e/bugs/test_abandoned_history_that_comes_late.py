@@ -40,6 +40,7 @@ def test_a_vault_stores_the_history_that_a_plant_left_beyond_the_vaults_end(new_
     plant.start(h.primary)
     h.sender.start()
     wait_until_stored(h)
+    assert past_answer(h, moment, COUNT) == "refused"
     h.receivers[0].run("import", carried, check=False)
     wait_for(lambda: past_answer(h, moment, COUNT) in (rows, "refused"), "no wrong rows", plant.PATIENCE)
     promise(within(5, lambda: past_answer(h, moment, COUNT) == rows), "the abandoned moment")
