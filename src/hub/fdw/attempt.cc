@@ -169,7 +169,7 @@ void Attempt::FailLogin() {
   for (const char* sqlstate : {" 28P01: ", " 28000: ", " 42501: "}) {
     const char* const found = strstr(message, sqlstate);
     if (found == nullptr) continue;
-    const bool lacks_right = refusers_.AddLogin(message);
+    const bool lacks_right = refusers_.AddLogin(message, mirror_->label, past_refusals());
     Fail(Outcome::kRefused, FirstLine(found + strlen(sqlstate)));
     if (lacks_right) KeepRefusal();
     return;
@@ -427,6 +427,8 @@ void Attempt::TakeState(const PGresult* result) {
     return Fail(Outcome::kNotLive, answer_.reason);
   }
   if (is_overruled) return Fail(Outcome::kBehind, "it is behind a mirror that has refused this reader");
+  if (!live && !question_->reads_catalog && past_refusals().Bar(mirror_->label, answer_.state, reached_))
+    return Fail(Outcome::kRefused, PastRefusals::kWhyBarred);
 
   const Seen& seen = question_->historian->seen;
   // A later commit at an earlier position shows that the plant has been restored. The hub's tables follow it
@@ -537,6 +539,11 @@ void Attempt::TakeError(const PGresult* result) {
     if (step_ == Step::kRedefined) {
       question_->historian->hides_catalog = true;  // The next attempt makes the coarse check.
       return Fail(Outcome::kInterrupted, message);
+    }
+    if (!question_->reads_catalog && answer_.state != nullptr) {
+      // A later scan of a statement knows only the position of the first.
+      const Freshness earlier{answer_.position, DatumGetInt64(answer_.data_from.value)};
+      past_refusals().Add(mirror_->label, Includes(Step::kState) ? reached_ : earlier);
     }
     FailScan(Outcome::kRefused, message);
     if (!Includes(Step::kState) || answer_.state == nullptr) return;

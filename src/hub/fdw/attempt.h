@@ -69,6 +69,9 @@ class Attempt {
   };
 
   PGconn* connection() const { return connection_->get(); }
+  PastRefusals past_refusals() const {
+    return {question_->historian->name, question_->historian->login.role};
+  }
   void ContinueTransaction(const Answer& earlier);
   bool TryNextKey();
   void ContinueLogin();

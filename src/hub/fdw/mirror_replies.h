@@ -38,20 +38,31 @@ class MessageEnds {
  public:
   bool at_end() const { return header_bytes_ == 0 && body_left_ == 0; }
 
-  void Pass(std::span<const char> bytes) {
+  // Returns whether the bytes complete the code of an error that says "permission denied".
+  bool Pass(std::span<const char> bytes) {
+    constexpr uint64_t kDeniedField = 0x43'34'32'35'30'31'00;  // "C42501", between two zeros.
+    bool denied = false;
     while (!bytes.empty()) {
       const size_t skipped = std::min(bytes.size(), body_left_);
       body_left_ -= skipped;
+      for (const char byte : bytes.first(is_error_ ? skipped : 0)) {
+        last_bytes_ = last_bytes_ << 8 | static_cast<uint8_t>(byte);
+        denied |= last_bytes_ == kDeniedField;
+      }
       if (skipped == 0) {
+        if (header_bytes_ == 0) is_error_ = bytes[0] == 'E';
         length_ = length_ << 8 | static_cast<uint8_t>(bytes[0]);
         header_bytes_ = (header_bytes_ + 1) % 5;
         if (header_bytes_ == 0) body_left_ = length_ - 4;
       }
       bytes = bytes.subspan(std::max<size_t>(skipped, 1));
     }
+    return denied;
   }
 
  private:
+  bool is_error_ = false;
+  uint64_t last_bytes_ = 0;  // Of the errors' fields.
   int header_bytes_ = 0;
   uint32_t length_ = 0;
   size_t body_left_ = 0;

@@ -1,7 +1,7 @@
 // Keeps a mirror that has yet to hear of a revocation from overruling a sibling that has.
 #pragma once
 
-#include "hub/fdw/freshness.h"
+#include "hub/fdw/past_refusals.h"
 #include "pgext/shared/hub_login.h"
 
 namespace pgdiode::hub {
@@ -16,8 +16,9 @@ class MirrorsThatRefused {
     hears_plant_ |= !IsOneOf(state, {"stale"});
   }
 
-  // Takes libpq's text of a failed login. Returns whether that is such a refusal.
-  bool AddLogin(const char* error) {
+  // Takes libpq's text of a failed login. Returns whether that is such a refusal, which then goes to `past`
+  // too.
+  bool AddLogin(const char* error, const char* mirror, const PastRefusals& past) {
     std::array<char, 32> state{};
     Freshness reached;
     if (const char* const detail = strstr(error, kRefusalDetailStart)) {
@@ -27,6 +28,7 @@ class MirrorsThatRefused {
       return false;
     }
     Add(state.data(), reached);
+    past.Add(mirror, reached);
     return true;
   }
 

@@ -48,7 +48,9 @@ struct Entry {
   const char* message = nullptr;
   const char* detail = nullptr;
   const char* hint = nullptr;
-  const char* error = "";  // libpq's whole text.
+  const char* error = "";        // libpq's whole text.
+  const char* mirror = nullptr;  // Its label, if there is a session.
+  bool is_barred = false;        // By a refusal from before this login.
 };
 
 Entry ReadLoginError(const char* text) {
@@ -127,13 +129,25 @@ bool IsOverruled(const Entry& entry, const MirrorsThatRefused& refusers) {
   return entry.session != nullptr && refusers.AreAheadOf(entry.Parameter("pgdiode.state"), entry.Reached());
 }
 
+PastRefusals PastRefusalsOf(const Route& route) { return {route.historian, route.login.role}; }
+
 // A live mirror soon catches up with a sibling that has refused.
 Entry EnterNotBehind(const Route& route, const MirrorAddress& mirror, const MirrorsThatRefused& refusers) {
   constexpr int kCatchUpMs = 2500;
   constexpr int kBetweenTriesUs = 100'000;
   for (const int64 deadline_ms = MonotonicMs() + kCatchUpMs;; pg_usleep(kBetweenTriesUs)) {
     Entry entry = Enter(route, mirror, RequestOf(route));
-    if (!IsOverruled(entry, refusers)) return entry;
+    if (!IsOverruled(entry, refusers)) {
+      entry.mirror = mirror.label;
+      if (entry.session == nullptr ||
+          !PastRefusalsOf(route).Bar(mirror.label, entry.Parameter("pgdiode.state"), entry.Reached()))
+        return entry;
+      entry.Close();
+      return {.sqlstate = ERRCODE_INSUFFICIENT_PRIVILEGE,
+              .message = psprintf("mirror %s of historian \"%s\" may not answer: %s", mirror.label,
+                                  route.historian, PastRefusals::kWhyBarred),
+              .is_barred = true};
+    }
     const bool live = IsOneOf(entry.Parameter("pgdiode.state"), {"live"});
     entry.Close();
     if (!live || MonotonicMs() > deadline_ms) return {};
@@ -199,12 +213,9 @@ int Weight(const Entry& failure) {
 }
 
 // A server of the past takes today's rights from its mirror.
-bool AdmitsToday(Route route, const MirrorAddress& mirror, const MirrorsThatRefused& refusers) {
+Entry EnterToday(Route route, const MirrorAddress& mirror, const MirrorsThatRefused& refusers) {
   route.moment_options = nullptr;
-  Entry entry = EnterNotBehind(route, mirror, refusers);
-  const bool admits = entry.session != nullptr;
-  entry.Close();
-  return admits;
+  return EnterNotBehind(route, mirror, refusers);
 }
 
 // Everybody asks the mirrors in the same order, and so shares one server even if several keep a vault.
@@ -215,13 +226,19 @@ PGconn* LogInToThePast(const Route& route) {
   for (const bool unhealthy : {false, true}) {
     for (const MirrorAddress* mirror : Each<MirrorAddress>(route.mirrors)) {
       if (IsUnhealthy(*mirror) != unhealthy) continue;
-      if (refused && !AdmitsToday(route, *mirror, refusers)) continue;
+      if (refused || !PastRefusalsOf(route).empty()) {
+        Entry today = EnterToday(route, *mirror, refusers);
+        const bool admits = today.session != nullptr;
+        today.Close();
+        if (today.is_barred && Weight(today) > Weight(failure)) failure = today;
+        if (today.is_barred || (refused && !admits)) continue;
+      }
       // The server keeps its place while this session lasts.
       Entry asking = Enter(route, *mirror, {kMomentSession, route.moment_options});
       const Entry entry = asking.session == nullptr
                               ? asking
                               : EnterServerOfThePast(route, *mirror, asking.Parameter(kTicketParameter));
-      refused |= refusers.AddLogin(asking.error);
+      refused |= refusers.AddLogin(asking.error, mirror->label, PastRefusalsOf(route));
       asking.Close();
       if (entry.session != nullptr) return entry.session;
       if (entry.sqlstate == ERRCODE_INVALID_DATETIME_FORMAT) RefuseRoute(route, entry);
@@ -240,10 +257,7 @@ PGconn* LogInToThePast(const Route& route) {
   pg_unreachable();
 }
 
-}  // namespace
-
-PGconn* LogInForRoute(const Route& route) {
-  if (route.moment_options != nullptr) return LogInToThePast(route);
+Entry LogInToThePresent(const Route& route) {
   Entry freshest;
   Entry younger;  // It would do, but a sibling may have more history.
   Entry failure;
@@ -255,7 +269,8 @@ PGconn* LogInForRoute(const Route& route) {
       entry.message = "pgdiode.history is on, and it keeps no history";
     }
     if (entry.session == nullptr) {
-      if (refusers.AddLogin(entry.error) || failure.sqlstate == 0) failure = entry;
+      if (refusers.AddLogin(entry.error, mirror->label, PastRefusalsOf(route)) || failure.sqlstate == 0)
+        failure = entry;
       for (Entry* held : {&freshest, &younger}) {
         if (IsOverruled(*held, refusers)) held->Close();
       }
@@ -274,14 +289,32 @@ PGconn* LogInForRoute(const Route& route) {
     if (will_do || freshest.session == nullptr || freshest.Reached().IsBefore(entry.Reached()))
       std::swap(entry, freshest);
     entry.Close();
-    if (will_do) return freshest.session;
+    if (will_do) return freshest;
   }
-  if (younger.session != nullptr) return freshest.Close(), younger.session;
+  if (younger.session != nullptr) return freshest.Close(), younger;
   if (freshest.session == nullptr) RefuseRoute(route, failure);
-  if (route.audit) return freshest.session;
+  if (route.audit) return freshest;
   ereport(WARNING, errmsg("historian \"%s\" is %s: %s", route.historian, freshest.Parameter("pgdiode.state"),
                           freshest.Parameter("pgdiode.reason")));
-  return freshest.session;
+  return freshest;
+}
+
+}  // namespace
+
+void RoutedSession::NoteDenial() const {
+  if (mirror_label != nullptr) refusals.Add(mirror_label, reached);
+}
+
+// A server of the past also refuses for reasons of its own. A mirror that hears the plant goes on replaying,
+// so its position at the login says too little.
+RoutedSession LogInForRoute(const Route& route) {
+  if (route.moment_options != nullptr) return {LogInToThePast(route)};
+  const Entry entry = LogInToThePresent(route);
+  const auto lasting = [](const char* text) { return MemoryContextStrdup(TopMemoryContext, text); };
+  return {entry.session,
+          lasting(entry.mirror),
+          {lasting(route.historian), lasting(route.login.role)},
+          IsOneOf(entry.Parameter("pgdiode.state"), {"stale", "halted"}) ? entry.Reached() : Freshness()};
 }
 
 }  // namespace pgdiode::hub

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "hub/fdw/connection.h"
+#include "hub/fdw/past_refusals.h"
 
 namespace pgdiode::hub {
 
@@ -16,9 +17,19 @@ struct Route {
   const char* options = "";
 };
 
+struct RoutedSession {
+  // Call it when the mirror has refused the session a right.
+  void NoteDenial() const;
+
+  PGconn* connection = nullptr;
+  const char* mirror_label = nullptr;  // Null on a server of the past.
+  PastRefusals refusals;
+  Freshness reached;
+};
+
 // Returns an idle session on a mirror that is live, or else on the freshest, with a warning. Any audit mirror
 // will do. For a moment, it is on a server of the past. If no mirror admits it, this ends the process with a
 // mirror's own error.
-PGconn* LogInForRoute(const Route& route);
+RoutedSession LogInForRoute(const Route& route);
 
 }  // namespace pgdiode::hub

@@ -75,9 +75,10 @@ class Pipe {
 
 class Relayer {
  public:
-  [[noreturn]] void Run(PGconn* mirror) {
-    mirror_ = mirror;
-    tls_ = static_cast<SSL*>(PQsslStruct(mirror, "OpenSSL"));
+  [[noreturn]] void Run(const RoutedSession& session) {
+    session_ = &session;
+    mirror_ = session.connection;
+    tls_ = static_cast<SSL*>(PQsslStruct(mirror_, "OpenSSL"));
     SSL_set_read_ahead(tls_, 1);
     // The client may have sent its first statement with its login, and PostgreSQL has then read it.
     pq_startmsgread();
@@ -122,9 +123,10 @@ class Relayer {
   }
 
   void ReadReplies() {
-    reply_ends_.Pass(replies_.Fill([&](char* to, size_t size) {
+    const bool denied = reply_ends_.Pass(replies_.Fill([&](char* to, size_t size) {
       return OfMirror([&] { return SSL_read(tls_, to, static_cast<int>(size)); }, mirror_has_ended_);
     }));
+    if (denied) session_->NoteDenial();
   }
 
   // An error of the hub's own must not land within one of the mirror's messages.
@@ -178,6 +180,7 @@ class Relayer {
     mirror_ready_ = sockets[1].revents != 0;
   }
 
+  const RoutedSession* session_ = nullptr;
   PGconn* mirror_ = nullptr;
   SSL* tls_ = nullptr;
   Pipe requests_;
@@ -197,13 +200,14 @@ void KeepAlive(int socket) {
 
 }  // namespace
 
-void Relay(PGconn* mirror) {
+void Relay(const RoutedSession& session) {
+  PGconn* const mirror = session.connection;
   disable_all_timeouts(false);  // The mirror keeps the limits on an idle session.
   HOLD_CANCEL_INTERRUPTS();
   KeepAlive(PQsocket(mirror));
   // The mirror would log an end that comes with no farewell.
   PQsetnonblocking(mirror, 1);
-  on_proc_exit([](int, Datum session) { PQfinish(reinterpret_cast<PGconn*>(DatumGetPointer(session))); },
+  on_proc_exit([](int, Datum ended) { PQfinish(reinterpret_cast<PGconn*>(DatumGetPointer(ended))); },
                PointerGetDatum(mirror));
   for (const char* name : kReportedParameters) {
     if (const char* value = PQparameterStatus(mirror, name))
@@ -213,7 +217,7 @@ void Relay(PGconn* mirror) {
   pq_flush();
   whereToSendOutput = DestNone;
   static Relayer relayer;  // So only the pages that a session uses take memory.
-  relayer.Run(mirror);
+  relayer.Run(session);
 }
 
 }  // namespace pgdiode::hub

@@ -40,7 +40,7 @@ struct {
 
   // Of this session.
   const char* clients_options = nullptr;
-  PGconn* mirror = nullptr;
+  RoutedSession mirror;
 } routing;
 
 List* OptionsIn(const char* literal) {
@@ -147,7 +147,7 @@ Route FindRoute(const char* name) {
 // The login's transaction ends after all of PostgreSQL's checks, when the person's routes are known and the
 // session is in pg_stat_activity. The newest callback runs first, so a refusal here is not logged as a login.
 void OpenRouteAtLogin(XactEvent event, void* /*argument*/) {
-  if (event != XACT_EVENT_PRE_COMMIT || routing.mirror != nullptr) return;
+  if (event != XACT_EVENT_PRE_COMMIT || routing.mirror.connection != nullptr) return;
   Route route = FindRoute(MyProcPort->database_name);
   // The hub never reads the statements, so the mirror logs them in its place.
   route.logged = IsOneOf(GetConfigOption("pgdiode.log_readers", false, false), {"statements"});

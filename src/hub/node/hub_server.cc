@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "hub/fdw/refusals_directory.h"
 #include "hub/fdw/routes.h"
 #include "hub/node/carried.h"
 #include "hub/node/declarations.h"
@@ -76,6 +77,11 @@ Result<> HubServer::RunInitdb(const std::string& locale, const std::vector<std::
 Result<> HubServer::Initialize(const HubConfig& config, const HubFiles& files,
                                const PlantDefaults& defaults) {
   TRY(KillServerProcesses(pgdata_));
+  // A start that has failed may have left them aside.
+  const Path refusals = pgdata_ / kHubRefusalsDirectory;
+  const Path refusals_aside = config.data_dir / kHubRefusalsDirectory;
+  if (RealDisk().Exists(refusals) && !RealDisk().Exists(refusals_aside))
+    TRY(RealDisk().Rename(refusals, refusals_aside));
   if (!config.locale.empty()) {
     TRY(RunInitdb(config.locale, {}));
   } else if (const Result<> made = RunInitdb("C", defaults.initdb_arguments); !made) {
@@ -83,6 +89,8 @@ Result<> HubServer::Initialize(const HubConfig& config, const HubFiles& files,
     spdlog::warn("the hub cannot have the plants' locale, so queries that depend on it fail: {}",
                  made.error().message);
   }
+  TRY(RealDisk().MakeDirectories(refusals_aside));
+  TRY(RealDisk().Rename(refusals_aside, refusals));
   opened_pgdata_ = Fd(open(pgdata_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   // The library stays in memory, so the data directory may be on a disk that is mounted noexec.
   if (!opened_pgdata_ || symlinkat(kExtensionPath, opened_pgdata_.get(), "pgdiode_hub.so") != 0)

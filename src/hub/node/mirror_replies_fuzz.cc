@@ -38,6 +38,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   CheckLoginError("connection failed: FATAL:  " + text);
   CHECK(hub::ParseLoginError("connection failed: FATAL:  28P01: " + text).sqlstate == "28P01");
   CheckMessageEnds(text);
-  hub::MessageEnds().Pass(text);
+  CHECK(!hub::MessageEnds().Pass(text) || text.find('E') != text.npos);
   return 0;
 }

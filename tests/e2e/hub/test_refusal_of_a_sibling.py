@@ -4,7 +4,7 @@ import contextlib
 
 import psycopg
 import pytest
-from hub_tools import HUB_SERVERS, fails, hub_over, needs_hub, rows, wait_until_live
+from hub_tools import HUB_SERVERS, fails, hub_over, needs_hub, wait_until_live
 from steps import ask
 
 from lab import wait_for
@@ -13,8 +13,10 @@ pytestmark = needs_hub
 
 _PLANT = """
 CREATE USER crew PASSWORD 'crew' IN ROLE pgdiode_readers;
+CREATE USER guard PASSWORD 'guard' IN ROLE pgdiode_readers;
+CREATE USER shift PASSWORD 'shift' IN ROLE pgdiode_readers;
 CREATE TABLE prices AS SELECT 7 AS price; CREATE TABLE notes AS SELECT 1 AS n;
-REVOKE ALL ON prices FROM pgdiode_readers; GRANT SELECT ON prices TO crew, reader"""
+REVOKE ALL ON prices FROM pgdiode_readers; GRANT SELECT ON prices TO crew, guard, shift, reader"""
 _STALE = "-c pgdiode.allow_stale=on"
 
 
@@ -24,6 +26,7 @@ def test_a_stale_sibling_overrules_no_refusal(create_plant):
     h.primary.sql(_PLANT)
     for place, mirror in enumerate(h.mirrors):
         mirror.configure({"channel.receivers": [mirror.config()["channel.receivers"][place]]})
+        mirror.configure({"hub.roles": ["crew", "guard", "reader", "shift"]})
     live, cut_off = h.mirrors
 
     def take_away(statement):
@@ -33,12 +36,17 @@ def test_a_stale_sibling_overrules_no_refusal(create_plant):
         )
         wait_until_live(live)
 
+    def is_denied(role):
+        return "denied for table" in (ask(live, "TABLE prices", user=role, password=role)[1] or "")
+
     def bea(**login):
         return contextlib.closing(hub.session("bea", **login))
 
     with hub_over({"north": lab}, HUB_SERVERS[-1]) as hub:
-        mappings = [{"role": "crew", "for": ["bea"], "direct": True}, {"role": "reader"}]
-        hub.reload({"person": [hub.person("alice"), hub.person("bea")], "mapping": mappings})
+        roles = {"bea": "crew", "cy": "shift", "di": "guard"}
+        mappings = [{"role": role, "for": [person], "direct": True} for person, role in roles.items()]
+        people = [hub.person(name) for name in ("alice", *roles)]
+        hub.reload({"person": people, "mapping": [*mappings, {"role": "reader"}]})
         h.receivers[1].stop()
         cut_off.wait_for_state("stale")
 
@@ -55,7 +63,27 @@ def test_a_stale_sibling_overrules_no_refusal(create_plant):
         with pytest.raises(psycopg.OperationalError, match="does not admit that role"):
             hub.session("bea", dbname="north")
 
-        # A mirror that is merely down has refused nothing.
+        # One role is refused only within a route, and one only in a scan.
+        h.primary.sql("REVOKE SELECT ON prices FROM shift, guard")
+        wait_for(lambda: is_denied("shift") and is_denied("guard"), "the revocation")
+        wait_until_live(live)
+        with contextlib.closing(hub.session("cy", dbname="north")) as route, fails(
+            "42501", "permission denied"
+        ):
+            route.execute("TABLE prices")
+        with contextlib.closing(hub.session("di")) as session, fails("42501", "refuses this reader"):
+            session.execute("TABLE prices")
+
         live.stop()
-        with contextlib.closing(hub.session(options=_STALE)) as alice:
-            assert rows(alice, "SELECT price FROM prices") == [(7,)]
+        for restarted in False, True:
+            if restarted:
+                hub.stop()
+                hub.start()
+            # A mirror that is merely down has refused nothing.
+            wait_for(lambda: ask(hub, "SELECT price FROM prices", options=_STALE)[0] == 7, "alice's rows")
+            for person in roles:
+                with contextlib.closing(hub.session(person, options=_STALE)) as session:
+                    with fails("42501", "behind a mirror that has refused this role"):
+                        session.execute("TABLE prices")
+                with pytest.raises(psycopg.OperationalError, match="behind a mirror that has refused"):
+                    hub.session(person, dbname="north")
