@@ -201,7 +201,7 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [What a kept column means](what-a-kept-column-means.md)
 - [The past through a hub](the-past-through-a-hub.md)
 - [A vault waits for repair after a fork](a-vault-waits-for-repair-after-a-fork.md). *Partly superseded:* an ended period now takes [WAL that comes late](wal-that-comes-late.md).
-- [WAL that comes late](wal-that-comes-late.md)
+- [WAL that comes late](wal-that-comes-late.md). *Partly superseded:* a history with no free number now becomes [a branch](a-recorder-without-clocks.md#branches).
 - [A recorder without clocks](a-recorder-without-clocks.md)
 
 ## Running a site

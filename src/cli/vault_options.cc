@@ -82,7 +82,17 @@ Result<Json> DescribeVault(const vault::Store& store) {
   const auto spans = TRY(proven->Spans());
   const auto patched_spans = TRY(proven->SpansIfPatchesFit());
   Json periods = Json::array();
+  Json branches = Json::array();
   uint64_t total = 0;
+  for (const vault::Period& branch : TRY(vault::Period::ListBranches(store))) {
+    const uint64_t bytes = TRY(vault::PeriodBytes(branch));
+    total += bytes;
+    Json& json =
+        branches.emplace_back(Json{{"period", branch.number()}, {"bytes", bytes}, {"spans", Json::array()}});
+    for (const VaultSpan& span : TRY(proven->SpansOfBranches())) {
+      if (span.period == branch.number()) json["spans"].push_back(ToJson(span));
+    }
+  }
   for (const vault::Period& period : TRY(vault::Period::List(store))) {
     const uint64_t bytes = TRY(vault::PeriodBytes(period));
     total += bytes;
@@ -110,7 +120,10 @@ Result<Json> DescribeVault(const vault::Store& store) {
       if (span.period == period.number()) json["spans_if_patch_fits"].push_back(ToJson(span));
     }
   }
-  return Json{{"historian", store.keys.verifier.historian()}, {"bytes", total}, {"periods", periods}};
+  return Json{{"historian", store.keys.verifier.historian()},
+              {"bytes", total},
+              {"periods", periods},
+              {"branches", branches}};
 }
 
 void PrintPeriods(const Json& description) {
@@ -127,6 +140,11 @@ void PrintPeriods(const Json& description) {
       fmt::print("  {} is missing.\n", path.get<std::string>());
     if (period["spans"].empty() && period["unproven_spans"].empty() && period["spans_if_patch_fits"].empty())
       fmt::print("  No time in it can be restored.\n");
+  }
+  for (const Json& branch : description["branches"]) {
+    fmt::print("Period {}: {}, a branch with WAL that came late\n", branch["period"].dump(),
+               FormatBytes(branch["bytes"]));
+    PrintSpans(branch["spans"], "");
   }
 }
 

@@ -6,6 +6,16 @@
 namespace pgdiode {
 namespace {
 
+// Whether a branch leads up to the period's first byte.
+Result<bool> FollowsBranch(vault::PeriodWal& wal) {
+  const Lsn start = wal.total()->start;
+  const RunId run = TRY(wal.BlockHolding(start)).context.run;
+  for (const vault::Period& branch : TRY(vault::Period::ListBranches(wal.period().store()))) {
+    if (TRY(TRY(vault::PeriodWal::Open(branch))->SharesHistory(run, start))) return true;
+  }
+  return false;
+}
+
 // What the vault lacks before, between and after its periods.
 Result<std::vector<std::string>> FindGaps(const vault::Store& store) {
   std::vector<std::string> gaps;
@@ -25,7 +35,8 @@ Result<std::vector<std::string>> FindGaps(const vault::Store& store) {
     const auto wal = TRY(vault::PeriodWal::Open(period));
     const auto context = vault::WalContext::LoadAny(period);
     if (!wal->total() || !context) continue;
-    if (context->layout.system_id == end.system_id && wal->total()->start > end.lsn) {
+    if (context->layout.system_id == end.system_id && wal->total()->start > end.lsn &&
+        !FollowsBranch(*wal).value_or(false)) {
       gaps.push_back(fmt::format("the vault lacks the WAL from {} to {}, before period {}",
                                  FormatLsn(end.lsn), FormatLsn(wal->total()->start), last));
     }

@@ -10,7 +10,7 @@ using Commit = std::optional<vault::CommitScanner::Record>;
 constexpr Lsn kShortSearch = 1 << 20, kLongestSearch = 256 << 20;
 
 // In the unbroken WAL at the run's end, from its first whole page on.
-Result<Commit> LastCommit(const RunSummary& log, const WalLayout& layout, const LateWal::Fetch& fetch) {
+Result<Commit> LastCommit(const RunSummary& log, const WalLayout& layout, const FetchWal& fetch) {
   const Interval held = *log.held.rbegin();
   Commit last;
   for (Lsn bytes = kShortSearch; bytes <= kLongestSearch; bytes *= 16) {
@@ -32,8 +32,7 @@ Result<Commit> LastCommit(const RunSummary& log, const WalLayout& layout, const 
   return last;
 }
 
-Result<> Tell(const vault::Period& period, const RunSummary& log, const LateWal::Fetch& fetch,
-              Commit& commit) {
+Result<> Tell(const vault::Period& period, const RunSummary& log, const FetchWal& fetch, Commit& commit) {
   const auto wal = TRY(vault::PeriodWal::Open(period));
   if (!wal->total() || wal->total()->start >= log.held.rbegin()->upper()) return {};
   const vault::WalSummary& total = *wal->total();
@@ -53,7 +52,7 @@ Result<> Tell(const vault::Period& period, const RunSummary& log, const LateWal:
 
 }  // namespace
 
-Result<> AbandonedRuns::Step(const Outlook& outlook, const LateWal::Fetch& fetch) {
+Result<> AbandonedRuns::Step(const Outlook& outlook, const FetchWal& fetch) {
   if (!outlook.heard || outlook.plants == Plants::kTwo) return {};
   std::erase_if(noted_, [&](const auto& entry) {
     return outlook.silent.empty() && !outlook.catalog.Find(entry.first);

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "past/keeper/late_wal.h"
+#include "mirror/sources.h"
+#include "past/keeper/late_writer.h"
 
 namespace pgdiode {
 
@@ -14,7 +15,7 @@ class AbandonedRuns {
 
   // Looks at the runs that have ended, or have grown since, for about a second. Call it only while the vault
   // has all the plant's WAL.
-  Result<> Step(const Outlook& outlook, const LateWal::Fetch& fetch);
+  Result<> Step(const Outlook& outlook, const FetchWal& fetch);
 
  private:
   const vault::Store store_;

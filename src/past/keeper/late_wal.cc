@@ -9,8 +9,6 @@
 namespace pgdiode {
 namespace {
 
-constexpr Duration kStep = 2s;
-
 // The end of the first commit from the start of its first snapshot on. An earlier period that has that commit
 // leaves no moment between the two.
 Result<Lsn> FirstOwnCommit(vault::PeriodWal& wal, const WalLayout& layout) {
@@ -19,24 +17,6 @@ Result<Lsn> FirstOwnCommit(vault::PeriodWal& wal, const WalLayout& layout) {
   const Lsn from = snapshots.empty() ? total.start : std::max(total.start, snapshots.front().start);
   const auto commit = TRY(vault::NextCommit(wal, layout, total.start, from, total.end));
   return commit ? commit->end : total.end;
-}
-
-// Where the segment begins that has the last whole commit up to `end`, or else where the period does.
-Result<Lsn> SegmentOfLastCommit(vault::PeriodWal& wal, const WalLayout& layout, Lsn end) {
-  Lsn start = layout.SegmentStart(end - 1);
-  for (; start > wal.total()->start; start -= layout.segment_bytes) {
-    if (TRY(vault::NextCommit(wal, layout, start, start, std::min(end, start + layout.segment_bytes)))) break;
-  }
-  return start;
-}
-
-// Files that are missing may be put back, so no others may take their names.
-Result<bool> HasAllItsFiles(const vault::Period& period, Lsn end) {
-  const auto wal = TRY(vault::PeriodWal::Open(period));
-  const std::vector<uint32_t> receipts = TRY(period.WalReceipts());
-  const Result<> unbroken = wal->CheckUnbroken();
-  if (!unbroken && unbroken.error().code != kVaultDamaged) return Fail(unbroken.error());
-  return unbroken && (receipts.empty() || receipts.back() <= TRY(wal->FileHolding(end - 1)));
 }
 
 // A crash can leave a period in a free number with only the frames of the one before. The abandoned history
@@ -76,7 +56,7 @@ Lsn LateWal::Ended::LimitOf(RunId log) const {
   return limit;
 }
 
-Result<std::vector<Frame>> LateWal::Ended::FramesFrom(Lsn at, const RunSummary& log, const Fetch& fetch) {
+Result<std::vector<Frame>> LateWal::Ended::FramesFrom(Lsn at, const RunSummary& log, const FetchWal& fetch) {
   std::vector<Frame> none;
   if (!Holds(log.held, at) || refuted.contains({log.run, at})) return none;
   Result<std::vector<Frame>> frames = fetch(log.run, at, at + 1);
@@ -124,8 +104,7 @@ Result<std::vector<LateWal::Ended>> LateWal::Survey() const {
   return ended;
 }
 
-// The new period begins with the old one's own frames, back to a commit, by which a restore joins the two.
-Result<LateWal::Opened> LateWal::BranchOff(Ended& ended, const RunSummary& log, const Fetch& fetch,
+Result<LateWal::Opened> LateWal::BranchOff(Ended& ended, const RunSummary& log, const FetchWal& fetch,
                                            const vault::KeeperTime& now) {
   std::shared_ptr<vault::PeriodWal> wal;
   Lsn joint = 0;
@@ -148,39 +127,30 @@ Result<LateWal::Opened> LateWal::BranchOff(Ended& ended, const RunSummary& log, 
     if (ended.refuted.contains({log.run, joint})) ended.apart.emplace(log.run, from);
   }
   if (frames.empty()) return Opened();
-  const Lsn start = TRY(SegmentOfLastCommit(*wal, ended.layout, joint));
-  vault::WalContext context = TRY(wal->ContextAt(start));
-  context.served_from = UINT64_MAX;
-  // The abandoned history may have had a timeline of the same number.
-  std::erase_if(context.histories, [&](const auto& history) { return history.first > context.timeline; });
-  auto writer = std::make_unique<vault::WalWriter>(TRY(ended.period.CreateInFreeNumber()), context, start,
-                                                   vault::WalWriter::Limits());
-  while (writer->end() < joint) TRY(writer->Add(*TRY(wal->FrameHolding(writer->end())), now));
-  return Opened{std::move(writer), std::move(frames)};
+  return Opened{TRY(BeginWithStem(TRY(ended.period.CreateInFreeNumber()), *wal, joint, now)),
+                std::move(frames)};
 }
 
-Result<LateWal::Opened> LateWal::Resume(Ended& ended, const RunSummary& log, const Fetch& fetch) {
+Result<LateWal::Opened> LateWal::Resume(Ended& ended, const RunSummary& log, const FetchWal& fetch) {
   const Lsn end = ended.wal.upper();
   // A history that the plant has left would continue a period that has yet to reach the fork.
   if (log.run != ended.run && log.facts.time < ended.cut_at) return Opened();
   std::vector<Frame> frames = TRY(ended.FramesFrom(end, log, fetch));
   if (frames.empty()) return Opened();
-  auto writer =
-      TRY(HasAllItsFiles(ended.period, end)) ? TRY(vault::WalWriter::Resume(ended.period, {})) : nullptr;
-  if (writer && writer->end() == end) return Opened{std::move(writer), std::move(frames)};
+  if (auto writer = TRY(ResumeAt(ended.period, end))) return Opened{std::move(writer), std::move(frames)};
   ended.refuted.emplace(log.run, end);
   return Opened();
 }
 
 // After a failure, only the disk says what has been stored.
-Result<std::optional<std::string>> LateWal::Step(const Outlook& outlook, const Fetch& fetch,
+Result<std::optional<std::string>> LateWal::Step(const Outlook& outlook, const FetchWal& fetch,
                                                  const vault::KeeperTime& now) {
   Result<std::optional<std::string>> stored = Store(outlook, fetch, now);
   if (!stored) Forget();
   return stored;
 }
 
-Result<std::optional<std::string>> LateWal::Store(const Outlook& outlook, const Fetch& fetch,
+Result<std::optional<std::string>> LateWal::Store(const Outlook& outlook, const FetchWal& fetch,
                                                   const vault::KeeperTime& now) {
   if (!ended_) {
     TRY(RemoveFalseStarts(store_));
@@ -211,18 +181,10 @@ Result<std::optional<std::string>> LateWal::Store(const Outlook& outlook, const 
 
       const Path receipt = ended.period.PathOf(vault::kFreeNumberReceipt);
       Forget();
-      const Lsn from = writer->end();
-      const Lsn goal = std::min(ReachFrom(log.held, from), limit);
-      for (const Instant deadline = Now() + kStep; !frames.empty();) {
-        for (const Frame& frame : frames) TRY(writer->Add(frame, now));
-        frames.clear();
-        if (writer->end() < goal && Now() < deadline)
-          frames = fetch(log.run, writer->end(), goal).value_or(std::vector<Frame>());
-      }
-      TRY(writer->Close(now));
+      const Lsn goal = std::min(ReachFrom(log.held, writer->end()), limit);
+      std::string stored = TRY(AddLateWal(*writer, std::move(frames), goal, fetch, now));
       if (branches) TRY(store_.disk->Remove(receipt));  // From now on, the loss of that period must show.
-      return fmt::format("period {} of the vault has taken the late WAL from {} to {}",
-                         writer->period().number(), FormatLsn(from), FormatLsn(writer->end()));
+      return stored;
     }
   }
   if (unreadable) return Fail(*unreadable);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "mirror/sources.h"
-#include "past/vault/wal_writer.h"
+#include "past/keeper/late_writer.h"
 
 namespace pgdiode {
 
@@ -10,15 +10,12 @@ namespace pgdiode {
 // that. For the thread that expires the vault.
 class LateWal {
  public:
-  // As HeldFrames::Fetch().
-  using Fetch = std::function<Result<std::vector<Frame>>(RunId run, Lsn from, Lsn until)>;
-
   explicit LateWal(vault::Store store) : store_(std::move(store)) {}
 
   // Call it whenever the vault's periods or snapshots may have changed.
   void Forget() { ended_.reset(); }
   // Fetches for about two seconds at most, and makes that durable. Says what it has stored, if anything.
-  Result<std::optional<std::string>> Step(const Outlook& outlook, const Fetch& fetch,
+  Result<std::optional<std::string>> Step(const Outlook& outlook, const FetchWal& fetch,
                                           const vault::KeeperTime& now);
 
  private:
@@ -45,19 +42,19 @@ class LateWal {
     bool LeadsToNext(const RunSummary& log, const Outlook& outlook) const;
     Lsn LimitOf(RunId log) const;
     // The run's frames from `at` on, if they are proven to continue this period's WAL up to there.
-    Result<std::vector<Frame>> FramesFrom(Lsn at, const RunSummary& log, const Fetch& fetch);
+    Result<std::vector<Frame>> FramesFrom(Lsn at, const RunSummary& log, const FetchWal& fetch);
   };
   struct Opened {
     std::unique_ptr<vault::WalWriter> writer;  // Null if the run is of no use.
     std::vector<Frame> frames;                 // The first for it to take.
   };
 
-  Result<std::optional<std::string>> Store(const Outlook& outlook, const Fetch& fetch,
+  Result<std::optional<std::string>> Store(const Outlook& outlook, const FetchWal& fetch,
                                            const vault::KeeperTime& now);
   Result<std::vector<Ended>> Survey() const;
-  static Result<Opened> BranchOff(Ended& ended, const RunSummary& log, const Fetch& fetch,
+  static Result<Opened> BranchOff(Ended& ended, const RunSummary& log, const FetchWal& fetch,
                                   const vault::KeeperTime& now);
-  static Result<Opened> Resume(Ended& ended, const RunSummary& log, const Fetch& fetch);
+  static Result<Opened> Resume(Ended& ended, const RunSummary& log, const FetchWal& fetch);
 
   const vault::Store store_;
   std::optional<std::vector<Ended>> ended_;

@@ -2,7 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "past/keeper/abandoned_runs.h"
+#include "past/keeper/branch_recorder.h"
+#include "past/vault/expiry.h"
+#include "past/vault/scrub.h"
 #include "tests/fakes/failing_disk.h"
 #include "tests/fakes/memory_disk.h"
 #include "tests/fixtures/vault_fixture.h"
@@ -55,7 +60,10 @@ class LateWalTest : public testing::Test {
       return std::vector{*std::ranges::find_if(frames_.at(id), holds)};
     };
     for (;;) {
-      const auto stored = late_.Step(outlook_, fetch, plant_.keeper);
+      auto stored = late_.Step(outlook_, fetch, plant_.keeper);
+      if (!stored || *stored) branches_->Forget();
+      if (stored && !*stored && makes_branches_)
+        stored = branches_->Step(outlook_, writer_->run(), fetch, plant_.keeper);
       ASSERT_TRUE(stored || failures_-- > 0) << stored.error().message;
       if (stored && !*stored) break;
     }
@@ -68,6 +76,7 @@ class LateWalTest : public testing::Test {
       SCOPED_TRACE(turn);
       memory_.Restore(before);
       late_.Forget();
+      branches_.emplace(store_);
       outlook_ = {};
       left = turn;
       failures_ = 1;
@@ -103,6 +112,8 @@ class LateWalTest : public testing::Test {
   TestPlant plant_;
   std::unique_ptr<vault::WalWriter> writer_ = plant_.Begin(store_, plant_.wal.begin());
   LateWal late_{store_};
+  std::optional<BranchRecorder> branches_{store_};
+  bool makes_branches_ = false;
   Outlook outlook_;
   std::map<RunId, std::vector<Frame>> frames_;
 };
@@ -249,6 +260,145 @@ TEST_F(LateWalTest, NothingTakesTheNameOfAFileThatIsMissing) {
   Arrives(plant_, plant_.wal.begin());
   EXPECT_FALSE(disk_.Exists(last_file));
 }
+
+class BranchTest : public LateWalTest {
+ protected:
+  BranchTest() { makes_branches_ = true; }
+
+  // The plant commits behind a cut, and is restored. Returns the history that it abandons.
+  TestPlant Abandon(int commits, size_t commits_kept) {
+    plant_.Work(commits);
+    TestPlant abandoned = plant_;
+    Fork(commits_kept);
+    plant_.wal.Append(WalHistory::kXlog, Noise(20, plant_.run.run), pg::kXlogCheckpointShutdown);
+    return abandoned;
+  }
+  bool IsRefused(WallTime time) {
+    const auto vault = Vault::Open(disk_, store_.directory, store_.keys).value();
+    return std::holds_alternative<RestoreRefusal>(vault->Find({time}).value());
+  }
+  size_t Branches() const { return vault::Period::ListBranches(store_)->size(); }
+};
+
+TEST_F(BranchTest, AHistoryThatThePlantLeftBeyondTheVaultsEndIsRefusedAndThenRestored) {
+  const TestPlant abandoned = Abandon(30, 110);
+  Record(50);
+  for (const size_t commit : {110, 129}) EXPECT_TRUE(IsRefused(abandoned.commits[commit].time)) << commit;
+  ASSERT_TRUE(writer_->Close(plant_.keeper));
+  FailEachChangeInTurn([&] {
+    Arrives(abandoned, abandoned.wal.begin());
+    for (const size_t commit : {105, 109, 110, 128}) EXPECT_TRUE(Restores(abandoned, commit)) << commit;
+    for (const size_t commit : {108, 110, 158}) EXPECT_TRUE(Restores(plant_, commit)) << commit;
+    EXPECT_EQ(Branches(), 1);
+  });
+}
+
+TEST_F(BranchTest, ABranchGrowsAsItsWalComesAndIsNoneOfTheVaultsSpans) {
+  const TestPlant abandoned = Abandon(200, 110);
+  Record(20);
+  for (const size_t commit : {105, 120, 200, 299})
+    Arrives(abandoned, abandoned.wal.begin(), abandoned.commits[commit].end);
+  EXPECT_EQ(Branches(), 1);
+  EXPECT_TRUE(Restores(abandoned, 298));
+  const auto vault = Vault::Open(disk_, store_.directory, store_.keys).value();
+  EXPECT_EQ(vault->Spans()->back().to, plant_.commits.back().time);
+  EXPECT_EQ(vault->SpansOfBranches()->back().to, abandoned.commits.back().time);
+}
+
+TEST_F(BranchTest, RunsOfTheVaultsOwnHistoryMakeNone) {
+  TestPlant other = plant_;
+  other.run.run += 10;
+  Arrives(other, other.wal.begin());
+  other.Work(20);  // The recorder has yet to take these.
+  Arrives(other, other.wal.begin());
+  Arrives(other, writer_->end());
+  plant_.Work(300);
+  BeginPeriod(/*leave_number_free=*/false);
+  late_.Forget();
+  Arrives(plant_, plant_.commits[200].end);
+  Arrives(plant_, plant_.wal.begin());
+  EXPECT_EQ(Branches(), 0);
+}
+
+TEST_F(BranchTest, AYoungOneKeepsItsStemAndItsDamageIsFoundAndCostsNoOtherMoment) {
+  const TestPlant abandoned = Abandon(30, 110);
+  Record(200);
+  ASSERT_TRUE(writer_->Close(plant_.keeper));
+  plant_.SendCopy(writer_->period()).value();
+  Record(10);
+  const Duration before = plant_.keeper.age - 1s;
+  Arrives(abandoned, abandoned.wal.begin());
+  vault::Expiry expiry(store_);
+  ASSERT_TRUE(expiry.Run(before));
+  EXPECT_TRUE(Restores(abandoned, 128));
+
+  const Path file = vault::Period::ListBranches(store_)->at(0).PathOf(vault::WalName(0));
+  ASSERT_TRUE(disk_.ReplaceFile(file, "damaged"));
+  int faults = 0;
+  ASSERT_TRUE(vault::Scrub(store_, {.found = [&](const Error&, vault::DataId) { ++faults; }}));
+  EXPECT_GT(faults, 0);
+  EXPECT_TRUE(Restores(plant_, 315));
+}
+
+TEST_F(BranchTest, AnOldOneGoesWithItsStem) {
+  const TestPlant abandoned = Abandon(30, 110);
+  Record(200);
+  plant_.SendCopy(writer_->period()).value();
+  Arrives(abandoned, abandoned.wal.begin());
+  Record(10);
+  vault::Expiry expiry(store_);
+  {
+    const auto vault = Vault::Open(disk_, store_.directory, store_.keys).value();
+    const auto pin = vault->Pin(std::get<RestorePlan>(vault->Find({abandoned.commits[120].time}).value()));
+    ASSERT_TRUE(expiry.Run(plant_.keeper.age));
+    EXPECT_EQ(Branches(), 1);
+  }
+  ASSERT_TRUE(expiry.Run(plant_.keeper.age));
+  branches_.emplace(store_);
+  Arrives(abandoned, abandoned.wal.begin());
+  EXPECT_EQ(Branches(), 0);
+}
+
+class HiddenForksTest : public BranchTest, public testing::WithParamInterface<int> {};
+
+// Each run begins a few commits before its fork, as a slot does, and so may join only another late run.
+TEST_P(HiddenForksTest, EveryCommitOfEveryHistoryIsRestoredInWhateverOrderTheyCome) {
+  std::mt19937 random(GetParam());
+  std::vector<std::pair<TestPlant, Lsn>> runs;
+  Lsn start = plant_.wal.begin();
+  size_t shared = plant_.commits.size();
+  for (size_t forks = 2 + random() % 3; forks > 0; --forks) {
+    const size_t commits = 10 + random() % 40;
+    const size_t kept = plant_.commits.size() + commits - 1 - random() % std::min<size_t>(commits + 25, 40);
+    runs.emplace_back(Abandon(static_cast<int>(commits), std::max<size_t>(kept, 30)), start);
+    shared = std::min(shared, plant_.commits.size());
+    start = plant_.wal.layout().SegmentStart(plant_.commits[plant_.commits.size() - 5].after);
+  }
+  if (shared == 100 && random() % 2 == 0) {
+    Record(60);
+  } else {
+    plant_.Work(60);
+    BeginPeriod(/*leave_number_free=*/random() % 2 == 0);
+  }
+  runs.emplace_back(plant_, start);
+  std::ranges::shuffle(runs, random);
+  for (const auto& [history, from] : runs) {
+    late_.Forget();
+    Arrives(history, from);
+  }
+  const auto vault = Vault::Open(disk_, store_.directory, store_.keys).value();
+  for (auto& [history, from] : runs) {
+    history.snapshots = plant_.snapshots;
+    for (size_t commit = 20; commit < history.commits.size(); ++commit) {
+      const RestoreAnswer answer = vault->Find({history.commits[commit].time}).value();
+      const auto* plan = std::get_if<RestorePlan>(&answer);
+      ASSERT_TRUE(plan != nullptr) << commit << std::get<RestoreRefusal>(answer).error.Text();
+      ASSERT_EQ(plan->stop, history.StopAfter(commit)) << commit;
+      if (commit % 8 == 0) ASSERT_TRUE(history.Check(*vault, *plan)) << commit;
+    }
+  }
+}
+INSTANTIATE_TEST_SUITE_P(Seeds, HiddenForksTest, testing::Range(0, 4));
 
 }  // namespace
 }  // namespace pgdiode

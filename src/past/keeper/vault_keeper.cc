@@ -33,6 +33,13 @@ Json Milliseconds(const std::optional<WallTime>& time) {
   return time ? Json(time->time_since_epoch() / 1ms) : Json();
 }
 
+Result<uint64_t> BytesOfPeriods(const vault::Store& store) {
+  uint64_t bytes = 0;
+  for (const vault::Period& period : TRY(vault::Period::ListWithBranches(store)))
+    bytes += TRY(vault::PeriodBytes(period));
+  return bytes;
+}
+
 // Whether a signed copy has WAL and patches that lead on to the last period.
 Result<bool> LeadsFromCopy(const std::vector<vault::Period>& periods) {
   std::optional<Lsn> joint;  // An earlier period must reach this, unless a patch follows it.
@@ -94,11 +101,8 @@ Result<> VaultKeeper::Open() {
                 "give each mirror a past.directory of its own");
   }
   Duration age{};
-  uint64_t bytes = 0;
-  for (const vault::Period& period : periods) {
-    age = std::max(age, TRY(vault::PeriodAge(period)));
-    bytes += TRY(vault::PeriodBytes(period));
-  }
+  for (const vault::Period& period : periods) age = std::max(age, TRY(vault::PeriodAge(period)));
+  const uint64_t bytes = TRY(BytesOfPeriods(store_));
   // The same vault is a little older than its files say.
   const bool same = std::ranges::find_first_of(names, measured_) != names.end();
   born_ = Now() - (same ? std::max(age, now().age) : age);
@@ -326,11 +330,12 @@ void VaultKeeper::Maintain(Lifecycle& lifecycle, const std::stop_token& stop) {
 Result<> VaultKeeper::WriteRecords() {
   const std::vector<vault::Period> periods = TRY(vault::Period::List(store_));
   TRY(vault::WriteMissingReceipts(periods));
-  for (const vault::Period& period : periods) {
+  for (const vault::Period& period : TRY(vault::Period::ListWithBranches(store_))) {
     const auto total = TRY(vault::PeriodWal::Open(period))->total();
     if (!total) continue;
     const std::pair end(period.name(), total->end);
-    if (&period == &periods.back() && std::exchange(last_end_, end) != end) continue;
+    if (!periods.empty() && period.name() == periods.back().name() && std::exchange(last_end_, end) != end)
+      continue;
     // A full or damaged vault has its own warning.
     Result<> recorded = vault::PeriodKeys::Record(period, total->end);
     if (!recorded && recorded.error().code != kDiskFull && !IsDamage(recorded.error())) return recorded;
@@ -352,10 +357,9 @@ Result<> VaultKeeper::Expire() {
 
 Result<> VaultKeeper::Survey() {
   late_wal_.Forget();
+  branches_.Forget();
   const std::vector<vault::Period> periods = TRY(vault::Period::List(store_));
-  uint64_t bytes = 0;
-  for (const vault::Period& period : periods) bytes += TRY(vault::PeriodBytes(period));
-  space_.Set(bytes);
+  space_.Set(TRY(BytesOfPeriods(store_)));
   if (periods.empty()) return {};
   const vault::Period& last = periods.back();
   std::optional<Newest> snapshot;
@@ -401,11 +405,14 @@ bool VaultKeeper::StoreLateWal(const Sources& sources, const std::stop_token& st
   HeldFrames held(config_, inbox_, stop);
   const Outlook outlook = AllThatIsHeld(sources);
   const auto fetch = std::bind_front(&HeldFrames::Fetch, &held);
-  const auto stored = late_wal_.Step(outlook, fetch, now());
+  auto stored = late_wal_.Step(outlook, fetch, now());
+  if (!stored || *stored) branches_.Forget();
   Result<> noted;
   if (const State state = state_.Get(); state.caught_up && state.recording && outlook.heard &&
-                                        state.recording->run == outlook.heard->beacon.run)
+                                        state.recording->run == outlook.heard->beacon.run) {
+    if (stored && !*stored) stored = branches_.Step(outlook, state.recording->run, fetch, now());
     noted = abandoned_runs_.Step(outlook, fetch);
+  }
   if (stop.stop_requested()) return false;
   troubles_.Note("the vault has not noted a fork", noted);
   // A full vault has its own warning.

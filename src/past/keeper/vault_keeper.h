@@ -4,6 +4,7 @@
 #include "mirror/lifecycle.h"
 #include "ops/node/config.h"
 #include "past/keeper/abandoned_runs.h"
+#include "past/keeper/branch_recorder.h"
 #include "past/keeper/copy_archiver.h"
 #include "past/keeper/late_wal.h"
 #include "past/keeper/vault_scrub_notes.h"
@@ -144,6 +145,7 @@ class VaultKeeper {
   CopyArchiver archiver_{config_, store_, inbox_};
   LateWal late_wal_{store_};
   AbandonedRuns abandoned_runs_{store_};
+  BranchRecorder branches_{store_};
   Instant next_late_wal_;
   std::pair<std::string, Lsn> last_end_;  // Of the last period, at the last expiry.
   Instant next_copy_;

@@ -118,16 +118,21 @@ Result<bool> IsKnownToLeadTo(const Cover& earlier, const Cover& later) {
 // period must not take this one with it.
 std::optional<Cover> BeginEarlier(const Cover& cover, const std::vector<Cover>& earlier,
                                   const std::vector<SnapshotId>& stored, Patches patches) {
+  std::optional<Cover> earliest;
   for (const Cover& other : boost::adaptors::reverse(earlier)) {
     if (other.layout != cover.layout) continue;
-    if (auto begun = BeginAtSharedCommit(cover, other).value_or(std::nullopt)) return begun;
+    if (auto begun = BeginAtSharedCommit(cover, other).value_or(std::nullopt)) {
+      if (!cover.is_of_branch()) return begun;
+      // A branch may also lead up to a period that began after it.
+      if (!earliest || begun->consistent_at <= earliest->consistent_at) earliest = std::move(begun);
+    }
     if (patches == Patches::kKnownToFit && !IsKnownToLeadTo(other, cover).value_or(false)) continue;
     for (const SnapshotId& id : stored) {
       if (auto begun = id.patch ? BeginAtPatch(cover, other, id).value_or(std::nullopt) : std::nullopt)
         return begun;
     }
   }
-  return std::nullopt;
+  return earliest;
 }
 
 // Narrows a cover, which has all but its times, to the stretch's times. False if none is left.

@@ -26,6 +26,8 @@ struct Cover {
   std::optional<Stem> stem;
   // Not if it ends at a fork and adds no time worth naming. The next span then lists its positions.
   bool listed = true;
+
+  bool is_of_branch() const { return wal->period().is_branch(); }
 };
 
 // A gap can hide a fork. Only a patch's digests show that, once it is laid over the files.

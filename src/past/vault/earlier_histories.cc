@@ -52,9 +52,10 @@ std::optional<PeriodEndTimes> EndOf(const PeriodWal& wal) {
 // its last commit before that end and its first after, even if the earlier period no longer has that WAL.
 Result<std::vector<Cover>> WithoutTimesOfOtherHistories(
     std::vector<Cover> covers, const std::vector<std::shared_ptr<PeriodWal>>& periods) {
-  const auto cut = [&](const PeriodEndTimes& end, uint32_t from_period) {
+  const auto cut = [&](const PeriodEndTimes& end, uint32_t from_period, uint32_t except = 0) {
     for (const Cover& cover : std::exchange(covers, {})) {
-      if (cover.span.period >= from_period && cover.span.from <= end.latest && end.latest < cover.span.to) {
+      if (cover.span.period >= from_period && cover.span.period != except && cover.span.from <= end.latest &&
+          end.latest < cover.span.to) {
         AddAround(cover, end, covers);
       } else {
         covers.push_back(cover);
@@ -64,7 +65,9 @@ Result<std::vector<Cover>> WithoutTimesOfOtherHistories(
   for (const std::shared_ptr<PeriodWal>& wal : periods) {
     const Period& period = wal->period();
     for (const PeriodEndTimes& end : TRY(period.EarlierEnds())) cut(end, period.number());
-    if (const std::optional<PeriodEndTimes> end = EndOf(*wal)) cut(*end, period.number() + 1);
+    // A branch may have ended before any other period.
+    if (const std::optional<PeriodEndTimes> end = EndOf(*wal))
+      cut(*end, period.is_branch() ? 0 : period.number(), period.number());
   }
   return covers;
 }

@@ -51,19 +51,23 @@ Result<> TrimWal(const Period& period, Lsn start) {
   return {};
 }
 
-// The snapshots of earlier periods from which the first moments of the periods from number `first` on are
-// restored.
-Result<std::set<SnapshotId>> Stems(const std::vector<Period>& periods, uint32_t first,
-                                   const std::set<DataId>& damaged) {
+Result<std::vector<Cover>> AllCovers(const Store& store) {
   std::vector<Cover> covers;
-  for (const Period& period : periods) {
+  for (const Period& period : TRY(Period::ListWithBranches(store))) {
     std::ranges::move(
         TRY(FindCovers(TRY(PeriodWal::Open(period)), /*vouched=*/false, Trust::kProven, covers)),
         std::back_inserter(covers));
   }
+  return covers;
+}
+
+// The snapshots of earlier periods from which the first moments of the `young` ones are restored.
+Result<std::set<SnapshotId>> Stems(const Store& store, const std::set<uint32_t>& young,
+                                   const std::set<DataId>& damaged) {
   std::set<SnapshotId> stems;
-  for (const Cover& cover : covers) {
-    for (const Cover* later = &cover; cover.span.period >= first && later->stem;
+  if (young.empty()) return stems;
+  for (const Cover& cover : TRY(AllCovers(store))) {
+    for (const Cover* later = &cover; young.contains(cover.span.period) && later->stem;
          later = later->stem->cover.get()) {
       if (later->stem->patch) stems.insert(*later->stem->patch);
       const Period& period = later->stem->cover->wal->period();
@@ -77,6 +81,18 @@ Result<std::set<SnapshotId>> Stems(const std::vector<Period>& periods, uint32_t 
     }
   }
   return stems;
+}
+
+// An old branch goes once its stem has, so a restore's pin on that keeps the branch too.
+Result<> RemoveBranchesWithoutStems(const Store& store, const std::vector<Period>& old) {
+  if (old.empty()) return {};
+  const std::vector<Cover> covers = TRY(AllCovers(store));
+  for (const Period& branch : old) {
+    if (std::ranges::none_of(covers,
+                             [&](const Cover& cover) { return cover.span.period == branch.number(); }))
+      TRY(store.disk->Remove(store.directory / branch.name()));
+  }
+  return {};
 }
 
 // Later periods still need to know which times are not theirs.
@@ -216,9 +232,17 @@ Result<> Expiry::Run(Duration since, const std::set<DataId>& damaged) {
     const std::vector<SnapshotId> old = OldSnapshots(censuses_[period.name()].ages, since);
     if (std::any_of(old.rbegin(), old.rend(), is_fit)) break;
   }
-  std::set<SnapshotId> stems;
-  if (periods.size() > 1 && young < periods.size())
-    stems = TRY(Stems(periods, periods[young].number(), damaged));
+  std::set<uint32_t> need_stems;
+  for (size_t i = std::max<size_t>(young, 1); i < periods.size(); ++i) need_stems.insert(periods[i].number());
+  std::vector<Period> old_branches;
+  for (const Period& branch : TRY(Period::ListBranches(store_))) {
+    if (TRY(PeriodAge(branch)) > since) {
+      need_stems.insert(branch.number());
+    } else {
+      old_branches.push_back(branch);
+    }
+  }
+  const std::set<SnapshotId> stems = TRY(Stems(store_, need_stems, damaged));
   size_t next = periods.size();  // The first later period that stays.
   bool later_old = false;
   bool later_snapshot = false;
@@ -257,7 +281,7 @@ Result<> Expiry::Run(Duration since, const std::set<DataId>& damaged) {
       if (!trimmed && !IsDamage(trimmed.error())) return trimmed;
     }
   }
-  return {};
+  return RemoveBranchesWithoutStems(store_, old_branches);
 }
 
 Result<Duration> PeriodAge(const Period& period) {

@@ -8,7 +8,7 @@
 namespace pgdiode::vault {
 namespace {
 
-constexpr std::string_view kCopySuffix = ".copy", kPatchSuffix = ".patch";
+constexpr std::string_view kCopySuffix = ".copy", kPatchSuffix = ".patch", kBranchPrefix = "branch-";
 
 // Takes the number that `text` begins with, or 0, and the separator after it.
 uint64_t TakeNumber(std::string_view& text, int base = 16) {
@@ -19,7 +19,7 @@ uint64_t TakeNumber(std::string_view& text, int base = 16) {
 }
 
 std::string PeriodName(uint32_t number, uint64_t random) {
-  return fmt::format("{:06}-{:016x}", number, random);
+  return fmt::format("{}{:06}-{:016x}", number >= Period::kFirstBranch ? kBranchPrefix : "", number, random);
 }
 
 // Object storage keeps no empty directory, and expiry may remove one at any moment.
@@ -86,10 +86,11 @@ std::string DataName(DataId id) { return fmt::format("data/{:016x}.data", id); }
 
 std::string KeyRecordName(Lsn end) { return fmt::format("keys/{:016x}.verified", end); }
 
-Result<std::vector<Period>> Period::List(const Store& store) {
+Result<std::vector<Period>> Period::ListWithBranches(const Store& store) {
   std::vector<Period> periods;
   for (const std::string& name : TRY(store.disk->List(store.directory))) {
     std::string_view rest = name;
+    if (rest.starts_with(kBranchPrefix)) rest.remove_prefix(kBranchPrefix.size());
     const auto number = static_cast<uint32_t>(TakeNumber(rest, 10));
     if (number == 0 || PeriodName(number, TakeNumber(rest)) != name) continue;
     if (!periods.empty() && periods.back().number() == number) {
@@ -100,6 +101,23 @@ Result<std::vector<Period>> Period::List(const Store& store) {
     periods.push_back({store, number, name});
   }
   return periods;
+}
+
+Result<std::vector<Period>> Period::List(const Store& store) {
+  std::vector<Period> periods = TRY(ListWithBranches(store));
+  std::erase_if(periods, std::mem_fn(&Period::is_branch));
+  return periods;
+}
+
+Result<std::vector<Period>> Period::ListBranches(const Store& store) {
+  std::vector<Period> periods = TRY(ListWithBranches(store));
+  std::erase_if(periods, std::not_fn(&Period::is_branch));
+  return periods;
+}
+
+Result<Period> Period::CreateBranch(const Store& store) {
+  const std::vector<Period> earlier = TRY(ListBranches(store));
+  return Make(store, earlier.empty() ? kFirstBranch : earlier.back().number() + 1);
 }
 
 Result<Period> Period::Create(const Store& store) {

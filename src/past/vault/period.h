@@ -78,6 +78,14 @@ class Period {
   // Makes the one after the last.
   static Result<Period> Create(const Store& store);
 
+  // A branch is a period with only WAL, which leaves another. It has no place in the order of the others, so
+  // List() leaves it out, and its number is above all of theirs.
+  static constexpr uint32_t kFirstBranch = 1'000'001;
+  static Result<std::vector<Period>> ListBranches(const Store& store);
+  static Result<std::vector<Period>> ListWithBranches(const Store& store);
+  static Result<Period> CreateBranch(const Store& store);
+  bool is_branch() const { return number_ >= kFirstBranch; }
+
   bool LeavesNumberFree() const { return disk().Exists(PathOf(kFreeNumberReceipt)); }
   // Makes the period with that number. One that an earlier call has left empty is removed first.
   Result<Period> CreateInFreeNumber() const;

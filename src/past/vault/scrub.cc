@@ -178,7 +178,8 @@ class PeriodScrub {
 
 Result<FramesByKey> Scrub(const Store& store, const ScrubOptions& options) {
   FramesByKey checked;
-  for (const Period& period : TRY(Period::List(store))) TRY(PeriodScrub(period, options, checked).Run());
+  for (const Period& period : TRY(Period::ListWithBranches(store)))
+    TRY(PeriodScrub(period, options, checked).Run());
   return checked;
 }
 

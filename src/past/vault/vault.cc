@@ -123,10 +123,11 @@ Result<RestorePlan> MakePlan(const Cover& cover, Lsn stop, Lsn settings_at, Wall
 }
 
 // A leap forward of the plant's clock does not end a span.
-std::vector<VaultSpan> SpansOf(const std::vector<Cover>& covers) {
+std::vector<VaultSpan> SpansOf(const std::vector<Cover>& covers, bool of_branches = false) {
   std::vector<VaultSpan> spans;
   std::optional<VaultSpan> unlisted;
   for (const Cover& cover : covers) {
+    if (cover.is_of_branch() != of_branches) continue;
     VaultSpan next = cover.span;
     if (unlisted && unlisted->period == next.period && unlisted->to_lsn == next.from_lsn)
       next.from_lsn = unlisted->from_lsn;
@@ -145,7 +146,8 @@ class OpenVault final : public Vault {
   explicit OpenVault(Trust trust) : trust_(trust) {}
 
   Result<> Load(const Store& store) {
-    for (const Period& period : TRY(Period::List(store))) periods_.push_back(TRY(PeriodWal::Open(period)));
+    for (const Period& period : TRY(Period::ListWithBranches(store)))
+      periods_.push_back(TRY(PeriodWal::Open(period)));
     covers_ = TRY(AllCovers(/*vouched=*/true, trust_));
     const bool patched =
         std::ranges::any_of(covers_, [](const Cover& cover) { return cover.stem && cover.stem->patch; });
@@ -155,6 +157,9 @@ class OpenVault final : public Vault {
 
   Result<std::vector<VaultSpan>> Spans() override { return SpansOf(promised_); }
   Result<std::vector<VaultSpan>> SpansIfPatchesFit() override { return SpansOf(covers_); }
+  Result<std::vector<VaultSpan>> SpansOfBranches() override {
+    return SpansOf(promised_, /*of_branches=*/true);
+  }
 
   Result<RestoreAnswer> Find(const RestoreTarget& target) override {
     if (target.period != 0) TRY(WalOf(target.period));
@@ -198,10 +203,16 @@ class OpenVault final : public Vault {
 
   Result<std::vector<Cover>> AllCovers(bool vouched, Trust trust, Patches patches = Patches::kAny) const {
     std::vector<Cover> covers;
-    for (const std::shared_ptr<PeriodWal>& wal : periods_) {
+    const auto branches =
+        std::ranges::find_if(periods_, [](const auto& wal) { return wal->period().is_branch(); });
+    for (const std::shared_ptr<PeriodWal>& wal : std::span(periods_.begin(), branches))
       std::ranges::move(TRY(FindCovers(wal, vouched, trust, covers, patches)), std::back_inserter(covers));
-    }
     ForgetUndoneLeaps(covers);
+    for (const std::shared_ptr<PeriodWal>& wal : std::span(branches, periods_.end())) {
+      std::vector<Cover> own = TRY(FindCovers(wal, vouched, trust, covers, patches));
+      ForgetUndoneLeaps(own);
+      std::ranges::move(own, std::back_inserter(covers));
+    }
     return WithoutTimesOfOtherHistories(std::move(covers), periods_);
   }
 
@@ -233,13 +244,26 @@ class OpenVault final : public Vault {
     return Distrust::kNone;
   }
 
+  // Whether it is of the last period's last stretch of the clock. No beacon comes for a branch.
+  bool IsLast(const Cover& cover) const {
+    const auto follows = [&](const std::shared_ptr<PeriodWal>& wal) {
+      return !wal->period().is_branch() && wal->period().number() > cover.span.period;
+    };
+    const auto is_later = [&](const Cover& other) {
+      return other.wal == cover.wal && other.clock.number > cover.clock.number;
+    };
+    return !cover.is_of_branch() && std::ranges::none_of(periods_, follows) &&
+           std::ranges::none_of(covers_, is_later);
+  }
+
   // The last period after `cover`'s that has the very same moment, or 0.
   template <typename At>
   uint32_t LaterPeriodWith(const Cover& cover, At at) const {
     const Result<StopPoint> stop = StopAt(cover, at);
     for (const Cover& other : boost::adaptors::reverse(covers_)) {
       if (!stop || stop->last_commit == WallTime() || other.span.period <= cover.span.period) break;
-      if (!CoversOf({other}, at).empty() && StopAt(other, at).value_or(StopPoint()) == *stop)
+      if (!other.is_of_branch() && !CoversOf({other}, at).empty() &&
+          StopAt(other, at).value_or(StopPoint()) == *stop)
         return other.span.period;
     }
     return 0;
@@ -265,6 +289,12 @@ class OpenVault final : public Vault {
     const Lsn limit = meanings.front().second.lsn;
     if constexpr (std::is_same_v<At, WallTime>) {
       for (auto& [cover, stop] : meanings) stop.lsn = TRY(EndOfLastTransaction(*cover, at, stop.lsn));
+      // Two histories can go on differently after one commit.
+      const auto repeats_first = [&](const Meanings::value_type& other) {
+        return other.second.last_commit != WallTime() && other.second == meanings.front().second &&
+               other.first->span.period != meanings.front().first->span.period;
+      };
+      meanings.erase(std::remove_if(meanings.begin() + 1, meanings.end(), repeats_first), meanings.end());
       const Cover* const first = meanings.front().first;
       if (const auto second = SecondOccurrence(*first, at, limit))
         meanings.emplace_back(first, StopPoint{*second});
@@ -283,8 +313,7 @@ class OpenVault final : public Vault {
       if (const uint32_t later = LaterPeriodWith(cover, at)) return Resolve(at, later);
     }
     if constexpr (std::is_same_v<At, WallTime>) {
-      const bool is_last = cover.wal == periods_.back() && cover.clock.number == covers_.back().clock.number;
-      if (!settings.gap && is_last && AwaitsLook(cover, at)) settings.gap.emplace();
+      if (!settings.gap && IsLast(cover) && AwaitsLook(cover, at)) settings.gap.emplace();
       if (settings.gap) {
         WallTime& until = settings.gap->until;
         if (at < until && until <= cover.span.to)

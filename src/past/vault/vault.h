@@ -126,6 +126,8 @@ class Vault {
   virtual Result<std::vector<VaultSpan>> Spans() = 0;
   // The same, with the moments that need a patch which may not fit.
   virtual Result<std::vector<VaultSpan>> SpansIfPatchesFit() = 0;
+  // Those two leave out the branches, which have WAL that came late and no place in that order.
+  virtual Result<std::vector<VaultSpan>> SpansOfBranches() = 0;
   virtual Result<RestoreAnswer> Find(const RestoreTarget& target) = 0;
   // The same moment from the last snapshot before it that is not one of those. Fails if there is none.
   virtual Result<RestorePlan> PlanWithout(const RestorePlan& plan, const std::set<SnapshotId>& failed) = 0;
