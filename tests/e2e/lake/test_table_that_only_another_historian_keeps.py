@@ -36,9 +36,9 @@ def test_a_historian_that_keeps_other_tables_gives_no_short_answer(create_lab, c
             except psycopg.errors.ObjectNotInPrerequisiteState as error:
                 return str(error)
 
-    assert "as another mirror does" in answer()
+    wait_for(lambda: "as another mirror does" in answer(), "the hub to refuse", PATIENCE, 0.5)
     keeper.stop()
     site.hub.stop()
     site.hub.start()
-    site.hub.wait_until(lambda status: "north" in str(status["warnings"]), "miss a historian", PATIENCE)
+    site.hub.wait_until(lambda status: "north" in str(status.get("warnings")), "miss a historian", PATIENCE)
     assert "as another mirror does" in answer()
