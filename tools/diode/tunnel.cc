@@ -1,14 +1,18 @@
 #include "tools/diode/tunnel.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
+#include <algorithm>
 #include <cstring>
 
 namespace pgdiode::diode {
 namespace {
 
 constexpr size_t kMaxEntrances = 1000;
+constexpr int kNegligibleBytes = 128 << 10;
 constexpr timeval kSendPatience{.tv_sec = 10};
 
 void Forward(const Fd& socket, const UdpOutlet& outlet) {
@@ -36,8 +40,19 @@ Result<TunnelEntrance> TunnelEntrance::Open(const Endpoint& exit) {
   return TunnelEntrance(TRY(Address::Resolve(exit)));
 }
 
+// One stream halves its rate at each loss, and so falls far below a link's rate on a network that loses
+// any.
+Fd& TunnelEntrance::LeastBehind() {
+  return *std::ranges::min_element(sockets_, {}, [](const Fd& socket) {
+    int unsent = 0;
+    if (socket) ioctl(socket.get(), SIOCOUTQNSD, &unsent);
+    return unsent / kNegligibleBytes;
+  });
+}
+
 Result<> TunnelEntrance::Send(std::span<const ByteView> datagrams) {
-  Fd socket = std::move(socket_);
+  Fd& chosen = LeastBehind();
+  Fd socket = std::move(chosen);
   if (!socket) {
     socket = TRY(exit_.OpenSocket(SOCK_STREAM));
     SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
@@ -55,7 +70,7 @@ Result<> TunnelEntrance::Send(std::span<const ByteView> datagrams) {
   }
   if (send(socket.get(), stream_.data(), stream_.size(), MSG_NOSIGNAL) != std::ssize(stream_))
     return Fail("the tunnel has broken");
-  socket_ = std::move(socket);
+  chosen = std::move(socket);
   return {};
 }
 
