@@ -65,6 +65,7 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [The sender's open files](the-senders-files.md)
 - [The sender's memory](the-senders-memory.md)
 - [Two hundred historians](two-hundred-historians.md)
+- [Logins to 200 remote plants](logins-to-remote-plants.md)
 - [A sender that is short of CPU](a-sender-short-of-cpu.md)
 - [WAL that rots before it is signed](rotten-wal.md)
 - [Spools that hold only seconds of the link](small-spools.md). *Partly superseded:* the sender no longer waits for repair, since [the slot keeps that WAL](the-slot-keeps-unrepaired-wal.md).
