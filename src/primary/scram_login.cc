@@ -136,22 +136,29 @@ class Wire {
   const Wait& wait_;
 };
 
-// As libpq has it, from the connection string, a service file or the environment.
-std::string OptionOf(PGconn* conn, std::string_view keyword) {
+// libpq's options for a login, from the connection string, a service file or the environment.
+struct Policy {
+  bool may_bind = true;
+  bool needs_libpq = false;
+};
+
+Policy PolicyOf(PGconn* conn) {
+  const std::string_view password = PQpass(conn);
+  Policy policy{.needs_libpq = password.empty() ||
+                               std::ranges::any_of(password, [](uint8_t c) { return c >= 0x80; }) ||
+                               PQgssEncInUse(conn) || (PQsslInUse(conn) && !PQsslStruct(conn, "OpenSSL"))};
   const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> all(PQconninfo(conn), PQconninfoFree);
   CHECK(all != nullptr);
   for (const PQconninfoOption* option = all.get(); option->keyword; ++option) {
-    if (option->keyword == keyword && option->val) return option->val;
+    const std::string_view key = option->keyword;
+    const std::string_view value = option->val ? option->val : "";
+    if (key == "channel_binding") {
+      policy.may_bind = value != "disable";
+      policy.needs_libpq |= value == "require";
+    }
+    if (key == "require_auth" || key == "scram_client_key") policy.needs_libpq |= !value.empty();
   }
-  return "";
-}
-
-bool IsLeftToLibpq(PGconn* conn) {
-  const std::string_view password = PQpass(conn);
-  return password.empty() || std::ranges::any_of(password, [](uint8_t c) { return c >= 0x80; }) ||
-         OptionOf(conn, "channel_binding") == "require" || !OptionOf(conn, "require_auth").empty() ||
-         !OptionOf(conn, "scram_client_key").empty() || PQgssEncInUse(conn) ||
-         (PQsslInUse(conn) && !PQsslStruct(conn, "OpenSSL"));
+  return policy;
 }
 
 // By RFC 5929. Empty if the certificate's signature names no hash function.
@@ -185,10 +192,11 @@ Bytes Offer(bool with_binding) {
 }  // namespace
 
 Result<> LogInByScram(pg_conn* conn, const Wait& wait) {
-  if (IsLeftToLibpq(conn)) return {};
+  const Policy policy = PolicyOf(conn);
+  if (policy.needs_libpq) return {};
   const Wire wire(conn, wait);
   const Bytes request = TRY(wire.Peek());
-  ScramClient::Binding binding{.possible = wire.tls() && OptionOf(conn, "channel_binding") != "disable"};
+  ScramClient::Binding binding{.possible = wire.tls() && policy.may_bind};
   const bool offers_binding = wire.tls() && request == Offer(true);
   if (!offers_binding && request != Offer(false)) return {};
   if (offers_binding && binding.possible) {

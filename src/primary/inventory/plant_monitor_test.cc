@@ -85,6 +85,15 @@ TEST(PlantSurvey, ARestartOrAReloadTakesFewLoginsAndGivesNoZoneItsTurn) {
   }
 }
 
+TEST(PlantSurvey, APlantThatNeedNotSendItsZonesHasTheSameDigests) {
+  const PostgresServer server;
+  const std::string conninfo = server.Conninfo("pgdiode");
+  Connection sql = Connection::Open(conninfo, PlantSession()).value();
+  const std::string first = PlantSurvey(conninfo).Take(sql).value().zone_digests;
+  EXPECT_GT(CountDigests(first), 300);
+  EXPECT_EQ(PlantSurvey(conninfo).Take(sql).value().zone_digests, first);
+}
+
 TEST(PlantMonitor, SettingMadeUnsafeByAReloadIsNoticed) {
   const PostgresServer server;
   PlantMonitor monitor = Watch(server);

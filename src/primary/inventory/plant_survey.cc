@@ -296,8 +296,10 @@ Result<Inventory> PlantSurvey::Take(Connection& sql, const std::function<void()>
   packages_.formats = inventory.format_digests;
   packages_.locales = inventory.settings;
   std::erase_if(packages_.locales, [](const auto& setting) { return !setting.first.starts_with("lc_"); });
-  if (EncodeInventory(inventory).size() > kMaxInventoryBytes) DropUnusedPackages(inventory);
-  FitInFrame(inventory);
+  if (EncodeInventory(inventory).size() > kMaxInventoryBytes) {
+    DropUnusedPackages(inventory);
+    FitInFrame(inventory);
+  }
   return inventory;
 }
 

@@ -6,6 +6,8 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <sstream>
 
+#include "base/crypto/sha256.h"
+#include "base/thread.h"
 #include "primary/inventory/usual_zones.h"
 
 namespace pgdiode {
@@ -36,12 +38,14 @@ constexpr const char* kStepsWithChange = R"(
 // One subquery for each halving takes the server half as long as a recursive query does.
 constexpr const char* kHalving = R"(
     SELECT s + {0} * (date_part('timezone', to_timestamp(s + {0})) = was)::int s, was FROM ({1} OFFSET 0) h)";
-// A zone's periods come as lines of one value, which costs the sender far less than a row for each.
+// A zone's periods come as lines of one value, which costs the sender far less than a row for each. They are
+// left out if they have the hash that $5 gives for that zone.
 constexpr const char* kPeriods = R"(
-    SELECT name, lines FROM string_to_table($1, ':') name, LATERAL (
+    SELECT name, lines FROM unnest(string_to_array($1, ':'), string_to_array($5, ':')) zones (name, known), LATERAL (
         SELECT string_agg(concat(since, ' ', date_part('timezone', to_timestamp(since))::int, ' ',
             to_char(to_timestamp(since), 'TZ')), chr(10)) lines
-        FROM unnest($2::int8 || ARRAY(SELECT s::int8 + 1 FROM ({}) found ORDER BY s)) since OFFSET 0) periods)";
+        FROM unnest($2::int8 || ARRAY(SELECT s::int8 + 1 FROM ({}) found ORDER BY s)) since OFFSET 0) periods
+    WHERE left(encode(sha256(textsend(lines)), 'hex'), 32) IS DISTINCT FROM known)";
 
 // As MeaningAsFound(). The arguments are a ZoneGrid.
 constexpr const char* kAbbreviations = R"(
@@ -70,26 +74,60 @@ Result<std::vector<std::string>> ValuesInUse(const char* setting, const Inventor
   return values;
 }
 
-Result<std::map<std::string, ZoneRules>> AskZones(Connection& sql, const std::vector<std::string>& names,
-                                                  const ZoneGrid& grid) {
+// A row of kPeriods for each zone, unless `hashes` has the hash of its lines in the same place.
+Result<Rows> AskPeriods(Connection& sql, const std::vector<std::string>& names, const ZoneGrid& grid,
+                        const std::vector<std::string_view>& hashes = {}) {
   std::string search = kStepsWithChange;
   for (int64_t half = grid.step / 2; half > 0; half /= 2) search = fmt::format(kHalving, half, search);
-  std::map<std::string, ZoneRules> zones;
-  for (const Row& row : TRY(sql.Query(fmt::format(kPeriods, search),
-                                      {fmt::to_string(fmt::join(names, ":")), std::to_string(grid.from),
-                                       std::to_string(grid.to), std::to_string(grid.step)}))) {
-    ZoneRules& rules = zones[row.at(0)];
-    std::string_view rest = row.at(1);
-    const auto field = [&](char end) {
-      const std::string_view text = rest.substr(0, rest.find(end));
-      rest.remove_prefix(std::min(rest.size(), text.size() + 1));
-      return std::string(text);
-    };
-    while (!rest.empty()) {
-      const int64_t since = TRY(ParseInteger(field(' ')));
-      const int64_t seconds = TRY(ParseInteger(field(' ')));
-      rules.push_back({since, static_cast<int32_t>(seconds), field('\n')});
+  return sql.Query(fmt::format(kPeriods, search),
+                   {fmt::to_string(fmt::join(names, ":")), std::to_string(grid.from), std::to_string(grid.to),
+                    std::to_string(grid.step), fmt::to_string(fmt::join(hashes, ":"))});
+}
+
+Result<ZoneRules> ParsePeriods(std::string_view lines) {
+  const auto field = [&](char end) {
+    const std::string_view text = lines.substr(0, lines.find(end));
+    lines.remove_prefix(std::min(lines.size(), text.size() + 1));
+    return text;
+  };
+  ZoneRules rules;
+  while (!lines.empty()) {
+    const int64_t since = TRY(ParseInteger(field(' ')));
+    const int64_t seconds = TRY(ParseInteger(field(' ')));
+    rules.push_back({since, static_cast<int32_t>(seconds), std::string(field('\n'))});
+  }
+  return rules;
+}
+
+struct FoundZone {
+  std::string hash;     // Of its lines. We make it ourselves, so no plant can speak for another.
+  std::string encoded;  // As by EncodeZone().
+};
+using FoundZones = std::map<std::string, std::shared_ptr<const FoundZone>>;
+
+// Most plants have the same rules, and keep them. So the process remembers what it last found of each zone,
+// and a plant sends only what differs from that.
+Result<FoundZones> AskZones(Connection& sql, const std::vector<std::string>& names, const ZoneGrid& grid) {
+  static Guarded<std::map<std::array<int64_t, 3>, FoundZones>> by_grid;
+  const std::array key = {grid.from, grid.to, grid.step};
+  FoundZones zones;
+  std::vector<std::string_view> hashes;
+  by_grid.With([&](auto& all) {
+    const FoundZones& last = all[key];
+    for (const std::string& name : names) {
+      const auto found = last.find(name);
+      hashes.push_back(found == last.end() ? std::string_view("-") : found->second->hash);
+      if (found != last.end()) zones.insert(*found);
     }
+  });
+  for (const Row& row : TRY(AskPeriods(sql, names, grid, hashes))) {
+    Sha256 hash;
+    hash.Add(AsBytes(row.at(1)));
+    const Sha256::Value value = hash.value();
+    const auto zone = zones[row[0]] =
+        std::make_shared<FoundZone>(FoundZone{fmt::format("{:02x}", fmt::join(ByteView(value).first(16), "")),
+                                              EncodeZone(TRY(ParsePeriods(row[1])))});
+    by_grid.With([&](auto& all) { all[key][row[0]] = zone; });
   }
   return zones;
 }
@@ -130,7 +168,7 @@ std::filesystem::file_time_type TimeOfChange(const Path& directory) {
 }  // namespace
 
 Result<ZoneRules> AskZone(Connection& sql, const std::string& name) {
-  return TRY(AskZones(sql, {name}, kGridForRules))[name];
+  return ParsePeriods(TRY(OnlyRow(TRY(AskPeriods(sql, {name}, kGridForRules)), 2))[1]);
 }
 
 Result<Abbreviations> AskAbbreviations(Connection& sql, const std::string& name, const ZoneGrid& grid) {
@@ -264,7 +302,7 @@ Result<> ZoneSurvey::ReadSigns(Connection& sql) {
     zones = AskZones(sql, listed_, NearestYears());
   }
   signs_ = *file_digests_;
-  for (const auto& [name, rules] : TRY(std::move(zones))) signs_[name] ^= DigestOf(name, EncodeZone(rules));
+  for (const auto& [name, zone] : TRY(std::move(zones))) signs_[name] ^= DigestOf(name, zone->encoded);
   return {};
 }
 
@@ -333,7 +371,7 @@ Result<> ZoneSurvey::Digest(Connection& sql, const std::vector<std::string>& nam
     to += std::min<ptrdiff_t>(names.end() - from, kZonesAtOnce);
     std::map<std::string, std::string> found;
     for (const ZoneGrid& grid : kGridsForDigests) {
-      for (const auto& [name, rules] : TRY(AskZones(sql, {from, to}, grid))) found[name] += EncodeZone(rules);
+      for (const auto& [name, zone] : TRY(AskZones(sql, {from, to}, grid))) found[name] += zone->encoded;
     }
     for (const auto& [name, text] : found) {
       digests_[name] = DigestOf(name, text);
