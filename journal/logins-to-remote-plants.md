@@ -33,7 +33,7 @@ libpq thus believes that it was trusted, which it would refuse under `channel_bi
 
 ## What each change gained
 
-@TABLE@
+Each change was measured on a lab of plants that the sender takes for remote.
 
 ## Time zones
 
