@@ -70,9 +70,9 @@ bool SaveRefusal(const char* path, const char* draft, StoredRefusal stored) {
 }  // namespace
 
 void PastRefusals::Add(const char* mirror, const Freshness& reached) const {
-  const StoredRefusal next = reached.position != 0
-                                 ? StoredRefusal{reached}
-                                 : StoredRefusal{FreshnessAt(GetCurrentTimestamp()), DigestOf(mirror)};
+  const TimestampTz time = reached.last_commit != 0 ? reached.last_commit : GetCurrentTimestamp();
+  const StoredRefusal next =
+      reached.position != 0 ? StoredRefusal{reached} : StoredRefusal{FreshnessAt(time), DigestOf(mirror)};
   const RefusalPath path = PathOfRefusals(*this);
   // Nothing raises an error while the lock is held.
   const int directory = BasicOpenFile(kHubRefusalsDirectory, O_RDONLY | O_DIRECTORY);

@@ -8,7 +8,8 @@
 namespace pgdiode::hub {
 
 struct PastRefusals {
-  // `reached` has no position if the mirror has not given one. A failure to write only goes to the log.
+  // `reached` has no position if the mirror has not given one. Its `last_commit` may then be the plant's time
+  // now, and the hub's own counts otherwise. A failure to write only goes to the log.
   void Add(const char* mirror, const Freshness& reached) const;
   bool empty() const;
   // Whether the mirror may be cut off, and is behind one of them.

@@ -16,6 +16,7 @@ extern "C" {
 #include <libpq/libpq-be.h>
 #include <storage/fd.h>
 #include <storage/ipc.h>
+#include <utils/timestamp.h>
 }
 
 namespace pgdiode::hub {
@@ -299,10 +300,22 @@ Entry LogInToThePresent(const Route& route) {
   return freshest;
 }
 
+// A live mirror's last commit is at most a few seconds old. Anything beyond that is a difference of the
+// clocks.
+int64 ClockAheadUs(const Entry& entry) {
+  constexpr int64 kOldestUs = 3'000'000;
+  const TimestampTz last_commit = entry.Reached().last_commit;
+  if (last_commit == 0 || !IsOneOf(entry.Parameter("pgdiode.state"), {"live"})) return 0;
+  const int64 ahead = last_commit - GetCurrentTimestamp();
+  return ahead > 0 || ahead < -kOldestUs ? ahead + kOldestUs : 0;
+}
+
 }  // namespace
 
 void RoutedSession::NoteDenial() const {
-  if (mirror_label != nullptr) refusals.Add(mirror_label, reached);
+  if (mirror_label == nullptr) return;
+  refusals.Add(mirror_label,
+               reached.position != 0 ? reached : Freshness{0, GetCurrentTimestamp() + clock_ahead_us});
 }
 
 // A server of the past also refuses for reasons of its own. A mirror that hears the plant goes on replaying,
@@ -314,7 +327,8 @@ RoutedSession LogInForRoute(const Route& route) {
   return {entry.session,
           lasting(entry.mirror),
           {lasting(route.historian), lasting(route.login.role)},
-          IsOneOf(entry.Parameter("pgdiode.state"), {"stale", "halted"}) ? entry.Reached() : Freshness()};
+          IsOneOf(entry.Parameter("pgdiode.state"), {"stale", "halted"}) ? entry.Reached() : Freshness(),
+          ClockAheadUs(entry)};
 }
 
 }  // namespace pgdiode::hub

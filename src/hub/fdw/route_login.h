@@ -24,7 +24,8 @@ struct RoutedSession {
   PGconn* connection = nullptr;
   const char* mirror_label = nullptr;  // Null on a server of the past.
   PastRefusals refusals;
-  Freshness reached;
+  Freshness reached;         // Without a position if the mirror goes on replaying.
+  int64 clock_ahead_us = 0;  // The plant's, of the hub's.
 };
 
 // Returns an idle session on a mirror that is live, or else on the freshest, with a warning. Any audit mirror
