@@ -116,6 +116,21 @@ Result<std::unique_ptr<Channel>> Channel::Connect(const Endpoint& server, const 
   }
 }
 
+Result<std::vector<KeyId>> Channel::FindRevokedKeys(const Endpoint& server, const KeyRing& keys,
+                                                    const std::stop_token& stop) {
+  const std::vector<KeyId> tags = keys.tags();
+  std::vector<KeyId> revoked;
+  if (tags.size() < 2) return revoked;
+  bool accepts_newer = false;
+  for (const KeyId tag : tags) {
+    const auto channel = Dial(server, keys, tag, stop, kPatience);
+    if (!channel && channel.error().code != kRefused) return Fail(channel.error());
+    if (!channel && accepts_newer) revoked.push_back(tag);
+    accepts_newer |= channel.has_value();
+  }
+  return revoked;
+}
+
 Result<std::unique_ptr<Channel>> Channel::Dial(const Endpoint& server, const KeyRing& keys, KeyId tag,
                                                const std::stop_token& stop, Duration patience) {
   const auto connect_to = [&](const Address& address) -> Result<std::unique_ptr<Channel>> {

@@ -23,6 +23,10 @@ class Channel {
   // leaves the ring. `patience` holds for each round trip.
   static Result<std::unique_ptr<Channel>> Connect(const Endpoint& server, const KeyRing& keys,
                                                   const std::stop_token& stop, Duration patience = kPatience);
+  // The keys that the server refuses though it accepts a newer one. Every key file has all earlier keys, so
+  // those have been revoked. With only one key, it asks nothing.
+  static Result<std::vector<KeyId>> FindRevokedKeys(const Endpoint& server, const KeyRing& keys,
+                                                    const std::stop_token& stop);
   static Result<std::unique_ptr<Channel>> Accept(Fd socket, const KeyRing& keys, const std::stop_token& stop);
 
   ~Channel();

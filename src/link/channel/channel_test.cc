@@ -85,6 +85,13 @@ TEST_F(ChannelTest, AKeyIsChangedOnEitherSideFirstWithNoError) {
   }
 }
 
+TEST_F(ChannelTest, AKeyCountsAsRevokedOnlyIfANewerOneIsAccepted) {
+  const KeyRing all(std::vector{TestKey(5), TestKey(4), TestKey(3)});
+  EXPECT_EQ(Channel::FindRevokedKeys(address, all, {}).value(), std::vector{TestKey(3).Tag()});
+  key.Replace(TestKey(6));
+  EXPECT_TRUE(Channel::FindRevokedKeys(address, all, {}).value().empty());
+}
+
 TEST_F(ChannelTest, ARevokedKeyEndsTheChannelsThatItOpened) {
   ReceiverClient thief(address, TestKey(4), {});
   ASSERT_TRUE(thief.Digest({}));

@@ -11,6 +11,7 @@
 #include "link/plants/primary_clock.h"
 #include "mirror/node/mirror_status.h"
 #include "mirror/node/real_machine.h"
+#include "mirror/node/revoked_keys.h"
 #include "mirror/node/shared_memory.h"
 #include "mirror/node/transfers.h"
 #include "ops/status/freshest.h"
@@ -94,6 +95,7 @@ class MirrorNode final : public Node {
     if (vault_) vault_->Describe(status);
     if (history_) history_->Describe(status);
     moments_->Describe(status);
+    revoked_keys_.Describe(status);
     return Aged(std::move(status), Now() - check->at);
   }
 
@@ -102,6 +104,8 @@ class MirrorNode final : public Node {
     news_.Notify();
     return outcome;
   }
+
+  void TakeUpKeys() override { revoked_keys_.TakeUpKeys(); }
 
   void RestartInTurn(bool wanted) override { *config_.standby.retire = wanted; }
 
@@ -125,6 +129,7 @@ class MirrorNode final : public Node {
     do {
       auto [asked, catalog] = stream.Next(question, /*pushed=*/lull_.at_rest());
       if (stop.stop_requested()) return;
+      if (catalog) revoked_keys_.Ask(index, stop);
       if (lifecycle_->Hear(index, asked, std::move(catalog))) news_.Notify();
     } while (stream.pushing() || Sleep(Lifecycle::kDescribeInterval, stop));
   }
@@ -230,6 +235,7 @@ class MirrorNode final : public Node {
   }
 
   const MirrorConfig config_;
+  RevokedKeys revoked_keys_{config_};
   std::atomic<Presence::Phase> phase_by_status_ = Presence::kReturning;
   Signal news_;                         // For Check().
   Lull lull_;                           // As its last report says.

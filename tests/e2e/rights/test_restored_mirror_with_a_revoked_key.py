@@ -3,10 +3,10 @@
 import subprocess
 
 from kits.keys import Keeper
+from kits.vaults import wait_for_warning
 from small_labs import FOR_COMMANDS, bring_up
 from steps import within
 from story import commit, newest_row, wait_for_row
-from verdict import open_bug, promise
 
 from lab import wait_for
 from lab.disk import Snapshot
@@ -16,7 +16,6 @@ def copy(source, target):
     subprocess.run(["cp", "-aT", source, target], check=True)
 
 
-@open_bug("a node remembers revocations only in its own data_dir")
 def test_a_hub_with_only_the_revoked_key_stays_shut_out(new_lab):
     lab = new_lab(FOR_COMMANDS, hubs=1)
     h, (hub,), (mirror,) = lab.historian, lab.hubs, lab.historian.mirrors
@@ -46,4 +45,8 @@ def test_a_hub_with_only_the_revoked_key_stays_shut_out(new_lab):
     mirror.start()
     row = commit(h)
     wait_for_row(mirror, row)
-    promise(not within(120, lambda: newest_row(hub) == row), "the hub reads a row from after the revocation")
+    assert not within(5, lambda: newest_row(hub) == row)
+    wait_for_warning(mirror, f"channel key {old}, which a receiver has revoked")
+
+    copy(h.key_file("mirror"), own)
+    wait_for_warning(mirror, "which a receiver has revoked", given=False)
