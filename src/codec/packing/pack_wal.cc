@@ -4,6 +4,7 @@
 #include <zstd.h>
 
 #include <mutex>
+#include <optional>
 
 #include "base/owned.h"
 #include "codec/packing/flat_wal.h"
@@ -75,7 +76,8 @@ Result<ByteView> Decompress(ByteView frame, MutableBytes room) {
   return ByteView(room.first(size));
 }
 
-Result<> Unpack(ByteView packed, Lsn start, MutableBytes wal) {
+// The packer knows what its own zstd frame holds, and gives that as `known_payload`.
+Result<> Unpack(ByteView packed, Lsn start, MutableBytes wal, ByteView known_payload = {}) {
   if (packed.empty()) return Fail("it is empty");
   if (packed[0] == kPlain) {
     const size_t size = TRY(Decompress(packed.subspan(1), wal)).size();
@@ -94,9 +96,11 @@ Result<> Unpack(ByteView packed, Lsn start, MutableBytes wal) {
   if (!parts.ok() || rest_bytes > wal.size()) return Fail("its sizes are impossible");
   const ByteView frame = parts.rest();
   // A size that is missing or malformed reads as huge.
-  const Room payload(
-      std::min<uint64_t>(ZSTD_getFrameContentSize(frame.data(), frame.size()), MaxPayload(wal.size())));
-  ByteReader in(TRY(Decompress(frame, payload.bytes())));
+  const size_t payload_bytes =
+      std::min<uint64_t>(ZSTD_getFrameContentSize(frame.data(), frame.size()), MaxPayload(wal.size()));
+  const bool known = !known_payload.empty() && known_payload.size() == payload_bytes;
+  const Room payload(known ? 0 : payload_bytes);
+  ByteReader in(known ? known_payload : TRY(Decompress(frame, payload.bytes())));
   const Framing framing{start, in.U32(), in.U32(), start - in.U64()};
   if (!framing.Valid()) return Fail(fmt::format("its pages have {} bytes", framing.page_bytes));
   // `wal` is free until the last step.
@@ -109,10 +113,18 @@ Result<> Unpack(ByteView packed, Lsn start, MutableBytes wal) {
   return {};
 }
 
-bool UnpacksTo(ByteView packed, Lsn start, ByteView wal) {
+struct Tabulated {
+  Bytes packed;
+  Scratch<Payload> payload;
+};
+
+// It checks all of our own steps. zstd is trusted, as it is for a frame that has nothing else.
+bool UnpacksTo(const Tabulated& tables, Lsn start, ByteView wal) {
   const Room room(wal.size());
   const MutableBytes again = room.bytes();
-  if (Unpack(packed, start, again) && std::equal(wal.begin(), wal.end(), again.begin())) return true;
+  if (Unpack(tables.packed, start, again, tables.payload->bytes) &&
+      std::equal(wal.begin(), wal.end(), again.begin()))
+    return true;
   static std::once_flag once;
   std::call_once(once, [&] {
     spdlog::error(
@@ -122,11 +134,6 @@ bool UnpacksTo(ByteView packed, Lsn start, ByteView wal) {
   });
   return false;
 }
-
-struct Tabulated {
-  Bytes packed;
-  size_t cheap_bytes;
-};
 
 Result<Tabulated> Tabulate(const WalLayout& layout, Lsn start, ByteView wal, Effort effort) {
   if (!Framing{start, layout.page_bytes}.Valid()) return Fail("the pages are too small");
@@ -145,7 +152,7 @@ Result<Tabulated> Tabulate(const WalLayout& layout, Lsn start, ByteView wal, Eff
     ByteWriter(packed).Sized(coded);
   }
 
-  const Scratch<Payload> scratch;
+  Scratch<Payload> scratch;
   Payload& payload = *scratch;
   payload.bytes.clear();
   payload.block_ends.clear();
@@ -160,7 +167,7 @@ Result<Tabulated> Tabulate(const WalLayout& layout, Lsn start, ByteView wal, Eff
   if (payload.bytes.size() > MaxPayload(wal.size())) return Fail("the tables are too large");
   payload.EndBlock();
   TRY(CompressBlocks(payload, packed));
-  return Tabulated{std::move(packed), payload.cheap_bytes};
+  return Tabulated{std::move(packed), std::move(scratch)};
 }
 
 // Tables can hide long repeats from zstd. A trial on 3% of the WAL shows whether zstd alone comes
@@ -198,21 +205,23 @@ Result<Bytes> PackAsTables(const WalLayout& layout, Lsn start, ByteView wal, Eff
 Bytes PackWal(const WalLayout& layout, Lsn start, ByteView wal, Effort effort) {
   Result<Tabulated> quick = Tabulate(layout, start, wal, Effort::kQuick);
   if (!quick) return PackPlain(wal);
-  Bytes tables = std::move(quick->packed);
+  std::optional<Tabulated> lifted;
   if (effort == Effort::kHard) {
     // Where many tags are scanned at the same times, zstd finds one leaf again in the next, and tables win.
-    Result<Bytes> lifted = PackAsTables(layout, start, wal, effort);
-    if (lifted && lifted->size() < tables.size()) tables = std::move(*lifted);
+    Result<Tabulated> tried = Tabulate(layout, start, wal, effort);
+    if (tried && tried->packed.size() < quick->packed.size()) lifted.emplace(std::move(*tried));
   }
+  Tabulated& tables = lifted ? *lifted : *quick;
+  const size_t size = tables.packed.size();
   // zstd alone pays more than a cheap row's cost for its CRC, its link and its matches.
-  const bool mostly_cheap = quick->cheap_bytes > wal.size() / 4 * 3;
-  if (tables.size() > PackedBound(wal.size()) || (!mostly_cheap && PlainMayWin(wal, tables.size()))) {
+  const bool mostly_cheap = quick->payload->cheap_bytes > wal.size() / 4 * 3;
+  if (size > PackedBound(wal.size()) || (!mostly_cheap && PlainMayWin(wal, size))) {
     Bytes plain = PackPlain(wal);
-    if (plain.size() <= tables.size()) return plain;
+    if (plain.size() <= size) return plain;
   }
   // Nothing sent through a diode can be asked for again, so a bug in packing must not reach a mirror.
   if (!UnpacksTo(tables, start, wal)) return PackPlain(wal);
-  return tables;
+  return std::move(tables.packed);
 }
 
 Result<Bytes> UnpackWal(ByteView packed, Lsn start, size_t size) {
