@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "base/crypto/sha256.h"
+#include "base/interned.h"
 #include "base/thread.h"
 #include "primary/inventory/usual_zones.h"
 
@@ -200,6 +201,12 @@ ZoneSurvey::ZoneSurvey(Path memory) : memory_(std::move(memory)) {
     (name.starts_with(kSignKey) ? signs_when_asked_[name.substr(kSignKey.size())] : digests_[name]) = digest;
   if (const auto grids = digests_.extract(kGridsKey); !grids || grids.mapped() != kGridsForDigests.size())
     digests_.clear();
+  PutTablesAway();
+}
+
+void ZoneSurvey::PutTablesAway() {
+  tables_ = Interned(Tables{std::exchange(digests_, {}), std::exchange(listed_, {}),
+                            std::exchange(signs_, {}), std::exchange(signs_when_asked_, {})});
 }
 
 void ZoneSurvey::Remember() const {
@@ -219,20 +226,31 @@ bool ZoneSurvey::Outdated() const {
 
 Result<> ZoneSurvey::AddTo(Inventory& inventory, Connection& sql, const Path& directory, size_t in_turn,
                            const std::function<void()>& meanwhile) {
-  const std::pair before(digests_, signs_when_asked_);
   directory_ = directory;
+  digests_ = tables_->digests;
+  listed_ = tables_->listed;
+  signs_ = tables_->signs;
+  signs_when_asked_ = tables_->signs_when_asked;
+  Result<> surveyed = Survey(inventory, sql, in_turn, meanwhile);
+  PutTablesAway();
+  return surveyed;
+}
+
+Result<> ZoneSurvey::Survey(Inventory& inventory, Connection& sql, size_t in_turn,
+                            const std::function<void()>& meanwhile) {
+  const Tables& before = *tables_;
   in_use_ = TRY(ValuesInUse("TimeZone", inventory, sql));
   in_use_.emplace_back("localtime");  // It differs between machines, and pg_timezone_names lists it.
   if (session_ != sql.server_pid()) TRY(ReadSigns(sql));
   session_ = sql.server_pid();
   if (to_do_ == 0) TRY(ListZones(sql));
   TRY(Digest(sql, TRY(ChooseZones(sql, in_turn)), meanwhile));
-  if (digests_ != before.first) abbreviations_as_of_.clear();  // Some follow a zone.
+  if (digests_ != before.digests) abbreviations_as_of_.clear();  // Some follow a zone.
   inventory.zone_digests = PackDigests(digests_);
   // With one that no mirror has, each refuses the zones that we missed, and its own list.
   if (list_refused_) inventory.zone_digests += PackDigests({{"", 0}});
   inventory.zone_grids = kGridsForDigests.size();
-  if (digests_ != before.first || signs_when_asked_ != before.second) Remember();
+  if (digests_ != before.digests || signs_when_asked_ != before.signs_when_asked) Remember();
 
   for (const auto& [name, digest] : digests_) {
     if (IsAlsoRule(name)) inventory.rule_zones.insert(name);

@@ -43,6 +43,20 @@ class ZoneSurvey {
   bool complete() const { return !list_refused_; }
 
  private:
+  // Between two calls `digests_`, `listed_` and both kinds of signs rest here. They take 200 kB, and most of
+  // a sender's plants have the same.
+  struct Tables {
+    Digests digests;
+    std::vector<std::string> listed;
+    Digests signs;
+    Digests signs_when_asked;
+
+    bool operator==(const Tables&) const = default;
+  };
+
+  void PutTablesAway();
+  Result<> Survey(Inventory& inventory, Connection& sql, size_t in_turn,
+                  const std::function<void()>& meanwhile);
   Result<> ReadSigns(Connection& sql);
   Result<std::vector<std::string>> ChooseZones(Connection& sql, size_t in_turn);
   Result<> ListZones(Connection& sql);
@@ -55,6 +69,7 @@ class ZoneSurvey {
   Path memory_;
   Path directory_;
   std::vector<std::string> in_use_;
+  std::shared_ptr<const Tables> tables_;
   Digests digests_;
   std::vector<std::string> listed_;
   bool list_refused_ = false;  // So the server may have more than listed_.
