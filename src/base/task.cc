@@ -7,6 +7,7 @@
 
 #include "base/fd.h"
 #include "base/thread.h"
+#include "base/thread_priority.h"
 
 namespace pgdiode {
 namespace {
@@ -110,6 +111,7 @@ class Task::Workers {
 
   void Work() {
     pthread_setname_np(pthread_self(), "tasks");
+    BecomeOrdinaryThread();
     std::unique_lock lock(mutex_);
     while (true) {
       if (FirstTurn() <= Now()) {

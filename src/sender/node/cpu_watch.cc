@@ -30,7 +30,8 @@ bool CoreWait::Note(Duration uncut, Instant now, Duration (*waited)()) {
   }
   if (last_ && now - last_->at < kWaitSpan) return false;
   const std::optional<Reading> before = std::exchange(last_, Reading{now, waited()});
-  if (!before || kSpanPerWait * (last_->waited - before->waited) < now - before->at) return false;
+  if (!before || before->thread != last_->thread) return false;
+  if (kSpanPerWait * (last_->waited - before->waited) < now - before->at) return false;
   until_ = now + kWaitRemembered;
   return true;
 }

@@ -26,6 +26,7 @@ class CoreWait {
   struct Reading {
     Instant at;
     Duration waited;
+    std::thread::id thread = std::this_thread::get_id();  // A log may move to another.
   };
 
   std::optional<Reading> last_;

@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "base/reserved_core.h"
+#include "base/thread_priority.h"
 #include "base/units.h"
 #include "primary/failover/find_primary.h"
 #include "primary/plant_checks.h"
@@ -10,6 +11,7 @@
 #include "sender/node/cpu_watch.h"
 #include "sender/node/escort.h"
 #include "sender/node/outflow.h"
+#include "sender/node/urgent_threads.h"
 #include "sender/overload.h"
 
 namespace pgdiode {
@@ -20,8 +22,17 @@ constexpr Duration kLookInterval = 100ms;
 constexpr Duration kIntervalForCpu = 120ms;  // With a burst of the standard link, lag stays under 500 ms.
 // At peak it frees tens of megabytes that it soon needs again, and each return of them costs page faults.
 constexpr Duration kSpareMemoryKept = 3s;
-// From this many on, their threads can crowd out the link's.
+// From this many on, their threads can crowd out the link's, and the busiest log's.
 constexpr size_t kManyHistorians = 16;
+
+// Null in a sender of few historians. The first call must come from a thread that is not an ordinary one.
+UrgentThreads* SharedUrgentThreads() {
+  constexpr size_t kThreads = 3;  // With the packers they could starve repair, if they were many.
+  if (ordinary_niceness == 0) return nullptr;
+  SharedPackers();
+  static UrgentThreads threads(kThreads);
+  return &threads;
+}
 
 class PrimarySource final : public LogSource {
  public:
@@ -191,6 +202,7 @@ class SenderNode final : public Node {
   uint64_t Term() const { return duty_ ? duty_->terms().count() : 0; }
 
   void ShipLog(const std::stop_token& stop) {
+    BecomeOrdinaryThread();
     LogShipper& log = sender_->log();
     while (!stop.stop_requested()) {
       const uint64_t term = Term();
@@ -293,15 +305,16 @@ class SenderNode final : public Node {
     Guarded<Result<>> verdict;
     const Task reviewing([&](const std::stop_token& ended) { return ReviewPrimary(verdict, ended); });
     TRY(log.Attach(*source, WallNow(), &SharedPackers()));
-    for (bool reported = false;;) {
+    bool reported = false;
+    const auto uncut = [&] { return log.waiting() ? 0s : log.uncut(Now()); };
+    const auto step = [&]() -> Result<> {
       if (sender_->transmitter().historians() >= kManyHistorians) SpareCpu(stop);
       const StreamEvent event = TRY(log.Read(*source, std::min(log.deadline(), Now() + LongestRead())));
       TRY(verdict.Get());
       const uint64_t news = log.news().count();
       TRY(log.Take(*source, event, Now(), WallNow()));
       if (log.news().count() != news) announcing_->Wake();
-      if (const Instant now = Now(); core_wait_.Note(log.waiting() ? 0s : log.uncut(now), now))
-        cpu_.NoteShortage(now);
+      if (const Instant now = Now(); core_wait_.Note(uncut(), now)) cpu_.NoteShortage(now);
       if (escort_) escort_->NoteLog();
       if (reloaded_.exchange(false) && escort_) escort_->PollNow();
       if (event.shutting_down && escort_) escort_->NoteShutdown();
@@ -311,7 +324,10 @@ class SenderNode final : public Node {
         sender_->troubles().Set("primary", "");
         reported = true;
       }
-    }
+      return {};
+    };
+    if (urgent_threads_) return urgent_threads_->Repeat(step, uncut);
+    while (true) TRY(step());
   }
 
   const SenderConfig config_;
@@ -326,6 +342,7 @@ class SenderNode final : public Node {
   Guarded<std::function<void()>> interrupt_log_{[] {}};
   std::optional<Escort> escort_;
   std::atomic<bool> reloaded_ = false;  // The mirrors grow older until the escort has read the new settings.
+  UrgentThreads* const urgent_threads_ = SharedUrgentThreads();
   CoreWait core_wait_;
   Overload overload_;
   std::atomic<bool> overloaded_ = false;
@@ -371,7 +388,10 @@ Result<> RunSenders(const std::vector<Path>& paths, const ConnectLog& connect) {
   const std::vector<Path> first_files = TRY(ListConfigFiles(paths));
   TRY(CheckAgreement(first_files));
   std::atomic<size_t> historians = first_files.size();
-  if (historians >= kManyHistorians) ReserveCore();
+  if (historians >= kManyHistorians) {
+    ReserveCore();
+    LowerOrdinaryThreads();
+  }
   Outflows outflows;
   CpuWatch cpu;
   const auto pool = std::make_shared<SymbolPool>();
