@@ -16,7 +16,7 @@ Only the chosen option was built, so the others' outcomes are reasoned.
 | Follow each row's versions through the WAL | Exact, but a scan has no WAL, and the old version's day is not in it |
 | **Count the `DELETE`s** | Built. A retention cannot take more rows than it deletes, so it raises no alarm |
 
-The count is an upper bound. It misses a move if other `DELETE`s cover for it both in the day's pages and in the whole table, if the day's file has gone, or if the table is not read from the WAL.
+The count is an upper bound. It misses a move if other `DELETE`s cover for it both in the day's pages and in the whole table, if the day's partition has gone, or if the table is not read from the WAL.
 A scan has no counts, only the last `DELETE` and the last `UPDATE` of each range. It misses a move until midnight in a day that has had both, if a retention had reached that day.
 
 It costs the step 8 bytes for each changed range in place of 1, and replay's notes half as much memory again. Replay makes as many stores as before. The index is of version 5, and is made again by itself.
@@ -42,6 +42,6 @@ In each row, the two plants write the same rows and the same catalog, and the WA
 |---|---|---|
 | `ALTER value TYPE float8` | The same with `USING nullif(value, -999)`, when only dropped days had that value | The first. PostgreSQL keeps no `USING` |
 | Deletes a bad reading of yesterday | Runs an early retention of one rare kind of reading for the first time | The first, until it recurs. The row stays in `_records`, and is then brought back |
-| Keeps one tag for a shorter time | Deletes that tag's oldest rows as wrong, at the same age | The first, which loses nothing |
+| Keeps one tag for a shorter time | Deletes that tag's oldest rows as wrong, when they are as old | The first, which loses nothing |
 
-A key that has two rows in the plant's oldest day, both of which are corrected, counts as a rewrite. `UPDATE ... WHERE tag = 7 AND ts < X` does just that to the plant, and would have changed the dropped days too.
+A correction of a key's only rows in the plant's oldest day counts as a rewrite, even of one row. `UPDATE ... WHERE tag = 7 AND ts < X` does just that to the plant, and would have changed the dropped days too.

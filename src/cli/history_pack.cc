@@ -198,21 +198,21 @@ class Packer {
     return NoteInLogbook(*setup_.logbook, task.series->name, task.shelf.list(), what);
   }
 
-  // The step goes on without a look that fails.
-  void Look(Task& task) const {
+  // The step goes on without a look whose moment cannot be read. A fault of this machine stops the step too.
+  void Look(Task& task) {
     const history::Moment last = task.shelf.list().step().value_or(history::Step()).moment;
     task.last_look = std::exchange(task.look_first, std::nullopt).value_or(0);
     ++task.looks;
     const Result<Server> restored = Restore({last.period, last.time, task.last_look}, 0);
     const auto pack = [&](const RestorePlan& plan) {
       return Pack(task, {last.period, std::max(last.time, history::ToMicros(plan.time)), plan.stop},
-                  *restored,
-                  /*shifted=*/false, /*is_look=*/true);
+                  *restored, /*shifted=*/false, /*is_look=*/true);
     };
-    if (const Result<> packed = restored ? pack(restored->pinned.plan) : Fail(restored.error()); !packed) {
-      fmt::print(stderr, "{} may lack rows that the plant wrote just before its retention at {}: {}\n",
-                 task.series->name, FormatLsn(task.last_look), packed.error().message);
-    }
+    const Result<> packed = restored ? pack(restored->pinned.plan) : Fail(restored.error());
+    if (packed) return;
+    if (restored && !history::IsOfTheMoment(packed.error())) return SetAside(task, packed.error());
+    fmt::print(stderr, "{} may lack rows that the plant wrote just before its retention at {}: {}\n",
+               task.series->name, FormatLsn(task.last_look), packed.error().message);
   }
 
   // A fault of this machine or of the settings must not make it pass over a moment, since an operator can

@@ -246,19 +246,23 @@ DECLARE
   changed boolean;
   wanted text;
 BEGIN
-  -- One historian's mirrors tell each other.
-  WITH answers AS MATERIALIZED (SELECT * FROM pgdiode.ask_kept_tables() WHERE (
-    SELECT count(*) > 1 FROM pg_foreign_server JOIN pg_foreign_data_wrapper w ON w.oid = srvfdw
-    WHERE fdwname = 'pgdiode' AND srvname <> 'all historians')
-  ), kept AS (
-    SELECT historian COLLATE "C", jsonb_array_elements_text(names::jsonb) COLLATE "C" FROM answers
-    UNION SELECT * FROM pgdiode.kept_tables WHERE historian IN (SELECT historian FROM answers WHERE names IS NULL)
-  ), gone AS (
-    DELETE FROM pgdiode.kept_tables WHERE (historian, table_name) NOT IN (TABLE kept) RETURNING true
-  ), added AS (
-    INSERT INTO pgdiode.kept_tables TABLE kept EXCEPT TABLE pgdiode.kept_tables RETURNING true
-  )
-  SELECT EXISTS (TABLE gone) OR EXISTS (TABLE added) INTO changed;
+  BEGIN
+    -- One historian's mirrors tell each other.
+    WITH answers AS MATERIALIZED (SELECT * FROM pgdiode.ask_kept_tables() WHERE (
+      SELECT count(*) > 1 FROM pg_foreign_server JOIN pg_foreign_data_wrapper w ON w.oid = srvfdw
+      WHERE fdwname = 'pgdiode' AND srvname <> 'all historians')
+    ), kept AS (
+      SELECT historian COLLATE "C", jsonb_array_elements_text(names::jsonb) COLLATE "C" FROM answers
+      UNION SELECT * FROM pgdiode.kept_tables WHERE historian IN (SELECT historian FROM answers WHERE names IS NULL)
+    ), gone AS (
+      DELETE FROM pgdiode.kept_tables WHERE (historian, table_name) NOT IN (TABLE kept) RETURNING true
+    ), added AS (
+      INSERT INTO pgdiode.kept_tables TABLE kept EXCEPT TABLE pgdiode.kept_tables RETURNING true
+    )
+    SELECT EXISTS (TABLE gone) OR EXISTS (TABLE added) INTO changed;
+  EXCEPTION WHEN query_canceled THEN  -- One process of a mirror may be frozen.
+    changed := false;
+  END;
   wanted := 'kept_tables=' || to_json(ARRAY(SELECT DISTINCT table_name FROM pgdiode.kept_tables ORDER BY 1));
   IF (SELECT wanted <> ALL (srvoptions) FROM pg_foreign_server WHERE srvname = 'all historians') THEN
     EXECUTE 'ALTER SERVER "all historians" ' || pgdiode.options_sql(ARRAY[wanted], 'SET');

@@ -16,7 +16,6 @@ namespace {
 constexpr Duration kRunningQueryGrace = 5min;
 
 constexpr Duration kBetweenSurveysOfKeptTables = 30s;
-constexpr const char* kSurveyKeptTables = "SELECT pgdiode.survey_kept_tables()";
 
 constexpr const char* kSurveyFile = "last-survey";
 // Of 0.5.1 and of 0.6.0. Each is read once, and removed.
@@ -42,12 +41,8 @@ Result<HistorianLooks> HubCatalog::Look(const std::vector<std::string>& historia
   TRY(Query("SET statement_timeout = '15s'"));
   HistorianLooks looks;
   for (const Row& row : TRY(Query(sql, {Dump(historians)}))) looks[row[0]] = {row[1], row[2], row[3] == "t"};
-  if (recalled_ && Now() >= kept_tables_due_) {
-    const Result<Rows> changed = Query(kSurveyKeptTables);
-    survey_unsaved_ |= changed && (*changed)[0][0] == "t";
-    kept_tables_due_ = Now() + kBetweenSurveysOfKeptTables;
-  }
   TRY(Query("RESET statement_timeout"));
+  if (recalled_ && Now() >= kept_tables_due_) TRY(SurveyKeptTables());
   return looks;
 }
 
@@ -198,10 +193,7 @@ Result<> HubCatalog::Change(const Declarations& declared, const std::vector<SqlF
   TRY(ChangeRoles(declared, next));
   TRY(Query("CALL pgdiode_supervisor.declare_servers($1, $2, $3)",
             {Dump(declared.servers), Dump(declared.mappings), Dump(declared.retired)}));
-  if (declared.servers != old.servers) {
-    TRY(Query(kSurveyKeptTables));
-    kept_tables_due_ = Now() + kBetweenSurveysOfKeptTables;
-  }
+  if (declared.servers != old.servers) TRY(SurveyKeptTables());
   const bool new_families = declared.families != old.families;
   if (new_families) TRY(Query("CALL pgdiode.declare_families($1)", {Dump(declared.families)}));
   for (const auto& [name, options] : declared.servers) {
@@ -291,6 +283,14 @@ Result<> HubCatalog::RemakeViews(Applied& next) {
                    next.files_read_configuration || !next.failed_files.empty() ||
                    TRY(Query(fmt::format("SELECT pgdiode_supervisor.remake_views({})", kNames),
                              {Dump(tables)}))[0][0] != "t";
+  return {};
+}
+
+Result<> HubCatalog::SurveyKeptTables() {
+  kept_tables_due_ = Now() + kBetweenSurveysOfKeptTables;
+  TRY(Query("SET statement_timeout = '10s'"));
+  survey_unsaved_ |= TRY(Query("SELECT pgdiode.survey_kept_tables()"))[0][0] == "t";
+  TRY(Query("RESET statement_timeout"));
   return {};
 }
 

@@ -90,6 +90,7 @@ class HubCatalog {
   void RollBack();
   Result<> ChangeRoles(const Declarations& declared, Applied& next);
   Result<> SyncTables(const std::set<std::string>& historians, Applied& next, bool cascades = true);
+  Result<> SurveyKeptTables();
   Result<> RecallSurvey();
   Result<> KeepSurvey();
   Result<> RemakeViews(Applied& next);

@@ -42,6 +42,18 @@ std::vector<Zone> Joined(std::vector<Zone> zones) {
   return joined;
 }
 
+// Adds the earlier files of the heaps that have been rewritten. One that is empty now was truncated.
+std::set<ChangedPages::File> WithRewritten(std::set<ChangedPages::File> files, const PlantTable& table,
+                                           const PageMap& earlier) {
+  std::map<uint32_t, uint32_t> by_oid;
+  for (size_t at = 0; at + 1 < earlier.watched.size(); at += 2)
+    by_oid.try_emplace(earlier.watched[at + 1], earlier.watched[at]);
+  for (const PlantTable::Heap& heap : table.heaps()) {
+    if (heap.pages > 0 && by_oid.contains(heap.oid)) files.emplace(heap.database, by_oid.at(heap.oid));
+  }
+  return files;
+}
+
 }  // namespace
 
 std::optional<PageMap> PageMap::Parse(std::string_view bytes) {
@@ -100,7 +112,7 @@ Result<ChangedDays> FindChangedDays(PlantTable& table, const List& list,
     return ChangedDays{.look_first = last_look->position()};
   const std::span<const Zone> before = pages.continues ? earlier->zones : std::span<const Zone>();
   std::optional<Deletions> deletions;
-  if (pages.continues) deletions.emplace(pages, before, present);
+  if (pages.continues) deletions.emplace(pages, before, WithRewritten(present, table, *earlier));
   Days days;
   std::vector<Zone> zones;
   std::set<uint64_t> files;

@@ -5,14 +5,15 @@ namespace pgdiode::history {
 Deletions::Deletions(const ChangedPages& pages, std::span<const PageDays::Zone> zones,
                      const std::set<ChangedPages::File>& files) {
   std::map<uint64_t, std::span<const ChangedPages::Range>> changes;
-  uint64_t of_any_day = 0;  // An UPDATE may have put a row of any day there first.
+  uint64_t of_any_day = 0;  // An UPDATE or a rewrite may have put a row of any day there first.
   for (const ChangedPages::File& file : files) {
     const auto changed = pages.ranges.find(file);
     changes[file.second] =
         changed == pages.ranges.end() ? std::span<const ChangedPages::Range>() : changed->second;
+    const bool is_new = !std::ranges::binary_search(zones, file.second, {}, &PageDays::Zone::file);
     for (const ChangedPages::Range& range : changes[file.second]) {
       all_ += range.deleted;
-      of_any_day += (range.changes & ChangedPages::kUpdatedInto) != 0 ? range.deleted : 0;
+      of_any_day += is_new || (range.changes & ChangedPages::kUpdatedInto) != 0 ? range.deleted : 0;
     }
   }
   std::map<int64_t, uint64_t> deleted;
@@ -20,7 +21,7 @@ Deletions::Deletions(const ChangedPages& pages, std::span<const PageDays::Zone> 
   for (const PageDays::Zone& zone : zones) {
     const auto own = changes.find(zone.file);
     if (own == changes.end()) {
-      uncounted_.insert(zone.day);  // It was dropped, truncated or rewritten.
+      uncounted_.insert(zone.day);  // It was dropped or truncated.
       continue;
     }
     const size_t end = std::min<size_t>(zone.last_page / PageDays::kRangePages + 1, own->second.size());

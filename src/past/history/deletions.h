@@ -10,7 +10,8 @@ namespace pgdiode::history {
 // Since the last step.
 class Deletions {
  public:
-  // `zones` are the last step's, and `files` the table's today. `pages` must continue that step.
+  // `zones` are the last step's, and `files` the table's today, with those that a rewrite has replaced.
+  // `pages` must continue that step.
   Deletions(const ChangedPages& pages, std::span<const PageDays::Zone> zones,
             const std::set<ChangedPages::File>& files);
 

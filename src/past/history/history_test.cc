@@ -367,6 +367,14 @@ TEST_F(ShelfTest, AChangeOfValuesThatCoversTheOldestDayIsARewrite) {
   EXPECT_THAT(Rewritten(changed([](const Sample&) { return true; }), 1), IsEmpty());
 }
 
+TEST_F(ShelfTest, SoIsAChangeOfAKeyThatHasOneRowADay) {
+  Samples rows = Rows(0, 50);
+  rows.push_back({99, 7, 1});
+  Read(Purpose::kClose, rows);
+  rows.back()[2] = 1000;
+  EXPECT_THAT(Rewritten(rows), ElementsAre(2));
+}
+
 TEST_F(ShelfTest, ARemovalThatRecursAtOneAgeIsDisputedHoweverSmall) {
   for (int day = -1; day < 6; ++day) Read(Purpose::kDraft, Rows(0, 2000), day);
   const auto remove = [&](int day, int age) {

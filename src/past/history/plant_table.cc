@@ -394,10 +394,10 @@ Result<> PlantTable::FindHeaps() {
   for (const Row& row : TRY(session_->Query(kHeaps, {fmt::format("{{{}}}", fmt::join(oids, ","))}))) {
     heaps_.push_back({row[0], static_cast<uint32_t>(TRY(ParseInteger(row[1]))),
                       static_cast<uint64_t>(TRY(ParseInteger(row[2]))),
-                      static_cast<uint32_t>(TRY(ParseInteger(row[3])))});
+                      static_cast<uint32_t>(TRY(ParseInteger(row[3]))),
+                      static_cast<uint32_t>(TRY(ParseInteger(row[5])))});
     is_in_wal_ &= row[4] == "t";
-    watched_.insert(watched_.end(), {static_cast<uint32_t>(heaps_.back().file),
-                                     static_cast<uint32_t>(TRY(ParseInteger(row[5])))});
+    watched_.insert(watched_.end(), {static_cast<uint32_t>(heaps_.back().file), heaps_.back().oid});
   }
   // A new member is written there.
   const std::string catalog = series_->Pattern().empty() ? "pg_inherits" : "pg_class";

@@ -37,11 +37,13 @@ class PlantTable {
     uint32_t database = 0;
     uint64_t file = 0;
     uint32_t pages = 0;
+    uint32_t oid = 0;
   };
   // Fails if no query can read the table at this moment.
   Result<> FindHeaps();
   const std::vector<Heap>& heaps() const { return heaps_; }
-  // OIDs and relfilenodes. The table's rows cannot change unless one is locked or has a row written.
+  // Pairs of a relfilenode and an OID. The table's rows cannot change unless one is locked or has a row
+  // written.
   const std::vector<uint32_t>& watched() const { return watched_; }
   // False if some rows lie elsewhere than in the heaps, as TimescaleDB's compressed ones do.
   bool is_in_wal() const { return is_in_wal_; }

@@ -54,6 +54,12 @@ std::vector<const Slice*> Reviser::EarlierOnPlant(const Slice& slice) const {
   return earlier;
 }
 
+// Of all keys, or of some.
+bool Reviser::HasRetentionReached(const Slice& slice) const {
+  const std::vector<const Slice*> earlier = EarlierOnPlant(slice);
+  return earlier.empty() || std::ranges::any_of(earlier, &Slice::HasOutlastedRows);
+}
+
 Result<KeySet> Reviser::EarlierKeys(const Slice& slice) {
   std::erase_if(keys_on_plant_,
                 [&](const auto& keys) { return keys.first < slice.from - shelf_.list().day(); });
@@ -134,8 +140,9 @@ Result<std::vector<Reviser::Rewritten>> Reviser::FindRewritten(const Reading& re
     const uint64_t changed = match.Count(RowMatch::kChanged);
     if ((may_be_altered && match.former_type && changed > 0) ||
         (is_oldest &&
-         (match.lacks_column ? TRY(at_.is_filled(reading, known.column))
-                             : HistoryIndex::IsRewrite(changed, read.rows, is_key || match.has_changed_key))))
+         (match.lacks_column
+              ? TRY(at_.is_filled(reading, known.column))
+              : HistoryIndex::IsRewrite(changed, read.rows, is_key ? changed > 1 : match.has_changed_key))))
       columns.push_back({known.id, match.former_type});
   }
   return columns;
@@ -211,9 +218,8 @@ Result<Slice> Reviser::WithLateRows(const Slice& before, const Reading& reading,
 // For a slice that has both lost and gained rows: whether a retention is at it, and the new rows are others.
 Result<bool> Reviser::IsBackfilled(const Slice& before, const Reading& reading, const RowFile& read,
                                    const RowMatch& match) {
-  const std::vector<const Slice*> earlier = EarlierOnPlant(before);
   if (!reading.most_deleted || reading.HasLostByUpdate(CountLost(before, match)) || !MayBeDropped(before) ||
-      (!earlier.empty() && std::ranges::none_of(earlier, &Slice::HasOutlastedRows)))
+      !HasRetentionReached(before))
     return false;
   // They may have been deleted, and written again under other keys.
   const RowFile own = OwnRows(before);
@@ -240,6 +246,8 @@ Result<int> Reviser::RetainedFates(const Slice& before, const Reading& reading, 
   if (reading.HasLostByUpdate(CountLost(before, match)) ||
       (match.new_rows > 0 && has_lost_more && !TRY(IsBackfilled(before, reading, read, match))))
     return 0;
+  // No retention begins at a day that the plant has promised to keep.
+  if (!MayBeDropped(before) && !HasRetentionReached(before)) return 0;
   const bool is_being_dropped =
       MayBeDropped(before) && EarlierOnPlant(before).empty() &&
       HistoryIndex::IsBeingDropped(match.Count(RowMatch::kGoneFirst), match.Count(RowMatch::kGoneLater),

@@ -46,6 +46,7 @@ class Reviser {
   Slice Listed(const Reading& reading) const;
   bool MayBeDropped(const Slice& slice) const { return slice.from < at_.moment.time - at_.plant_keeps; }
   std::vector<const Slice*> EarlierOnPlant(const Slice& slice) const;
+  bool HasRetentionReached(const Slice& slice) const;
   bool IsOldestOnPlant(const Slice& slice) const;
   Result<KeySet> EarlierKeys(const Slice& slice);
   Result<std::optional<RowMatch>> MatchIfSound(const RowFile& file, const RowFile& other,

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "lake/parquet/file_reader.h"
+#include "past/history/columns_file.h"
 #include "past/history/index.h"
 #include "past/history/shown_files.h"
 
@@ -140,8 +141,11 @@ Result<> Shelf::Decide(size_t rewrite, const std::string& expression) {
 
 Result<> Shelf::Expire(Micros until) {
   TRY(Write(list_.Expire(until)));
-  return RemoveDropped();
+  TRY(RemoveDropped());
+  return ShowColumns();
 }
+
+Result<> Shelf::ShowColumns() const { return history::ShowColumns(list_, files_, directory_ / name_); }
 
 Result<> Shelf::Write(const std::string& line) {
   const Path path = ListPath(directory_, name_);
@@ -202,6 +206,7 @@ std::vector<std::string> Verify(const Path& directory, const std::string& name, 
   const RowFiles files(directory / kRecords / name, {});
   std::vector<std::string> faults;
   std::set<std::string> listed;
+  if (IsColumnsFile(directory / name / kColumnsFileName)) listed.insert(kColumnsFileName);
   for (const auto& [from, slice] : list.slices()) {
     for (const RowFile& file : slice.files) {
       if (const Result<> sound = files.Verify(file); !sound)

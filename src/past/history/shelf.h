@@ -35,6 +35,8 @@ class Shelf {
   Result<> Put(const TableIdentity& table, const std::vector<Rewrite>& rewrites);
   Result<> Decide(size_t rewrite, const std::string& expression);
   Result<> Expire(Micros until);
+  // See columns_file.h.
+  Result<> ShowColumns() const;
 
   // Whether other programs could be given that file, and what they need for it is not made yet, or is lost.
   bool LacksShownFile(const Slice& slice, const RowFile& file) const;

@@ -60,7 +60,7 @@ Result<> ShowAll(Shelf& shelf, std::optional<PlantTable>& table, const OnPacking
     }
     if (due || !shown.empty()) TRY(shelf.Put(slice, shown));
   }
-  return {};
+  return shelf.ShowColumns();
 }
 
 }  // namespace pgdiode::history

@@ -233,8 +233,9 @@ ChangedDays FindChangedDays(const Table& table, const PageDays* map) {
       std::ranges::fill(has_its_file.subspan(own.data() - zones.data(), own.size()), true);
   }
   for (size_t at = 0; at < zones.size(); ++at) {
-    if (!has_its_file[at] && zones[at].day < index.cut / index.day)
-      days.deleted.Add({zones[at].day, zones[at].day});
+    if (has_its_file[at] || zones[at].day >= index.cut / index.day) continue;
+    days.deleted.Add({zones[at].day, zones[at].day});
+    days.updated.Add({zones[at].day, zones[at].day});
   }
   // The map does not account for the slices that a later step has read.
   for (const HistoryIndex::Entry& entry : index.entries()) {

@@ -31,8 +31,8 @@ class DaySet {
 
 struct ChangedDays {
   DaySet gained;   // They have a row, or a version of a row, that is new.
-  DaySet deleted;  // A DELETE may have taken a row, or its file may be gone.
-  DaySet updated;  // An UPDATE may have.
+  DaySet deleted;  // A DELETE may have taken a row.
+  DaySet updated;  // An UPDATE may have. A day whose file has gone is in both.
 
   bool MayHaveLost(int64 day) const { return deleted.Has(day) || updated.Has(day); }
 };

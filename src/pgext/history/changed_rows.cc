@@ -338,7 +338,7 @@ class ChangeCheck {
     const uint64 rows = found.paired + found.gone_first + found.gone_later;
     const uint64 moved = std::min(found.added, found.gone_first);
     if (oldest_days_.Has(day) && HistoryIndex::IsRewrite(found.changed + moved, found.paired + found.added,
-                                                         found.has_changed_key || moved > 0)) {
+                                                         found.has_changed_key || moved > 1)) {
       Refuse(
           psprintf(
               "the plant has rewritten values of %s from its oldest day on, and older days may have others",
@@ -352,22 +352,23 @@ class ChangeCheck {
          (std::ranges::any_of(entries, &Entry::due) ||
           (!has_earlier && HistoryIndex::IsBeingDropped(found.gone_first, found.gone_later, rows))));
     const bool may_hide_rows = lacks_a_key && changed_.gained.Has(day) && rows > found.paired;
-    // An UPDATE of their times takes rows from a day too.
-    const bool may_have_moved = changed_.updated.Has(day) && !entries.empty() && Touches({day, day}) &&
-                                !(changed_.deleted.Has(day) && HasRetentionReached(table_, day));
+    // An UPDATE of their times takes rows from a day too, and so does a correction of a younger day.
+    const bool may_be_corrected = (may_be_dropped ? changed_.updated.Has(day) : changed_.MayHaveLost(day)) &&
+                                  !entries.empty() && Touches({day, day}) &&
+                                  !(changed_.deleted.Has(day) && HasRetentionReached(table_, day));
     uint64 had_rows = 0;
     for (const Entry& entry : entries) had_rows += entry.on_plant;
-    const bool has_moved = may_have_moved && has_all_keys && found.paired + found.kept < had_rows &&
-                           (has_earlier || !changed_.deleted.Has(day) || IsStray(table_, day));
+    const bool is_corrected = may_be_corrected && has_all_keys && found.paired + found.kept < had_rows &&
+                              (has_earlier || !changed_.deleted.Has(day) || IsStray(table_, day));
     if (Touches({day, day}) &&
-        (may_hide_rows || has_moved || found.added > 0 || found.changed > 0 || !is_retention)) {
+        (may_hide_rows || is_corrected || found.added > 0 || found.changed > 0 || !is_retention)) {
       Refuse(
           psprintf("the plant has changed rows of %s from %s to %s, and history has yet to take that in",
                    get_rel_name(table_.relid), TimeText(day * index_.day), TimeText((day + 1) * index_.day)),
           kUntilTakenIn);
     }
     // Rows that were given other keys look like a retention.
-    return (may_have_moved || (changed_.gained.Has(day) && changed_.MayHaveLost(day))) &&
+    return (may_be_corrected || (changed_.gained.Has(day) && changed_.MayHaveLost(day))) &&
            (found.gone_first > 0 || (found.paired == 0 && !entries.empty()));
   }
 

@@ -92,7 +92,7 @@ struct HistoryIndex {
   }
   // Whether so many changed values cover the plant's oldest slice, for all keys or for some `whole_key`.
   static constexpr bool IsRewrite(uint64_t changed, uint64_t rows, bool whole_key) {
-    return changed > MostCorrected(rows) || (changed > 0 && changed == rows) || (changed > 1 && whole_key);
+    return changed > MostCorrected(rows) || (changed > 0 && (changed == rows || whole_key));
   }
 
   uint32_t crc;  // Of all that follows.

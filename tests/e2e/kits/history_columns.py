@@ -33,7 +33,7 @@ VALUES = """
 READ_FILES = """
 import json, pathlib, sys, duckdb
 print(json.dumps({case: {file.stem: duckdb.execute(f"SELECT {sys.argv[1]} FROM '{file}'").fetchall()
-    for file in pathlib.Path(case).glob("*.parquet")} for case in sys.argv[2:]}, default=float))"""
+    for file in pathlib.Path(case).glob("[12]*.parquet")} for case in sys.argv[2:]}, default=float))"""
 
 
 class Cases:

@@ -81,6 +81,11 @@ def test_a_column_with_another_meaning_fails_until_it_is_settled(create_lab, pg_
     cases.next_day()
     assert all(oldest in days for days in cases.visible_days().values())
     history(cases.mirror, "verify")
+    notebook = """import pandas
+print(pandas.read_parquet("harmless").value.dtype, pandas.read_parquet("defaults").unit.dropna().max())"""
+    assert (
+        subprocess.check_output([PYTHON, "-Ic", notebook], cwd=cases.directory, text=True) == "float64 kV\n"
+    )
 
 
 def test_no_number_or_position_counts_beyond_a_fork(create_lab, cleanup):

@@ -346,8 +346,8 @@ def test_a_row_whose_time_is_put_right_counts_once(create_lab):
     """Each table fits one range of pages, so its retention and its updates are in the same."""
     p = Plant(create_lab)
     p.sql("CREATE SCHEMA twin")
-    wrong_times = dict.fromkeys(("slow", "parted", "retained"), p.at(-10.5)) | {"unset": "NULL"}
-    tables = *wrong_times, "late", "busy"
+    wrong_times = dict.fromkeys(("slow", "parted", "retained", "vacuumed"), p.at(-10.5)) | {"unset": "NULL"}
+    tables = *wrong_times, "late", "busy", "young"
     p.both(f"CREATE TABLE parted {COLUMNS} PARTITION BY RANGE (ts)")
     p.both(f"CREATE TABLE recent PARTITION OF parted FOR VALUES FROM ({p.at(-5)}) TO (MAXVALUE)")
     p.both("CREATE TABLE rest PARTITION OF parted DEFAULT")
@@ -356,6 +356,7 @@ def test_a_row_whose_time_is_put_right_counts_once(create_lab):
         p.write(table, -2 * KEEPS, 0)
     for table, time in wrong_times.items():
         p.both(f"INSERT INTO {table} VALUES (99, {time}, -1)")
+    p.both(f"INSERT INTO young VALUES (99, {p.at(-4.5)}, -1)")
     p.start(dict.fromkeys(tables, RULE))
     p.both(f"INSERT INTO late VALUES (99, {p.at(-400)}, -1)")
     p.midnight()
@@ -367,11 +368,15 @@ def test_a_row_whose_time_is_put_right_counts_once(create_lab):
     p.equals("TABLE busy")
     for table in *wrong_times, "late":
         p.both(f"UPDATE {table} SET ts = {p.at(0.4)} WHERE tag = 99")
+        if table == "vacuumed":
+            p.sql("VACUUM FULL vacuumed")
         for condition in "true", "tag = 99":
             p.refuses(f"SELECT count(*) FROM {table} WHERE {condition}", "has changed rows")
+    p.both("DELETE FROM young WHERE tag = 99")
+    p.refuses("SELECT count(*) FROM young WHERE tag = 99", "has changed rows")
     p.sql(f"DELETE FROM busy WHERE tag = 3 AND ts < {p.at(-8)}")
     p.midnight()
-    for table, day in ("retained", -11), ("late", -400):
+    for table, day in ("retained", -11), ("late", -400), ("young", -5):
         p.refuses(f"TABLE {table}", "is disputed")
         history(p.mirror, "settle", f"--table={table}", f"--day={p.days.date(day)}", "--leave-out")
     for table in tables:
