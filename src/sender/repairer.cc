@@ -227,7 +227,9 @@ std::unique_ptr<WaveBlock> Repairer::Blend(const Recipe& recipe, Bytes symbols, 
   const SymbolRange name{{std::max<RunId>(random_(), 1), 0}, 0, size, symbol_size};
   auto block = Fountain(PacketType::kBlend, name, std::move(symbols), waves);
   block->payload = recipe.Encode();
-  block->recipes_left = block->recipe_copies = planner_.Cheapest(1).size;
+  // With no second wave to repeat it, the recipe must outlive random loss in the first.
+  block->recipes_left = block->recipe_copies =
+      waves.count == 1 ? planner_.Enough(1) : planner_.Cheapest(1).size;
   return block;
 }
 
