@@ -48,7 +48,8 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [Packing the WAL](packing-the-wal.md)
 - [Packing for thin links](packing-for-thin-links.md)
 - [Fair shares of one fibre](fair-shares.md). *Partly superseded:* shares of live frames now [follow each historian's usual rate](a-sender-short-of-cpu.md). [Repair follows its rate too](what-a-log-needs.md).
-- [What a log needs comes before any extra](what-a-log-needs.md)
+- [What a log needs comes before any extra](what-a-log-needs.md). *Partly superseded:* where blends need the room, frames now take [joint waves](joint-waves.md).
+- [Extras take CPU as well as the link](a-frugal-sender.md)
 - [Symbols wait on disk](symbols-wait-on-disk.md). *Partly superseded:* live frames first [gather in memory](the-corporate-path.md).
 - [Measuring and forecasting a link that cannot answer](commissioning.md)
 - [Planning from the plant's own WAL](planning-from-the-plants-wal.md)

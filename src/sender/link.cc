@@ -195,7 +195,11 @@ Instant Link::Poll(Instant now, Datagrams& out) {
   if (now - kLongestMiss > poll_due_) {
     for (const Member& member : members()) member.dispatcher->NoteStall(now - poll_due_, std::nullopt);
   }
-  return poll_due_ = Serve(now, out);
+  poll_due_ = Serve(now, out);
+  starved_ = missed_ > kMostMissed * bytes_per_second_ &&
+             std::ranges::any_of(crew_->claimants,
+                                 [](const Member* member) { return member->need.claim <= Claim::kRepair; });
+  return poll_due_;
 }
 
 void Link::NoteSent(Instant now) {
@@ -212,7 +216,6 @@ Instant Link::Serve(Instant now, Datagrams& out) {
   Pacer& pacer = now < lease_until_.load() ? pacer_ : trickle_;
   const bool ready = pacer.Ready(now);
   NoteMissed(pacer.TakeMissed(), full_.exchange(true), now);
-  starved_ = missed_ > kMostMissed * bytes_per_second_;
   if (!ready) return pacer.NextReady(Needed());
   FindClaimants(now);
   if (now >= share_out_at_) {

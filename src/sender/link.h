@@ -41,7 +41,7 @@ class Link {
   Doorbell& work() const { return *work_; }
   // Whether the last Poll() stopped at the link's rate. New work then cannot leave much sooner than it said.
   bool full() const { return full_; }
-  // Whether late calls of Poll() have lately wasted much of a link that was needed.
+  // Whether late calls of Poll() have lately wasted much of the link, and what a log needs now waits for it.
   bool starved() const { return starved_; }
 
  private:

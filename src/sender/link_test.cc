@@ -89,7 +89,9 @@ class LinkTest : public ::testing::Test {
     for (const Instant end = now + time; now < end; now += 1ms) {
       for (Site& site : sites) {
         if ((now - kStart) % kFrameEvery == 0s) site.Write(now);
-        if (!site.disk_stalled) site.transmitter.Prepare(now, cpu);
+        if (site.disk_stalled || (now - kStart) % prepare_every != 0s) continue;
+        while (site.transmitter.Prepare(now, cpu) == now && prepare_every > 1ms) {
+        }
       }
       Datagrams batch;
       link.Poll(now, batch);
@@ -121,6 +123,7 @@ class LinkTest : public ::testing::Test {
   Instant now = kStart;
   Duration next_send_takes{};
   Cpu cpu = Cpu::kAmple;
+  Duration prepare_every = 1ms;
   const std::shared_ptr<SymbolPool> pool = std::make_shared<SymbolPool>();
   Symbols of_others;
   std::list<Site> sites;
@@ -314,6 +317,13 @@ TEST_F(LinkTest, NeitherSmallSegmentsNorFullMemoryHoldRepairBelowTheLog) {
   HoldMemory(MemoryBudget::kBytes / 4 * 3);
   Run(15s);
   EXPECT_LT(site.Unblended(now), 4s);
+}
+
+TEST_F(LinkTest, ABusyLogAmongManyKeepsUpItsBlendsThoughItsThreadSeldomGetsATurn) {
+  const Site& site = Add(0.18, 200);
+  prepare_every = 1s;
+  Run(15s);
+  EXPECT_LT(site.Unblended(now), 5s);
 }
 
 TEST_F(LinkTest, SitesThatWantTooMuchGetEqualSharesAndKeepSomeForRepair) {

@@ -101,6 +101,7 @@ class Transmitter {
     const Errand errand;
     WaveQueue spilled;        // Blocks whose next wave must first be loaded.
     uint64_t new_blocks = 0;  // That have been lent.
+    size_t new_bytes = 0;     // Of those that the link's thread may not have seen.
     size_t owed_blocks = 0;   // That have yet to finish.
     Instant booked_at;        // When the last was lent.
 
