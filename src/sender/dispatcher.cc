@@ -13,7 +13,7 @@ constexpr double kForbearanceSeconds = 1;
 // Repair gives way to another historian's flood, but not to a storm, nor until its blends are late.
 constexpr Duration kStorm = 2s;
 constexpr Duration kStarvationMemory = 10s;
-constexpr Duration kAfterTakeover = 6s;  // Two visits to the spare's newest WAL.
+constexpr Duration kAfterTakeover = 12s;  // Three visits to the spare's newest WAL, and their waves.
 // A copy whose frames have had no end for this long is held up by the link. It counts as such for a while.
 constexpr Duration kCopyBacklog = 500ms;
 constexpr Duration kCopyBacklogMemory = 2s;

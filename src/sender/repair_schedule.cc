@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "link/spool/backfill_run.h"
+
 namespace pgdiode {
 namespace {
 
@@ -12,7 +14,8 @@ constexpr Duration kLeastBase = 500ms;  // So the first visit comes at an age of
 constexpr double kMergeRatio = 2.5;     // Of the ages of the oldest and newest frames in one range.
 constexpr uint32_t kMostSmallSymbols = 64;
 constexpr Duration kMostYoungBase = 6s;
-constexpr double kOverAnyGrowth = 1e10;  // So expedited ranges go first, the oldest before the others.
+// So expedited ranges go first: a backfill's, whose WAL is older than its frames, and then the oldest.
+constexpr double kOverAnyGrowth = 1e10;
 
 }  // namespace
 
@@ -29,7 +32,8 @@ int RepairSchedule::Unit::Level() const {
 Instant RepairSchedule::Unit::Due() const { return expedited ? kExpedited : newest + 2 * Base(); }
 
 double RepairSchedule::Unit::Urgency(Instant now) const {
-  return expedited ? kOverAnyGrowth + Seconds(now - newest) : Seconds(now - newest) / Seconds(Base());
+  if (!expedited) return Seconds(now - newest) / Seconds(Base());
+  return (IsBackfillRun(range.segment.run) ? 2 : 1) * kOverAnyGrowth + Seconds(now - newest);
 }
 
 bool RepairSchedule::Unit::IsSmallAndYoung() const {
@@ -149,17 +153,21 @@ bool RepairSchedule::MergeWithNext(Units::iterator unit, Instant now, uint32_t m
   return true;
 }
 
-Instant RepairSchedule::due() const {
+Instant RepairSchedule::due(Instant from) const {
   Instant due = Instant::max();
-  for (const auto& [level, listed] : by_due_) due = std::min(due, listed.begin()->first);
+  for (const auto& [level, listed] : by_due_) {
+    const auto first = from == kExpedited ? listed.begin() : listed.lower_bound({from, Key{}});
+    if (first != listed.end()) due = std::min(due, first->first);
+  }
   return due;
 }
 
-std::optional<SymbolRange> RepairSchedule::Begin(Instant now) {
+std::optional<SymbolRange> RepairSchedule::Begin(Instant now, Instant from) {
   auto chosen = units_.end();
   for (const auto& [level, listed] : by_due_) {
-    if (listed.begin()->first > now) continue;
-    const auto unit = units_.find(listed.begin()->second);
+    const auto first = listed.lower_bound({from, Key{}});
+    if (first == listed.end() || first->first > now) continue;
+    const auto unit = units_.find(first->second);
     if (chosen == units_.end() || unit->second.Urgency(now) > chosen->second.Urgency(now)) chosen = unit;
   }
   if (chosen == units_.end()) return std::nullopt;

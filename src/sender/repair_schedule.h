@@ -34,9 +34,11 @@ class RepairSchedule {
   void Start(Instant now);
 
   static constexpr Instant kExpedited = Instant::min();
-  Instant due() const;
+  // These two pass over the ranges that are due before `from`, as the expedited ones are.
+  static constexpr Instant kUnexpedited = kExpedited + Duration(1);
+  Instant due(Instant from = kExpedited) const;
   // Begins a visit, if one is due.
-  std::optional<SymbolRange> Begin(Instant now);
+  std::optional<SymbolRange> Begin(Instant now, Instant from = kExpedited);
   // Begins a visit to the newest range that is young, is small, and has been due for `patience`. Those are
   // what a short cut takes from a quiet log.
   std::optional<SymbolRange> BeginSmall(Instant now, Duration patience);

@@ -35,6 +35,14 @@ TEST_F(RepairScheduleTest, HastenedVisitsBeginWithTheOldest) {
   for (const uint32_t segment : {0, 1}) EXPECT_EQ(Visit(kStart + 30s), Range(segment));
 }
 
+TEST_F(RepairScheduleTest, AVisitCanPassOverThoseThatAreHastened) {
+  for (const uint32_t segment : {0, 1}) schedule.Add(Range(segment), kStart + segment * 10s);
+  schedule.Hasten({1, 0}, 10s);
+  EXPECT_EQ(schedule.due(RepairSchedule::kUnexpedited), kStart + 11s);
+  EXPECT_EQ(schedule.Begin(kStart + 11s, RepairSchedule::kUnexpedited), Range(1));
+  EXPECT_EQ(schedule.due(), RepairSchedule::kExpedited);
+}
+
 TEST_F(RepairScheduleTest, AgesDouble) {
   schedule.Add(Range(0), kStart);
   for (Duration age = 1s; age < 100h; age *= 2) {

@@ -22,7 +22,8 @@ constexpr double kMostCreditSeconds = 16;  // Of the link.
 // By then the link has heard of the other logs, and has said how many strands it affords.
 constexpr Duration kBeforeFirstBlend = 300ms;
 constexpr Duration kEarlierRateSpan = 16s;
-constexpr double kBlendsPerOrderedVisit = 1.5;  // On the least link that heals, this is about one strand.
+constexpr double kBlendsPerOrderedVisit = 3;  // On the least link that heals, this holds one strand.
+constexpr Duration kUnorderedAfterTakeover = 8s;
 
 // The oldest piece has no time for its start.
 double LatestRate(std::span<const SentLog::Piece> pieces) {
@@ -146,6 +147,7 @@ void Repairer::KeepUp(Instant now) {
   if (skips) blender_->Skip(now);
   const std::lock_guard lock(mutex_);
   if (skips) muted_at_ = now;
+  took_over_ = !skips && muted_at_ != Instant() && now < muted_at_ + kUnorderedAfterTakeover;
   if (!std::exchange(started_, true)) spare_visits_.schedule.Start(now);
   if (round_due_ && now >= *round_due_) visits_.schedule.HastenAll(*std::exchange(round_due_, std::nullopt));
 }
@@ -163,7 +165,9 @@ Instant Repairer::VisitDue() const {
 Instant Repairer::Due(Errand errand) {
   if (errand == Errand::kLog)
     return Expedited() ? RepairSchedule::kExpedited : std::max(BlendDue(), first_blend_at_);
-  return errand == Errand::kVisit && Expedited() ? Instant::max() : VisitDue();
+  if (errand != Errand::kVisit || !Expedited()) return VisitDue();
+  const std::lock_guard lock(mutex_);
+  return took_over_ ? spare_visits_.schedule.due(RepairSchedule::kUnexpedited) : Instant::max();
 }
 
 bool Repairer::Owes(Errand errand, Instant now) const {
@@ -174,6 +178,7 @@ bool Repairer::Owes(Errand errand, Instant now) const {
 
 std::unique_ptr<WaveBlock> Repairer::Encode(Errand errand, Instant now, int strands) {
   if (Due(errand) > now) return nullptr;
+  if (errand == Errand::kVisit && Expedited()) return VisitUnordered(now);
   if (errand != Errand::kLog) return Visit(now);
   const bool blends = IsBlendsTurn(now);
   auto block = blends ? Blend(now, strands) : Visit(now);
@@ -246,12 +251,22 @@ void Repairer::NoteBlended(const SegmentId& id, Instant at) {
 std::unique_ptr<WaveBlock> Repairer::Visit(Instant now) {
   std::unique_lock lock(mutex_);
   // What is in no blend has only its visits.
-  const bool spare_first = spare_visits_.due() <= now && visits_.due() != RepairSchedule::kExpedited;
+  const bool spare_first = spare_visits_.due() <= now && (spare_visits_.due() == RepairSchedule::kExpedited ||
+                                                          visits_.due() != RepairSchedule::kExpedited);
   Visits& visits = spare_first ? spare_visits_ : visits_;
   const bool expedited = visits.due() == RepairSchedule::kExpedited;
   const auto range = visits.schedule.Begin(now);
   lock.unlock();
   return range ? Visit(visits, *range, expedited, now) : nullptr;
+}
+
+// After a takeover the spare's oldest WAL must be paid for, but mirrors are waiting for its newest.
+std::unique_ptr<WaveBlock> Repairer::VisitUnordered(Instant now) {
+  std::unique_lock lock(mutex_);
+  const auto range =
+      took_over_ ? spare_visits_.schedule.Begin(now, RepairSchedule::kUnexpedited) : std::nullopt;
+  lock.unlock();
+  return range ? Visit(spare_visits_, *range, false, now) : nullptr;
 }
 
 // They count against the allowance of visits, and may take half of it even when that is spent.

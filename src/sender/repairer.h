@@ -110,6 +110,7 @@ class Repairer {
   bool IsBlendsTurn(Instant now);
   std::unique_ptr<WaveBlock> Blend(Instant now, int strands);
   std::unique_ptr<WaveBlock> Visit(Instant now);
+  std::unique_ptr<WaveBlock> VisitUnordered(Instant now);
   std::unique_ptr<WaveBlock> Visit(Visits& visits, const SymbolRange& range, bool is_free, Instant now);
   std::unique_ptr<WaveBlock> Blend(const Recipe& recipe, Bytes symbols, const Waves& waves);
   std::unique_ptr<WaveBlock> Fountain(PacketType type, const SymbolRange& range, Bytes symbols,
@@ -135,8 +136,9 @@ class Repairer {
   Visits spare_visits_;
   RepairSchedule withheld_;  // What waits for Unmute().
   Lsn repairs_to_ = 0;
-  bool started_ = false;  // Whether visits have begun since the start, or since Unmute().
-  Instant muted_at_;      // The last time that it was.
+  bool started_ = false;    // Whether visits have begun since the start, or since Unmute().
+  bool took_over_ = false;  // A few seconds ago.
+  Instant muted_at_;        // The last time that it was.
   SymbolRange last_added_;
   std::optional<Instant> round_due_;  // A base copy's, until it has been ordered.
 };

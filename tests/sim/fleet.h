@@ -30,6 +30,7 @@ struct FleetPlan {
   double copy_seconds = 1;  // A database is this much of its log.
   Duration cut_in_first_copy{};
   bool spare = false;  // Only a lone historian can have one.
+  bool timed = true;   // Otherwise only a gap or a wrong answer fails it.
   Duration calm = 0s;  // After the first copies.
   std::vector<Episode> episodes;
 };

@@ -1,4 +1,4 @@
-// Fleets with chosen faults.
+// Fleets with chosen faults. SimulatorFleets runs those that seeds choose.
 #include <gmock/gmock.h>
 
 #include "tests/sim/fleet.h"
@@ -40,6 +40,24 @@ TEST_F(FleetScenarioTest, AfterATakeoverTheVisitsThatAreOwedLeaveBlendsTheirTurn
                .episodes = {{{kTakeover, 0s, 200ms}, {kCut, 6s, 2s}}}});
   ASSERT_EQ(fleet.Run(), "");
   EXPECT_LT(fleet.healing.at(0), 9s);
+}
+
+TEST_F(FleetScenarioTest, WhatACutTookJustBeforeATakeoverDoesNotWaitForTheOlderWalThatIsOwed) {
+  Fleet fleet({.rates = {200e3},
+               .sized_outage = 10s,
+               .spare = true,
+               .calm = 48s,
+               .episodes = {{{kCut, 0s, 2s}, {kTakeover, 1s, 20ms}}}});
+  EXPECT_EQ(fleet.Run(), "");
+}
+
+// The spare's WAL needs visits beside the blend, and such small frames leave the link no room for both. Once
+// this passes, FleetPlan::timed and the README's known issue must go.
+TEST_F(FleetScenarioTest, OpenBugASmallLogOnTheLeastLinkHealsTooSlowlyAfterTakeovers) {
+  const FleetPlan::Episode episode{{kCut, 0s, 10s}, {kTakeover, 9s, 1s}};
+  Fleet fleet(
+      {.rates = {200e3}, .sized_outage = 10s, .spare = true, .calm = 48s, .episodes = {episode, episode}});
+  EXPECT_THAT(fleet.Run(), ::testing::ContainsRegex("should heal within|its repair falls behind"));
 }
 
 }  // namespace

@@ -1,0 +1,21 @@
+# Repair fell late after a sender's restart or a takeover
+
+**Found by** the simulator's fleets, in 5 of their first 80 seeds.
+
+**How it showed.** On a link of six times the log, a cut of a second or two after a restart or a takeover took 15 to 32 s to heal. The sender often took its own late repair for a flood, and sent all that it owed again.
+
+| Cause | Fix |
+|---|---|
+| A sender began with rates of zero, so it granted four strands and third waves while its taps were 3 s behind | It takes each log's rate from the spool |
+| Blends that were 8 s late ranked with live frames, in equal shares. So quiet logs took the busiest one's repair | They do so only if the logs need more than the link has |
+| Visits that pay for WAL went before all blends, so the blends paid for nothing and more visits were needed | Blends get up to three parts in four |
+| Those visits went youngest first, so the oldest debt stayed | A backfill's go first, and then the oldest |
+| While any was waiting, the spare's newest WAL got no visit | It does for 8 s after a takeover, and ranks with the blends |
+
+**Tests.** `fleets_test.cc`, `repair_schedule_test.cc` and `SimulatorFleets`.
+
+**What is left.** After a takeover, the spare's WAL needs visits at half of the log's rate or more, beside the blend. With frames of 10 kB, two waves leave room for 1.65 times that rate, and the blend takes 1.05.
+So about one such fleet in ten still heals too slowly on six times its log, and 2 of 40 did on eight times. None has had a gap. By the same count, a log at the peak has room for 2.4.
+Putting off the debts for 3 s, and taking cheaper waves meanwhile, each mended some of six such seeds and broke others. An expected failure in `fleets_test.cc` shows it, and the seeds do not time such fleets.
+
+The seeds' bound for a flood had counted only the link's rate, and two in 120 missed it by a tenth. It now also counts the rounds' window. The manual gives no time for that case.
