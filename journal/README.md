@@ -67,7 +67,9 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [The sender's memory](the-senders-memory.md)
 - [Two hundred historians](two-hundred-historians.md)
 - [Logins to 200 remote plants](logins-to-remote-plants.md)
-- [A sender that is short of CPU](a-sender-short-of-cpu.md)
+- [A sender that is short of CPU](a-sender-short-of-cpu.md). *Partly superseded:* frames are now [packed by age](the-oldest-wal-first.md).
+- [The oldest WAL first, and a cheaper sender](the-oldest-wal-first.md)
+- [The memory of 200 historians](the-memory-of-200-historians.md)
 - [WAL that rots before it is signed](rotten-wal.md)
 - [Spools that hold only seconds of the link](small-spools.md). *Partly superseded:* the sender no longer waits for repair, since [the slot keeps that WAL](the-slot-keeps-unrepaired-wal.md).
 - [Quotas that are too small](quotas-that-are-too-small.md). *Partly superseded:* [a receiver borrows room](a-receiver-borrows-room.md), and [the slot keeps what a flood evicts](the-slot-keeps-unrepaired-wal.md).
