@@ -33,7 +33,32 @@ libpq thus believes that it was trusted, which it would refuse under `channel_bi
 
 ## What each change gained
 
-Each change was measured on a lab of plants that the sender takes for remote.
+One sender had 20 idle plants that it took for remote, with passwords of 4,096 rounds, in a network namespace. The builds ran in turn on 32 cores with a load of 49 to 174, so trust the counts and the CPU more than the seconds.
+The middle column's last run came after all others. Each figure is for one plant, but for the seconds. The CPU is all that the sender or the server took.
+
+| | 0.6.0 | Up to `91b117b3` | With zones sent only if they differ |
+|---|---|---|---|
+| **First start:** until all are `live`, s | 20.6, 17.0, 18.8 | 9.5, 11.9, 8.9 | 11.8, 10.7, 8.1 |
+| Logins | 70, 61, 64 | 36, 39, 36 | 39, 37, 35 |
+| The sender's CPU, ms | 978, 940, 943 | 419, 468, 370 | 441, 447, 374 |
+| The plant's | 3,460, 3,263, 3,438 | 2,173, 1,959, 1,936 | 2,088, 2,074, 2,077 |
+| **Idle:** logins a second | 1.05 | 1.05 | 1.05 |
+| The sender's CPU, thousandths of a core | 12.8, 14.4, 13.4 | 8.3, 8.4, 7.7 | 6.4, 7.5, 8.0 |
+| The plant's | 37, 44, 39 | 34, 34, 32 | 34, 32, 33 |
+| **A killed sender:** until all are `live`, s | 7.1, 6.4, 3.7 | 3.1, 1.5, 2.3 | 2.6, 2.9, 1.4 |
+| Logins until then | 24, 22, 20 | 19, 18, 19 | 19, 19, 18 |
+| The sender's CPU until then, ms | 263, 255, 245 | 81, 62, 69 | 74, 72, 66 |
+| The plant's in the first 10 s | 1,308, 1,310, 1,265 | 565, 554, 528 | 547, 534, 560 |
+| **A reload of all,** in 4 s: the sender's CPU, ms | 95, 110, 112 | 43, 45, 43 | 34, 36, 38 |
+| The plant's | 363, 401, 406 | 288, 302, 301 | 266, 290, 283 |
+
+The kept keys alone (`f575f237`) had one run with 24 plants, beside 0.6.0 at a load of 149. The sender took 10.3 thousandths of a core in place of 16.6, and 108 and 116 ms for a restart in place of 299 and 392.
+A reload of all made no mirror `stale`, in place of 21. The plant's CPU hardly changed, so its gain above is from the time zones. The kept threads and the skipped search for a ticket were not timed by themselves. That search had been 4.7% of an idle sender.
+
+With TLS and a key of 2,048 bits, one run of the last build took 12.4 thousandths of a core, and 128 ms for a restart.
+
+With 200 plants on separate machines, in single runs, first copies took 48 and 44 s in place of 117, and none broke off in the first. After a kill, 90% were current in 10 s and `live` in 25.
+Those runs had other changes too, and lacked the last column's. **The targets of 30 and 8 s were missed.** The sender's machine was full in both, and the surveys' share of it was mostly time zones.
 
 ## Time zones
 
@@ -50,6 +75,9 @@ All gave the same periods. To send the plant a guess of each zone's changes, fro
 To take one plant's digest for another's on the strength of the nearest years would be a wrong answer for up to 100 s.
 
 A start or a reload also gave 30 zones their turn, and a start gave 150 more theirs 5 s later. The turns now keep their pace of 20 s. A restart still lists the zones and reads their signs and abbreviations, for about 0.2 s.
+
+With 200 plants, surveys still took 0.6 core of the sender in one profile, of which 0.4 was for zones. So the sender now gives the hash of what it last found of each zone, and the plant sends only what differs. It hashes the text itself, so that no plant can speak for another.
+That spares the sender and the network, but not the plant, which must still search. **A remote plant therefore still spends about 0.03 core on the sender.** Slower rounds would break the manual's 25 and 100 s.
 
 ## WAL that a restart reads again
 
