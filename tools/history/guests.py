@@ -81,7 +81,7 @@ class Guest(Client):
                 with self._connect(question) as connection:
                     return self._ask(connection, question)
             except psycopg.Error as error:
-                if now() > deadline:
+                if now() > deadline or ways.UNSEEN_RESTART in str(error):
                     return self._failed(question, error, last_try=True)
                 time.sleep(1)
 
