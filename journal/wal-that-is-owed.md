@@ -46,6 +46,34 @@ A tap always lies between that age and the blends' reach of 5/8, so a steady log
 - The ledger has a new last field.
 - Tests that need a gap can no longer write slowly past the spool. They take the plant's free slots first (`refuse_slots_for_repair`).
 
+## Whether fewer rounds would do
+
+| Round | Without it |
+|---|---|
+| The first | A cut of a second in a flood heals only after the sized outage, which may be days |
+| Those at each doubling | An outage that takes the first round, such as a receiver's restart, heals as late. With them it heals in about the time that it lasted |
+| The last | Two cuts within the sized outage take the live waves and the first round, and leave a gap |
+
+So all stay. What was needless were the further floods that [a flood's own rounds began](bugs/a-floods-last-round-began-the-next-flood.md).
+
+With 200 historians and spools of 256 MB, only the busiest had a flood, in two runs of four. Both times the sender was short of CPU, and the plant had been idle for one or two minutes before its load.
+Until the load has lasted, no sender can tell that from a bulk load on a quiet plant. To leave idle time out of the usual rate would take the protection from just such a plant, so it was not built.
+Nor does a round rest while the sender is short of CPU. It might then never gain on the log, and the slot would overflow.
+
+## The slot for repair with no flood
+
+A segment of the spool has its first repair about 3 s after its last frame, and the sender's slot moves 5 s after a WAL segment has been sent. If the two overlapped, the slot for repair was made and dropped again, as in 0.6.0. That took two logins and several syncs on the plant.
+The sender's own slot now waits instead, for up to 10 s and one WAL segment. The plant keeps the same WAL either way.
+
+Eight historians wrote 0.1 to 3 MB/s that do not pack, into spools of 256 MB, for three minutes. Each column is one run, on a machine with a load of over 100.
+
+| | 0.6.0 | Now |
+|---|---|---|
+| Times that a slot for repair was made | 45 | 0 |
+| Mean WAL that the busiest plant kept | 84 MB | 24 MB |
+| The same for the others | 7.4 to 15.3 MB | 7.4 to 14.9 MB |
+| Floods | 0 | 0 |
+
 ## The backfill's connection
 
 [The first design](backfill.md) took turns on the live stream, to spare a WAL sender and a proof that both reach one server. A connection with `replication=database` runs SQL as well as `START_REPLICATION PHYSICAL`.

@@ -19,7 +19,9 @@ constexpr int64_t kLeastKeepMb = 256;
 
 // Only a role with pg_read_all_stats sees which clients replay. Others must go by the names of archivers.
 constexpr const char* kFollowers = R"(
-    SELECT application_name FROM pg_stat_replication r
+    SELECT application_name,
+           (SELECT slot_name FROM pg_replication_slots WHERE active_pid = r.pid AND NOT temporary)
+    FROM pg_stat_replication r
     WHERE CASE WHEN state IS NULL THEN application_name !~ '^(pgdiode|pg_basebackup|pg_receivewal|barman)'
                ELSE replay_lsn IS NOT NULL END
       AND NOT EXISTS (SELECT FROM pg_stat_get_activity(r.pid) WHERE datid IS NOT NULL)
@@ -79,15 +81,34 @@ Result<> FindThreats(Connection& sql, const PrimaryConfig& config, std::vector<E
   return {};
 }
 
-// Each stream of WAL between two servers is seen from both ends, if the sender reaches both.
+// Each stream of WAL between two servers is seen from both ends, if the sender reaches both. All that both
+// ends are sure to show it alike is the stream's slot, whose name is empty if it has none.
 struct Streams {
-  std::vector<std::string> served;  // The names of the standbys.
-  size_t received = 0;
+  std::multiset<std::string> standbys;  // The names of those that are served.
+  std::multiset<std::string> served;    // By their slots.
+  std::multiset<std::string> received;
 
   Result<> Count(Connection& sql) {
-    for (const Row& row : TRY(sql.Query(kFollowers))) served.push_back(row.at(0));
-    received += TRY(sql.Query("SELECT pid FROM pg_stat_wal_receiver")).size();
+    for (const Row& row : TRY(sql.Query(kFollowers))) {
+      standbys.insert(row.at(0));
+      served.insert(row.at(1));
+    }
+    for (const Row& row :
+         TRY(sql.Query("SELECT current_setting('primary_slot_name') FROM pg_stat_wal_receiver")))
+      received.insert(row.at(0));
     return {};
+  }
+
+  void Add(Streams other) {
+    standbys.merge(other.standbys);
+    served.merge(other.served);
+    received.merge(other.received);
+  }
+
+  size_t Unreached() const {
+    std::vector<std::string> slots;
+    std::ranges::set_difference(served, received, std::back_inserter(slots));
+    return slots.size();
   }
 };
 
@@ -123,15 +144,14 @@ class Surveyor {
       SlotSurvey::Other& other =
           survey.others.emplace_back(SlotSurvey::Other{NameOf(visit.address), visit.silence, visit.faults});
       for (Error& fault : other.faults) fault.message = other.name + ": " + fault.message;
-      std::ranges::copy(visit.streams.served, std::back_inserter(streams.served));
-      streams.received += visit.streams.received;
+      streams.Add(visit.streams);
     }
-    if (streams.served.size() > streams.received && !keeps_enough) {
-      std::ranges::sort(streams.served);
+    if (const size_t unreached = streams.Unreached(); unreached > 0 && !keeps_enough) {
       survey.unreached = {
           fmt::format(
               "a failover may lose WAL, since the sender reaches only {} of the plant's {} standbys ({})",
-              streams.received, streams.served.size(), fmt::join(streams.served, ", ")),
+              streams.received.size(), streams.received.size() + unreached,
+              fmt::join(streams.standbys, ", ")),
           fmt::format(
               "list each server in primary.conninfo by its own address, and admit the sender there. "
               "Failing that, set wal_keep_size on them all to the WAL of the sender's longest outage, "

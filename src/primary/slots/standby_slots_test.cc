@@ -202,6 +202,19 @@ TEST_F(StandbySlotsTest, SlotsThatNothingWouldMoveAreDropped) {
   EXPECT_EQ(Tend(), "");
 }
 
+TEST_F(StandbySlotsTest, AListedStandbyDoesNotHideTheOneThatFeedsIt) {
+  CatchUp();
+  standby.Sql("SELECT pg_create_physical_replication_slot('far', true)");
+  PostgresOptions options = StandbyOf(standby);
+  options.settings["primary_slot_name"] = "far";
+  const PostgresServer far(options);
+  ASSERT_TRUE(Eventually([&] { return far.Sql("SELECT status FROM pg_stat_wal_receiver") == "streaming"; }));
+  List({&server, &far});
+  EXPECT_THAT(Tend(), HasSubstr("reaches only 1 of the plant's 2 standbys"));
+  List({&server, &standby, &far});
+  EXPECT_EQ(Tend(), "");
+}
+
 TEST_F(StandbySlotsTest, AStandbyThatWouldNotServeTheSenderIsNamed) {
   const auto admit = [&](const std::string& rules) {
     CHECK(RealDisk().ReplaceFile(standby.data_directory() / "pg_hba.conf", rules));
