@@ -79,3 +79,11 @@ Eight historians wrote 0.1 to 3 MB/s that do not pack, into spools of 256 MB, fo
 [The first design](backfill.md) took turns on the live stream, to spare a WAL sender and a proof that both reach one server. A connection with `replication=database` runs SQL as well as `START_REPLICATION PHYSICAL`.
 So it checks the server's start time as any session does, and counts the free WAL senders before each stream. It reads nothing beyond what the live log has shipped, so it needs no word on what the plant has confirmed.
 With logins of 2 s, p99 lag during a backfill fell from over 4 s to 0.3 s.
+
+## How often the ledger is saved
+
+A log that writes at all synced its spool and replaced its ledger at every tick, as in 0.6.0. For 200 historians that is 3,000 syncs a second, and an ordinary disk then did not answer for over 5 s, hundreds of times.
+With over 32 historians, a log now rests for up to a second, until 1 MB of WAL awaits its sync. A new fact in the ledger, a copy, a round, a spare or any trouble still ends the rest.
+
+With 34 historians that each wrote 100 kB/s, the saves fell from 5.0 to 1.0 a second for each, in one run of each build. Three cuts that each ended in a kill of the sender healed with no halt. It has not been timed on such a disk.
+The slot still moves only past what is synced. So the cost is that a sender which is killed ships up to a second of WAL again, where it shipped 0.2 s.

@@ -19,6 +19,10 @@ constexpr int kLifePerOutage = 8;
 constexpr Duration kQuietUpkeep = 900ms;                             // Every fifth tick.
 constexpr uint64_t kQuietWalBytes = 256;                             // A few heartbeats.
 constexpr WallTime kAfterAnyCopy{std::chrono::seconds(UINT32_MAX)};  // A SenderNotice holds no later time.
+// Each upkeep takes three syncs, so more historians than this would ask over 500 a second of their one disk.
+// A log of theirs is therefore quiet until this much WAL awaits its sync.
+constexpr size_t kMostSyncedEachTick = 32;
+constexpr uint64_t kQuietWalBytesOfMany = 1 << 20;
 
 SessionId DrawSession(const std::function<uint64_t()>& random) {
   Bytes bytes;
@@ -333,9 +337,11 @@ void Sender::Maintain(Instant now) {
 
 bool Sender::IsQuiet(Instant now) const {
   if (now - maintained_at_.load() >= kQuietUpkeep || !troubles_.Text().empty()) return false;
+  const uint64_t little =
+      settings_.budget.historians > kMostSyncedEachTick ? kQuietWalBytesOfMany : kQuietWalBytes;
   return yard_.board.With([&](const Board& board) {
     const Ledger& ledger = board.ledger;
-    return board.plant && board.plant->flushed <= board.log_durable + kQuietWalBytes && !ledger.copy_owed &&
+    return board.plant && board.plant->flushed <= board.log_durable + little && !ledger.copy_owed &&
            board.copy.run == 0 && !ledger.backfill && FactsOf(ledger) == maintained_facts_;
   });
 }

@@ -611,6 +611,21 @@ TEST_F(SenderTest, ALostSlotWithRecycledWalIsAGap) {
   EXPECT_FALSE(Holds(Describe().plant->held, shipped));
 }
 
+TEST_F(SenderTest, AmongManyHistoriansUpkeepRestsUntilAMegabyteOrASecondHasGathered) {
+  settings.budget.historians = 200;
+  Restart();
+  SendCopy();
+  Run(2s);
+  sender->Maintain(now);
+  plant.Fill(100'000);
+  ASSERT_TRUE(Stream());
+  EXPECT_TRUE(sender->IsQuiet(now + 4 * Sender::kTick));
+  EXPECT_FALSE(sender->IsQuiet(now + 5 * Sender::kTick));
+  plant.Fill(1 << 20);
+  ASSERT_TRUE(Stream());
+  EXPECT_FALSE(sender->IsQuiet(now));
+}
+
 TEST_F(SenderTest, TheQuotaCostsTheOldestWalAndTheBeaconSaysSo) {
   settings.quota = 1 << 20;
   Restart();
