@@ -30,6 +30,7 @@ At the peak on 200 Mbit/s, one whole wave takes 32 to 34% of the link, and the b
 |---|---|---|
 | p99 was 2,186 ms on seed 21 | For 10 s after each flood the planner made room for the flood's blend too, with five frames to a wave | It makes room only for a load that has lasted 8 s: 1,298 |
 | p99 was 3,061 ms on seed 22 | The recipe went once, as in each wave of a blend. So one joint wave in fifty was of no use. We first suspected the solver's retries | Four copies |
+| A flood left a gap in the simulator's fleet 2014 | A small log's rate is uneven, so it never lacked room for 8 s on end, and the flood's round crawled | A log of under 10 symbols a frame makes room at once, as before. With a limit of 20, the forecast missed a lag and fleet 24 healed late, so both are marginal |
 
 ## What it costs
 

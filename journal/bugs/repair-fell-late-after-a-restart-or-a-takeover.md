@@ -18,4 +18,7 @@
 So about one such fleet in ten still heals too slowly on six times its log, and 2 of 40 did on eight times. None has had a gap. By the same count, a log at the peak has room for 2.4.
 Putting off the debts for 3 s, and taking cheaper waves meanwhile, each mended some of six such seeds and broke others. An expected failure in `fleets_test.cc` shows it, and the seeds do not time such fleets.
 
+About 100 fresh seeds, from 2001 on, had seven failures. One was [a gap that these changes had caused](../joint-waves.md), and is mended. Seeds 2064 and 2100 heal late or warn, as they did before.
+In 2015, 2069, 2088 and 2096 a first copy that met a cut was never completed, and two of those failed before too. The one that was traced had been evicted before its round ended. That is open.
+
 The seeds' bound for a flood had counted only the link's rate, and two in 120 missed it by a tenth. It now also counts the rounds' window. The manual gives no time for that case.

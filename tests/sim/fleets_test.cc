@@ -51,6 +51,15 @@ TEST_F(FleetScenarioTest, WhatACutTookJustBeforeATakeoverDoesNotWaitForTheOlderW
   EXPECT_EQ(fleet.Run(), "");
 }
 
+TEST_F(FleetScenarioTest, ASmallLogMakesRoomForTheRoundsOfItsFlood) {
+  EXPECT_EQ(Fleet(FleetPlan::FromSeed(2014)).Run(), "");
+}
+
+// The logs leave the copy's round so little of the link that the spool evicts the copy first.
+TEST_F(FleetScenarioTest, OpenBugAFirstCopyThatMeetsACutOnTheLeastLinkIsNeverCompleted) {
+  EXPECT_THAT(Fleet(FleetPlan::FromSeed(2015)).Run(), ::testing::HasSubstr("the first copies should heal"));
+}
+
 // The spare's WAL needs visits beside the blend, and such small frames leave the link no room for both. Once
 // this passes, FleetPlan::timed and the README's known issue must go.
 TEST_F(FleetScenarioTest, OpenBugASmallLogOnTheLeastLinkHealsTooSlowlyAfterTakeovers) {
