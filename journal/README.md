@@ -156,7 +156,9 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [Waypoints](waypoints.md)
 - [Pages that replay needs](pages-that-replay-needs.md)
 - [Late images](late-images.md)
+- [A crash with a million hot leaves](a-million-leaves.md)
 - [Only the map's half](only-the-maps-half.md)
+- [A ring for vacuums](a-ring-for-vacuums.md)
 - [One policy of admission, and one choice among runs](one-policy-of-admission.md)
 - [Bounding a reader's memory](a-readers-memory.md)
 
