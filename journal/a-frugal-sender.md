@@ -34,7 +34,7 @@ The fibre loses 30 MB, which the link could carry in 0.3 s, but the sender canno
 
     fleet_bench --historians 200 --log-mb-per-s 15 --link-mbit 1250 --commits-per-s 10 --calm-seconds 20 --cuts 2,2
 
-Before these changes, all were current after 5.6 and 6.2 s in that one run, against a target of 8. Its p99 was 319 ms, and the busiest's 358. The simulator has CPU without limit.
+Before these changes, all were current after 5.6 and 6.2 s in that one run, against a target of 8. Its p99 was 319 ms, and the busiest's 358. One cut afterwards, with 14 s of calm, took 4.7 s, and the p99s were 320 and 323. The simulator has CPU without limit.
 A sender that is short of CPU lets its blends run 8 s late, and so misses that target.
 
 ## One historian at peak

@@ -21,4 +21,7 @@ Putting off the debts for 3 s, and taking cheaper waves meanwhile, each mended s
 About 100 fresh seeds, from 2001 on, had seven failures. One was [a gap that these changes had caused](../joint-waves.md), and is mended. Seeds 2064 and 2100 heal late or warn, as they did before.
 In 2015, 2069, 2088 and 2096 a first copy that met a cut was never completed, and two of those failed before too. The one that was traced had been evicted before its round ended. That is open.
 
+About 140 more, from 3001 on, had eight failures with the final code. **Three are gaps: 3003, 3015 and 3108.** All three pass at 7f136a94, where the same faults fall at other times, and 3003 and 3015 fail from e145da45 on. So the changes above may have caused those two, or only have exposed them.
+In 3015 the mirror halted 1.6 s after a restart that a flood followed at once, which suggests a wrong claim in a beacon. 3003 had no flood, but a whole sized outage that ended in a restart. In 3108 a flood met a cut, and the halt came 100 s later. None has been traced further.
+
 The seeds' bound for a flood had counted only the link's rate, and two in 120 missed it by a tenth. It now also counts the rounds' window. The manual gives no time for that case.

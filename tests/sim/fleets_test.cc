@@ -60,6 +60,13 @@ TEST_F(FleetScenarioTest, OpenBugAFirstCopyThatMeetsACutOnTheLeastLinkIsNeverCom
   EXPECT_THAT(Fleet(FleetPlan::FromSeed(2015)).Run(), ::testing::HasSubstr("the first copies should heal"));
 }
 
+// Each has a cut together with a flood or a restart. A change of timing can hide any one of them.
+TEST_F(FleetScenarioTest, OpenBugSomeFleetsOnTheLeastLinksHaveAGap) {
+  EXPECT_TRUE(std::ranges::any_of(std::array{3015, 3003, 3108}, [](uint64_t seed) {
+    return Fleet(FleetPlan::FromSeed(seed)).Run().find("the mirror has halted") != std::string::npos;
+  }));
+}
+
 // The spare's WAL needs visits beside the blend, and such small frames leave the link no room for both. Once
 // this passes, FleetPlan::timed and the README's known issue must go.
 TEST_F(FleetScenarioTest, OpenBugASmallLogOnTheLeastLinkHealsTooSlowlyAfterTakeovers) {
