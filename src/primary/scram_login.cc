@@ -112,6 +112,9 @@ class Wire {
       if (done > 0) return done;
       if (tls_) {
         const int error = SSL_get_error(tls_, static_cast<int>(done));
+        // The call has consumed the server's alert, so libpq could not name it.
+        if (const char* alert = error == SSL_ERROR_SSL ? ERR_reason_error_string(ERR_peek_error()) : nullptr)
+          return Fail(fmt::format("SSL error: {}", alert));
         if (error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_WRITE) return 0;
         events = error == SSL_ERROR_WANT_READ ? POLLIN : POLLOUT;
       } else if (done == 0 || (errno != EAGAIN && errno != EINTR)) {

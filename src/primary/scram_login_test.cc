@@ -27,13 +27,15 @@ class ScramLogin : public ::testing::Test {
     server_.Stop();
     server_.Start();
   }
-  void OfferTls() const {
+  void MakeCertificate(const char* name) const {
     const std::string command = fmt::format(
-        "cd '{}' && openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -sha384 -nodes -subj "
-        "/CN=plant"
-        " -keyout server.key -out server.crt 2>/dev/null",
-        server_.data_directory().string());
+        "cd '{0}' && openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -sha384 -nodes -subj "
+        "/CN={1} -keyout {1}.key -out {1}.crt 2>/dev/null",
+        server_.data_directory().string(), name);
     server_.Sql(fmt::format("COPY (SELECT) TO PROGRAM $${}$$", command));
+  }
+  void OfferTls() const {
+    MakeCertificate("server");
     server_.Sql("ALTER SYSTEM SET ssl = on");
   }
   // The sender looks a host's addresses up first.
@@ -91,6 +93,19 @@ TEST_F(ScramLogin, WorksOverTlsWithAndWithoutChannelBinding) {
   }
   EXPECT_THAT(Open("password=wrong").error().message, HasSubstr("password authentication failed"));
   EXPECT_THAT(Open("password=sesame dbname=x").error().message, HasSubstr("\"x\" does not exist"));
+}
+
+TEST_F(ScramLogin, ARefusedCertificateIsNamed) {
+  OfferTls();
+  MakeCertificate("stranger");
+  server_.Sql("ALTER SYSTEM SET ssl_ca_file = 'server.crt'");
+  Admit("hostssl");
+  const std::string login =
+      fmt::format("password=sesame sslmode=require sslcert={0}/stranger.crt sslkey={0}/stranger.key",
+                  server_.data_directory().string());
+  // The server may close the connection before its alert has been read.
+  EXPECT_TRUE(
+      Eventually([&] { return Open(login).error().message.find("unknown ca") != std::string::npos; }));
 }
 
 TEST_F(ScramLogin, WhatOnlyLibpqCanDoIsLeftToIt) {

@@ -168,7 +168,8 @@ bool PlantSurvey::HasMoreToFind(Instant quiet_from) const {
   });
 }
 
-// Unless the pass is `routine`, a start or a change waits for it, so no zone gets its turn.
+// Unless the pass is `routine`, a start or a change waits for it, so zones get their turn only if that is
+// due.
 Result<> PlantSurvey::AddZones(Inventory& inventory, Connection& sql, const LocalServer& local, bool routine,
                                const std::function<void()>& meanwhile) {
   const Rows settings = TRY(ZoneSettings(inventory, sql));
@@ -180,9 +181,10 @@ Result<> PlantSurvey::AddZones(Inventory& inventory, Connection& sql, const Loca
     options.waits_for_lock = [&] { return meanwhile(), false; };
     Connection fresh = TRY(OpenPlantSession(conninfo_, options, Need::kOptional, stop_));
     Inventory found{.settings = inventory.settings};
-    const bool catches_up = !sees_files_ && expired && routine;
+    const bool has_turn = routine || (expired && zones_expire_at_ != Instant());
+    const bool catches_up = !sees_files_ && expired && has_turn;
     const Instant began = Now();
-    const size_t in_turn = !routine ? 0 : catches_up ? kUnseenZonesInTurn : ZoneSurvey::kZonesAtOnce;
+    const size_t in_turn = !has_turn ? 0 : catches_up ? kUnseenZonesInTurn : ZoneSurvey::kZonesAtOnce;
     TRY(zones_.AddTo(found, fresh, local.zones, in_turn, meanwhile));
     found.settings.clear();
     last_zones_ = std::move(found);

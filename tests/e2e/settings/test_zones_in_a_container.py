@@ -40,6 +40,27 @@ def test_an_update_of_zones_that_the_sender_cannot_see_needs_no_round(create_lab
     promise(known, f"it is {mirror.status()['state']}, with the old rules of {wrong()}")
 
 
+def test_frequent_reloads_do_not_stop_the_round(create_lab, monkeypatch):
+    """Only the round finds a change in distant years."""
+    lab = create_lab(receivers=1)
+    h = lab.historian
+    directory = zone_directory(h.primary)
+    zones, _ = (own_copy(daemon, directory, monkeypatch) for daemon in (h.primary, h.sender))
+    h.primary.restart()
+    lab.start()
+    lab.wait_until_ready()
+    shutil.copy(zones / "Europe/Rome", zones / "new.dpkg-new")
+    (zones / "new.dpkg-new").rename(zones / "Europe/Berlin")
+    query = "SELECT (timestamptz '1977-07-01 12:00+00' AT TIME ZONE 'Europe/Berlin')::text"
+    assert h.primary.value(query) == "1977-07-01 14:00:00"
+
+    def refused():
+        h.primary.sql("SELECT pg_reload_conf()")
+        return "Europe/Berlin" in str(outcome(h.mirrors[0], query))
+
+    promise(within(240, refused, 3), "the mirror has the old rules")
+
+
 def test_an_edit_of_abbreviations_that_the_sender_cannot_see_needs_no_round(create_lab, monkeypatch):
     """The manual allows 25 s. A round takes 100 s, so it cannot explain two edits."""
     lab = create_lab(receivers=1)
