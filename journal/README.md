@@ -61,6 +61,7 @@ A note describes its fix as it was made, and a later rule may have replaced that
 - [What the plant has confirmed](what-the-plant-has-confirmed.md)
 - [Sending a frame before its fsync](send-before-fsync.md)
 - [A spare sender, and a second fibre](spare-sender.md)
+- [200 historians within twice the limit](two-hundred-within-twice-the-limit.md): the same after the work on speed, and what stands in the way.
 - [Where the time goes in 0.6.0](where-the-time-goes-in-0.6.0.md): 200 historians on 16 machines, beside the limits of that hardware.
 - [Many historians in one process](many-historians-in-one-process.md)
 - [The sender's open files](the-senders-files.md)

@@ -16,7 +16,7 @@ from lab import plant
 from lab.disk import Snapshot
 from lab.hub import Hub, major_of
 
-pytestmark = pytest.mark.skipif(not PYTHON, reason="it needs PGDIODE_PARQUET_PYTHON, with DuckDB")
+pytestmark = pytest.mark.skipif(not PYTHON, reason="it needs PGDIODE_PARQUET_PYTHON, with DuckDB and pandas")
 
 # The plant's change, and the decision on each column that it puts in doubt.
 CHANGES = {
