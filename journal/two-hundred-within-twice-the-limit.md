@@ -76,4 +76,4 @@ One run of 77a96292 used 20 machines, with disks of 250 MiB/s and 3,000 IOPS und
 | The busiest plant | It kept over 4 GB of WAL for repair, with no cut |
 
 No commit was shown wrongly. Two comparisons differed, both in the one table that the plants were still updating each second for the hub.
-Two things are not traced: mirrors refused the hub's key 18 times, and the hub's PostgreSQL restarted once as the first mirrors came up.
+Two things are not traced. Mirrors logged 3,826 refusals of the hub's key, perhaps for logins that the hub broke off when its query had failed elsewhere. And the hub's PostgreSQL restarted once as the first mirrors came up.
