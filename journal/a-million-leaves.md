@@ -61,6 +61,7 @@ The disk is no longer the larger part. One run had these phases:
 
 With the waypoint *W* MB back, the time is (34 + *W* / 150) / (1 - 41 / 150) s at best. So 60 s need a *W* under 1.5 GB. But a waypoint takes 1 GB of WAL to complete, and the next is drafted after twice as much WAL as its images took.
 Drafting them back to back would have the mirror pack and write images all the time, at more than the WAL's own rate, to save about 15 s in a crash. That was not built. The rest needs replay on several cores.
+Two later runs of 77a96292, with one crash each, were current after 91 and 79 s, and matched the plant. A run with three crashes in a row ran out of time, and has not been repeated.
 
 ## Wrong guesses
 
