@@ -151,6 +151,25 @@ TEST_F(JudgeTest, NoMirrorWaitsForWalThatOnlyABackfillHasWhichItCannotUse) {
   EXPECT_EQ(verdict(BackfillRun(3), Interval(0x800, 0x2000)), "halted gap");
 }
 
+// The mirror's run ended at 0x2000, and a flood in the next has made the sender evict that run's end.
+TEST_F(JudgeTest, WhatAnEarlierRunHasEvictedIsNoGapUntilBackfillsHaveBeenDescribedSince) {
+  const auto verdict = [&](const Beacon::Plant::Sample& sample) {
+    Beacon beacon = Plant(0x3000, 2);
+    beacon.plant->run_start = 0x2000;
+    beacon.plant->sample = sample;
+    Hear(beacon);
+    return Verdict();
+  };
+  catalog.runs[0].held.add(Interval(0x1800, 0x2000));
+  const Intervals all(Interval(0x800, 0x2000));
+  ASSERT_EQ(verdict({0, 1, all}), "repairing hole");
+  ASSERT_EQ(verdict({1, 2, Intervals(Interval(0x2000, 0x3000))}), "repairing hole");
+  ASSERT_EQ(verdict({2, UINT64_MAX}), "repairing hole");
+  EXPECT_EQ(verdict({0, 1, Intervals(Interval(0x800, 0x1000))}), "repairing hole");
+  EXPECT_EQ(verdict({2, BackfillRun(0), all}), "repairing hole");
+  EXPECT_EQ(verdict({2, UINT64_MAX}), "halted gap");
+}
+
 TEST_F(JudgeTest, AGapsRangeReachesThePresentAndThenStays) {
   catalog.runs[0].held.add(Interval(0x2000, 0x2400));
   catalog.runs[0].held.add(Interval(0x2C00, 0x3000));

@@ -10,6 +10,12 @@ void SenderRuns::Note(const Beacon& beacon) {
   live_start_ = beacon.plant->run_start;
   const Beacon::Plant::Sample& sample = beacon.plant->sample;
   if (sample.after >= sample.run) return;
+  // A run that is gone is described by the sample that passes over it.
+  const bool drops_run = held_.upper_bound(sample.after) != held_.lower_bound(sample.run);
+  const auto before = held_.find(sample.run);
+  const bool shrinks = before != held_.end() && !(before->second - sample.held).empty();
+  if (drops_run || shrinks || ReachFrom(described_, sample.after) < sample.run) promise_known_ = false;
+  if (sample.after < BackfillRun(0) && BackfillRun(0) <= sample.run) promise_known_ = true;
   described_.add(Interval(sample.after, sample.run));
   held_.erase(held_.upper_bound(sample.after), held_.lower_bound(sample.run));
   if (sample.run == live_) {
@@ -38,6 +44,7 @@ Intervals SenderRuns::Usable(const Situation& situation) const {
   if (!known) return Intervals(Interval(0, UINT64_MAX));
   Intervals usable;
   if (situation.CanUse(live_)) usable = Intervals(Interval(live_start_, UINT64_MAX)) - live_lost_;
+  if (!promise_known_ && !log.pinned && CanUse(situation, BackfillRun(0))) usable += Interval(0, live_start_);
   // The live run still claims what it has evicted and a backfill sends again. That is no help to a base copy,
   // which needs the run itself, or to a branch that the backfill contradicts.
   for (const auto& [run, held] : held_) {

@@ -32,6 +32,9 @@ class SenderRuns {
   Intervals described_;  // Run ids less one, whether or not there is such a run.
   std::map<RunId, Intervals> held_;
   std::set<RunId> backfills_;  // With those that the sender has evicted since.
+  // Whether backfills have been described since the last news of an earlier run. If not, one may have been
+  // promised for what that run has evicted.
+  bool promise_known_ = false;
 };
 
 }  // namespace pgdiode

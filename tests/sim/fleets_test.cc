@@ -55,6 +55,10 @@ TEST_F(FleetScenarioTest, ASmallLogMakesRoomForTheRoundsOfItsFlood) {
   EXPECT_EQ(Fleet(FleetPlan::FromSeed(2014)).Run(), "");
 }
 
+TEST_F(FleetScenarioTest, AFloodJustAfterTheSendersRestartHaltsNoMirrorAtAHoleInTheEarlierRun) {
+  EXPECT_EQ(Fleet(FleetPlan::FromSeed(3015)).Run(), "");
+}
+
 // The logs leave the copy's round so little of the link that the spool evicts the copy first.
 TEST_F(FleetScenarioTest, OpenBugAFirstCopyThatMeetsACutOnTheLeastLinkIsNeverCompleted) {
   EXPECT_THAT(Fleet(FleetPlan::FromSeed(2015)).Run(), ::testing::HasSubstr("the first copies should heal"));
@@ -62,7 +66,7 @@ TEST_F(FleetScenarioTest, OpenBugAFirstCopyThatMeetsACutOnTheLeastLinkIsNeverCom
 
 // Each has a cut together with a flood or a restart. A change of timing can hide any one of them.
 TEST_F(FleetScenarioTest, OpenBugSomeFleetsOnTheLeastLinksHaveAGap) {
-  EXPECT_TRUE(std::ranges::any_of(std::array{3015, 3003, 3108}, [](uint64_t seed) {
+  EXPECT_TRUE(std::ranges::any_of(std::array{3003, 3108}, [](uint64_t seed) {
     return Fleet(FleetPlan::FromSeed(seed)).Run().find("the mirror has halted") != std::string::npos;
   }));
 }
