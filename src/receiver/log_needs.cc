@@ -19,7 +19,7 @@ bool LogNeeds::IsFetched(RunId run, Instant now) const {
 }
 
 std::vector<Lsn> LogNeeds::Positions(const std::map<RunId, bool>& abandoned, const Intervals& held,
-                                     const Beacon& beacon, Instant now) {
+                                     const Beacon& beacon, Instant now) const {
   std::vector<Lsn> positions;
   for (const Shown& mirror : mirrors_) {
     if (abandoned.contains(mirror.run) && abandoned.at(mirror.run)) continue;

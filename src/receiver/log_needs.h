@@ -20,7 +20,7 @@ class LogNeeds {
   // statements of a history that the plant has left. `abandoned` tells that of every run of WAL that is or
   // was held.
   std::vector<Lsn> Positions(const std::map<RunId, bool>& abandoned, const Intervals& held,
-                             const Beacon& beacon, Instant now);
+                             const Beacon& beacon, Instant now) const;
 
  private:
   struct Fetch {

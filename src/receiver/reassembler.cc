@@ -161,7 +161,8 @@ void Reassembler::Close(SegmentId id) {
 void Reassembler::MakeRoom(Instant now) {
   const auto rank = [&](const auto& entry) {
     const Segment& segment = entry.second;
-    return std::tuple(std::min(segment.fed_at, now - kIdle),
+    const bool unsolved = !segment.ranges.empty() || !segment.loose.empty();
+    return std::tuple(unsolved, std::min(segment.fed_at, now - kIdle),
                       IsBackfillRun(entry.first.run) == backfill_awaited_,
                       segment.scratch_bytes + segment.loose_bytes);
   };

@@ -13,8 +13,9 @@ namespace pgdiode {
 // does not limit how many segments are in flight. For one thread at a time.
 class Reassembler {
  public:
-  // Begins with no symbols. To keep them under `scratch_limit` bytes, it gives up segments that are idle, and
-  // then those that have the least, so that one can be finished. A backfill's go before the live log's.
+  // Begins with no symbols. To keep them under `scratch_limit` bytes, it gives up segments that are solved or
+  // idle, and then those that have the least, so that one can be finished. A backfill's go before the live
+  // log's.
   static Result<Reassembler> Open(Disk& disk, const Path& scratch, uint64_t scratch_limit, Spool& spool);
 
   // Returns whether the symbol was of any use. If the spool holds its range, it only waits for Sweep().

@@ -7,6 +7,9 @@ namespace pgdiode {
 namespace {
 
 constexpr Duration kCrowdedFor = 500ms;
+// Holes of up to this part of the capacity are left to the live run's repair, which a round must not
+// displace.
+constexpr uint64_t kCapacityPerLiveHoles = 8;
 
 bool Precedes(const RunSummary& log, uint64_t stop, const RunSummary& copy) {
   return log.facts.system_id != copy.facts.system_id || stop <= copy.facts.log_start;
@@ -79,8 +82,17 @@ Lsn Retention::EvictedTo() const {
 
 bool Retention::BackfillAwaited() const {
   const Lsn evicted_to = EvictedTo();
+  const std::vector<RunSummary> runs = OfPresentHistory(spool_.Runs());
   const std::lock_guard lock(mutex_);
-  return awaited_from_ < evicted_to;
+  if (awaited_from_ < evicted_to) return true;
+  if (!beacon_ || !beacon_->plant) return false;
+  const Intervals held = HeldLog(runs, beacon_->plant->system_id);
+  const Lsn newest = held.empty() ? 0 : held.rbegin()->upper();
+  return std::ranges::any_of(needs_.Positions({}, {}, *beacon_, {}), [&](Lsn position) {
+    const Lsn reach = ReachFrom(held, position);
+    return reach < newest && Holds(beacon_->plant->held, reach) &&
+           (Intervals(Interval(reach, newest)) - held).size() > capacity_ / kCapacityPerLiveHoles;
+  });
 }
 
 bool Retention::Refuses(const SymbolRange& range) const {

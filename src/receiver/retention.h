@@ -51,7 +51,8 @@ class Retention {
   std::map<RunId, uint64_t> FloorPositions() const;
   // The highest floor in the plant's present history.
   Lsn EvictedTo() const;
-  // Whether a mirror waits for WAL that has been evicted here, and that only a backfill can bring.
+  // Whether a mirror waits for WAL that the sender can still send, and that has been evicted here, or of
+  // which much has never arrived.
   bool BackfillAwaited() const;
   // Leaves out the runs of histories that the plant had left by the last Trim().
   std::vector<RunSummary> OfPresentHistory(std::vector<RunSummary> runs) const;

@@ -147,6 +147,24 @@ TEST_F(RetentionTest, NorWalThatBordersAHoleWhichTheSenderCanRepair) {
   EXPECT_THAT(Evict(3), ElementsAre(kLog, kNewCopy, kNewCopy));
 }
 
+TEST_F(RetentionTest, ABackfillIsAwaitedForMuchWalThatNeverArrivedThoughNothingWasEvicted) {
+  const auto awaited = [&](Lsn mirror, uint64_t capacity) {
+    retention.SetCapacity(capacity);
+    retention.NoteMirrors({{kNoon, kSystem, mirror, kLog}});
+    CHECK(retention.Trim(UINT64_MAX, beacon, kStart));
+    return retention.BackfillAwaited();
+  };
+  const uint64_t hole = starts[4] - starts[2];
+  beacon.plant->held = Intervals(Interval(starts[0], UINT64_MAX));
+  EXPECT_FALSE(awaited(starts[1], hole));
+  for (const uint32_t number : {2, 3}) ASSERT_TRUE(spool->Drop({kLog, number}));
+  EXPECT_TRUE(awaited(starts[1], hole));
+  EXPECT_FALSE(awaited(starts[1], 8 * hole)) << "the hole is small";
+  EXPECT_FALSE(awaited(starts[4], hole)) << "the mirror is beyond it";
+  beacon.plant->held = Intervals(Interval(starts[3], UINT64_MAX));
+  EXPECT_FALSE(awaited(starts[1], hole)) << "the sender has lost its start";
+}
+
 // A round that was cut short leaves WAL far below the rest.
 TEST_F(RetentionTest, WhatWasEvictedAboveTheRemainsOfABackfillIsNoHoleAndCrowdsNoCopyOut) {
   const uint64_t all_wal = spool->bytes();
