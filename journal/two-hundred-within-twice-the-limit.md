@@ -77,3 +77,15 @@ One run of 77a96292 used 20 machines, with disks of 250 MiB/s and 3,000 IOPS und
 
 No commit was shown wrongly. Two comparisons differed, both in the one table that the plants were still updating each second for the hub.
 Two things are not traced. Mirrors logged 3,826 refusals of the hub's key, perhaps for logins that the hub broke off when its query had failed elsewhere. And the hub's PostgreSQL restarted once as the first mirrors came up.
+
+## One historian at peak
+
+`scripts/bench-lag --case peak --mirrors 2 --spool-mb 2048 --seconds 30 --retain-seconds 0` ran on an idle machine with files in memory, for the seeds 60731 to 60733. The two commits took turns, and no answer was wrong.
+
+| The worse mirror | 9e242973 | 0.6.0 |
+|---|---|---|
+| p50, ms | 8.7, 7.9, 7.9 | 8.5, 8.4, 8.2 |
+| p99, ms | 313, 298, 290 | 277, 312, 292 |
+| The sender's cores | 0.66, 0.60, 0.60 | 0.68, 0.67, 0.64 |
+
+So the fix of repair and this work have not changed that lag. It was not measured during a base copy.
